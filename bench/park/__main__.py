@@ -1,0 +1,59 @@
+"""Measure a large site that runs on other machines.
+
+    python -m bench.park usage NODE_PID FILE                     beside each node
+    python -m bench.park record cluster.json DIR --start T ...   on the clients' machine
+    python -m bench.park calibrate NODE_DIR --start T ...        on a stopped node, to skip the cold start
+
+The players are `soundfix simulate park --shard I/N --start T ... --to URL...`, with the same world options.
+"""
+
+import argparse
+import json
+from dataclasses import replace
+from pathlib import Path
+
+from bench.park import calibrated, record, usage, verdict
+from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.stage import draw_stage
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    world = argparse.ArgumentParser(add_help=False)
+    world.add_argument("--scenario", default="park")
+    world.add_argument("--arrays", type=int, default=20_000)
+    world.add_argument("--seed", type=int, default=1)
+    world.add_argument("--duration", type=float, default=1200.0)
+    world.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
+    sampling = commands.add_parser("usage", help="note a node's CPU and memory until it ends")
+    sampling.add_argument("pid", type=int)
+    sampling.add_argument("file", type=Path)
+    commands.add_parser("summary", help="sum up such a file").add_argument("file", type=Path)
+    recording = commands.add_parser("record", parents=[world], help="follow the feed, and then judge it")
+    recording.add_argument("site", type=Path, help="the site's cluster.json")
+    recording.add_argument("folder", type=Path)
+    recording.add_argument("--clients", type=int, default=2000, help="each on a 2 km square")
+    seeding = commands.add_parser("calibrate", parents=[world], help="store the true calibration")
+    seeding.add_argument("node_dir", type=Path)
+    seeding.add_argument("--cache", type=Path, required=True, help="keeps it for another start")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_arguments()
+    if options.command == "usage":
+        return usage.sample(options.pid, options.file)
+    if options.command == "summary":
+        return usage.summarise(options.file)
+    scenario = replace(SCENARIOS[options.scenario], num_arrays=options.arrays, duration_s=options.duration)
+    if options.command == "calibrate":
+        return calibrated.store(options.node_dir, scenario, options.seed, options.start, options.cache)
+    described = json.loads(options.site.read_text())
+    site = record.Site([node["url"] for node in described["nodes"]], described["tokens"]["admin"])
+    record.record(site, draw_stage(scenario, options.seed, options.start), options.clients, options.folder)
+    return verdict.judge(options.folder)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,88 @@
+"""Scores a record: the usual table, the waits minute by minute, the area clients, and the stored reports."""
+
+import json
+import zlib
+
+import msgspec
+import numpy as np
+
+from bench.park.record import JOINING_S, keys_of
+from soundfix.model.location import Location
+from soundfix.simulator.scoring.score import score_result
+from soundfix.simulator.scoring.targets import render
+from soundfix.simulator.scoring.waits import PROMISE_S, first_seen_s, third_report_s
+from soundfix.simulator.world import load_world
+
+WINDOW_S = 30.0
+CLIENTS_COMPARED = 200
+
+
+def judge(folder):
+    world = load_world(folder / "world")
+    print_stored(world, np.load(folder / "stored.npy"))
+    score = score_result(world, folder / "result")
+    (folder / "figures.json").write_text(json.dumps(score.figures))
+    print(render(score.figures, world.header.scenario), end="\n\n")
+    print_waits(world, score.feed)
+    print_areas(folder, world, score.feed)
+
+
+def print_stored(world, stored):
+    reports, names = (
+        world.reports,
+        np.array([zlib.crc32(name.encode()) for name in world.roster.arrays.names]),
+    )
+    sent = keys_of(names[reports["array"]], reports["boot"], reports["seq"], reports["array_time_s"])
+    stored = np.sort(stored)
+    lost = np.count_nonzero(stored[stored.searchsorted(sent).clip(0, len(stored) - 1)] != sent)
+    print(f"Reports: {len(sent):,} sent, {lost} not stored, {np.count_nonzero(np.diff(stored) == 0)} twice")
+
+
+def print_waits(world, feed):
+    third_s, seen_s = third_report_s(world), feed.lines["seen_s"]
+    wait_s = first_seen_s(world, feed, feed.located) - third_s
+    print("from_s  reports/s  lines/s  located  within_2s  p50_ms  p99_ms  longest_gap_ms")
+    for since_s in np.arange(world.header.start, world.header.end, WINDOW_S):
+        span_s = [since_s, min(since_s + WINDOW_S, world.header.end)]
+        waits_s = wait_s[(span_s[0] <= third_s) & (third_s < span_s[1])]
+        first, stop = seen_s.searchsorted(span_s)
+        rates_hz = np.diff([world.reports["received_s"].searchsorted(span_s), (first, stop)])[:, 0]
+        rates_hz = rates_hz / np.diff(span_s)
+        p50_ms, p99_ms = 1000 * np.quantile(waits_s, [0.5, 0.99], method="higher")
+        gap_ms = 1000 * np.diff(seen_s[max(first - 1, 0) : stop]).max(initial=0)
+        print(
+            f"{since_s - world.header.start:6.0f} {rates_hz[0]:10.0f} {rates_hz[1]:8.0f}"
+            f" {np.isfinite(waits_s).mean():8.2%} {(waits_s <= PROMISE_S).mean():10.2%}"
+            f" {p50_ms:7.0f} {p99_ms:7.0f} {gap_ms:15.0f}"
+        )
+
+
+def print_areas(folder, world, feed):
+    """Each client must have had, once and in order, every line that the witness saw inside its area."""
+    boxes = {
+        int(n): box for path in folder.glob("areas-*.json") for n, box in json.loads(path.read_text()).items()
+    }
+    if not boxes:
+        return
+    number, cursor, seen_s, published_s = np.concatenate(
+        [np.load(path) for path in folder.glob("areas-*.npy")]
+    ).T
+    order = np.argsort(number, kind="stable")
+    disordered = np.count_nonzero((np.diff(number[order]) == 0) & (np.diff(cursor[order]) <= 0))
+    with (folder / "result/locations.jsonl").open("rb") as file:
+        first_cursor = int(msgspec.json.decode(file.readline(), type=Location).cursor)
+    lines, missed, due = feed.lines, 0, 0
+    xy_m, times_s = lines["position_m"][:, :2].T.copy(), lines["published_s"].copy()
+    for client in sorted(boxes)[:CLIENTS_COMPARED]:
+        frame, joined_s, (west, south, east, north) = boxes[client]
+        inside = np.flatnonzero((west < xy_m[0]) & (xy_m[0] < east) & (south < xy_m[1]) & (xy_m[1] < north))
+        inside = inside[(times_s[inside] > joined_s + JOINING_S) & (times_s[inside] < world.header.end)]
+        inside = inside[lines["frame"][inside] == feed.frames.add(frame)]
+        due, missed = (
+            due + len(inside),
+            missed + len(np.setdiff1d(first_cursor + inside, cursor[number == client])),
+        )
+    p50_ms, p99_ms, worst_ms = 1000 * np.quantile(seen_s - published_s, [0.5, 0.99, 1])
+    print(f"\n{len(boxes)} area clients had {len(cursor):,} lines, {disordered} repeated or out of order")
+    print(f"Of {due:,} lines due to the first {min(len(boxes), CLIENTS_COMPARED)}, {missed} were missed")
+    print(f"Published to an area client: p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms, worst {worst_ms:.0f} ms")
