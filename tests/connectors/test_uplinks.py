@@ -23,6 +23,7 @@ from tests.connectors.tools import loopback_identity
 from tests.web.scripted import Node, wait_for
 
 EUI = "0004A30B001C0530"
+TOPIC = "application/7f3c/device/0004a30b001c0530/event/up"
 
 
 def frame(*seqs, time_s=1.8e9):
@@ -117,7 +118,7 @@ class Broker:
     def settings(self, server):
         return MqttSettings(name=server, server=server, host="127.0.0.1", port=self.port, tls=False)
 
-    def publish(self, body, topic="application/7f3c/device/0004a30b001c0530/event/up", qos=0):
+    def publish(self, body, topic=TOPIC, qos=0):
         paho.mqtt.publish.single(topic, body, qos, hostname="127.0.0.1", port=self.port)
 
 
@@ -157,6 +158,27 @@ def test_a_node_finds_its_broker_again_and_gets_what_was_kept_for_it(broker, tmp
     broker.publish(chirpstack(frame(1)), qos=1)
     with Node(tmp_path, brokers=brokers) as node:
         wait_for(lambda: len(stored(node)) == 1)
+
+
+def test_uplinks_that_a_stopped_node_had_not_stored_come_again_from_the_broker(broker, tmp_path, monkeypatch):
+    async def refuse(reports):
+        raise Unavailable("no majority")
+
+    # More than mosquitto would queue behind its usual window of unacknowledged messages.
+    seqs, brokers = range(1200), [broker.settings("chirpstack")]
+    with Node(tmp_path, brokers=brokers) as node:
+        until_connected(node)
+        monkeypatch.setattr(node.service, "submit", refuse)
+        messages = [(TOPIC, chirpstack(frame(seq)), 1) for seq in seqs]
+        paho.mqtt.publish.multiple([(TOPIC, b"bad", 1), *messages], hostname="127.0.0.1", port=broker.port)
+        wait_for(lambda: metric(node, "held_reports") == len(seqs))
+    with Node(tmp_path, brokers=brokers) as node:
+        wait_for(lambda: metric(node, "uplinks_total", outcome="stored") == len(seqs))
+        assert sorted(each["time"] - 1.8e9 for each in stored(node)) == list(seqs)
+    with Node(tmp_path, brokers=brokers) as node:
+        broker.publish(chirpstack(frame(len(seqs))), qos=1)
+        wait_for(lambda: len(stored(node)) > len(seqs))
+        assert metric(node, "uplinks_total", outcome="stored") < len(seqs)
 
 
 def test_a_broker_with_tls_and_passwords_takes_only_the_right_one(broker, tmp_path, caplog):

@@ -108,6 +108,7 @@ class _Node:
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
         app = self.make_app(service)
+        self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             async with running(service.run()):
                 await self.backing.until_voting()

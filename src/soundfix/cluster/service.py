@@ -42,7 +42,7 @@ from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.queries import Line, Page, Query
-from soundfix.store.records import CALIBRATOR, LEADER
+from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.settings import Role
 
 _LOOK_EVERY_S = 0.025
@@ -121,6 +121,11 @@ class Service(SettingsDesk):
     def ready(self) -> bool:
         """Whether the node is caught up, warm, able to store, and in touch with a majority."""
         return self._presence.ready
+
+    @property
+    def seats(self) -> list[SeatName]:
+        """Those that this node is working in."""
+        return list(self._presence.holds)
 
     @property
     def synced_position(self) -> int:

@@ -102,6 +102,11 @@ class Uplinks:
         held = Gauge("soundfix_held_reports", "Uplinks' reports that are not durable yet", registry=registry)
         held.set_function(lambda: self._num_held)
 
+    @property
+    def full(self) -> bool:
+        """Whether `take` would refuse any more reports."""
+        return self._num_held >= MAX_HELD_REPORTS
+
     def take(self, server: RadioServer, body: bytes) -> asyncio.Future[int]:
         """Hold a message. The future, which must not be cancelled, gives how many reports became durable.
 
@@ -116,7 +121,7 @@ class Uplinks:
         if not reports:
             self._outcomes.labels("ignored").inc()
             stored.set_result(0)
-        elif self._num_held + len(reports) > MAX_HELD_REPORTS:
+        elif self.full:
             self._outcomes.labels("dropped").inc()
             raise Overloaded("this node can hold no more uplinks until the log takes some")
         else:

@@ -6,6 +6,9 @@ revisions are the dense positions, its history is the log, and compaction is tri
 The watch is only a fast path: etcd 3.4's watches can skip, repeat or go silent, and one that starts in the
 past blocks its member's writes. It therefore always starts at the present, and whatever it does not deliver
 is read by revision.
+
+`head` is a write too, an empty one. Raft orders it after everything that was committed before it was sent,
+whatever has been paused meanwhile, which etcd's reads have not always been.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ import contextlib
 import itertools
 import logging
 import zlib
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 
 from aetcd import rpc
 
@@ -36,6 +39,9 @@ _READ_TIMEOUT_S = 5.0
 _TICKS_TO_RESEND = 16
 # In the quorum's ticks: a watch that trails the head for this long is replaced.
 _TICKS_TO_REWATCH = 10
+
+# Writes through a member, and gives the revision.
+_Send = Callable[[Member], Awaitable[int]]
 
 _logger = logging.getLogger(__name__)
 
@@ -63,30 +69,18 @@ class EtcdLog:
         self._recent: dict[int, bytes] = {}
         self._recent_bytes = 0
         self._grown = asyncio.Event()
-        self._tasks = [asyncio.create_task(self._track_head()), asyncio.create_task(self._keep_watching())]
+        self._wanting_head = asyncio.Queue[asyncio.Future[int]]()
+        chores = (self._track_head, self._keep_watching, self._answer_heads)
+        self._tasks = [asyncio.create_task(chore()) for chore in chores]
 
     async def append(self, record: bytes) -> int:
         check_size(record)
         request = rpc.PutRequest(key=_RECORD_KEY, value=_checksum(record) + record)
-        puts: set[asyncio.Task[int | None]] = set()
-        patience_s = _TICKS_TO_RESEND * self._quorum.tick_s
-        try:
-            async with asyncio.timeout(_WRITE_TIMEOUT_S):
-                while True:
-                    self._quorum.require()
-                    puts.add(asyncio.create_task(self._put(self._quorum.member, request)))
-                    timed_out = not await self._quorum.wait_for(puts, patience_s)
-                    for put in [put for put in puts if put.done()]:
-                        puts.remove(put)
-                        if (position := put.result()) is not None:
-                            return position
-                    if timed_out:
-                        patience_s *= 2
-        except TimeoutError:
-            raise Unavailable(f"the replicas took no write for {_WRITE_TIMEOUT_S:.0f} s") from None
-        finally:
-            for put in puts:
-                put.cancel()
+
+        async def put(member: Member) -> int:
+            return int((await member.kv.Put(request)).header.revision)
+
+        return await self._write(put)
 
     async def follow(self, after: int) -> AsyncGenerator[list[Entry], None]:
         if after < self._base:
@@ -102,7 +96,9 @@ class EtcdLog:
                 yield batch
 
     async def head(self) -> int:
-        return max(await self._quorum.revision() + self._position_from_revision, self._known)
+        self._quorum.require()
+        self._wanting_head.put_nowait(head := asyncio.Future[int]())
+        return await head
 
     async def trim(self, through: int) -> None:
         if through <= self._base:
@@ -118,6 +114,11 @@ class EtcdLog:
     def connected(self) -> bool:
         return self._quorum.connected
 
+    @property
+    def member(self) -> Member:
+        """The one in use, which is nearly always etcd's leader."""
+        return self._quorum.member
+
     async def until_connected(self) -> None:
         await self._quorum.until_connected()
 
@@ -127,16 +128,53 @@ class EtcdLog:
         await asyncio.wait(self._tasks)
         self._quorum.disconnect()
 
-    async def _put(self, member: Member, request: rpc.PutRequest) -> int | None:
+    async def _write(self, send: _Send) -> int:
+        """Sends until any copy is answered, and returns its position."""
+        copies: set[asyncio.Task[int | None]] = set()
+        patience_s = _TICKS_TO_RESEND * self._quorum.tick_s
+        try:
+            async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                while True:
+                    self._quorum.require()
+                    copies.add(asyncio.create_task(self._send_copy(send, self._quorum.member)))
+                    timed_out = not await self._quorum.wait_for(copies, patience_s)
+                    for copy in [copy for copy in copies if copy.done()]:
+                        copies.remove(copy)
+                        if (position := copy.result()) is not None:
+                            return position
+                    if timed_out:
+                        patience_s *= 2
+        except TimeoutError:
+            raise Unavailable(f"the replicas took no write for {_WRITE_TIMEOUT_S:.0f} s") from None
+        finally:
+            for copy in copies:
+                copy.cancel()
+
+    async def _send_copy(self, send: _Send, member: Member) -> int | None:
         """Returns the position, or None after a pause if the member refused."""
         try:
-            answer = await member.kv.Put(request)
+            position = await send(member) + self._position_from_revision
         except rpc.AioRpcError:
             await asyncio.sleep(self._quorum.tick_s)
             return None
-        position: int = answer.header.revision + self._position_from_revision
         self._known = max(self._known, position)
         return position
+
+    async def _answer_heads(self) -> None:
+        """One write serves all who asked before it was sent."""
+        asking, heads = self._wanting_head, []
+        try:
+            while True:
+                heads = [await asking.get(), *_drain(asking)]
+                try:
+                    position = await self._write(lambda member: member.catch_up())
+                except Unavailable as error:
+                    _refuse(heads, str(error))
+                for head in heads:
+                    if not head.done():
+                        head.set_result(position)
+        finally:
+            _refuse([*heads, *_drain(asking)], "the log is closed")
 
     async def _track_head(self) -> None:
         while True:
@@ -242,6 +280,16 @@ class EtcdLog:
                 break
             batch.append((position, record))
         return batch
+
+
+def _drain(queue: asyncio.Queue[asyncio.Future[int]]) -> list[asyncio.Future[int]]:
+    return [queue.get_nowait() for _ in range(queue.qsize())]
+
+
+def _refuse(heads: list[asyncio.Future[int]], cause: str) -> None:
+    for head in heads:
+        if not head.done():
+            head.set_exception(Unavailable(cause))
 
 
 def _checksum(record: bytes) -> bytes:

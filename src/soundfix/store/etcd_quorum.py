@@ -1,13 +1,16 @@
 """Connections to the etcd members, and which of them can reach a majority right now.
 
-One linearizable read is always in flight or about to be. It serves every caller that wants the newest
-revision, and it is the failure detector: the member that answers it is the one to use, a new Raft term in the
-answer means that writes in flight may have been dropped, and no answer means that this node is cut off.
+One linearizable read is always in flight or about to be. It is the failure detector: a member that answers it
+can be used, a new Raft term in the answer means that writes in flight may have been dropped, and no answer
+means that this node is cut off. Nothing that a client is told rests on it, for after a pause etcd can answer
+from the past (etcd issue 20418).
+
+The member in use is etcd's leader whenever that answers. It is the first to know of a commit, and then no
+follower's failure or slow disk holds this node up.
 """
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,11 +23,16 @@ from soundfix.store.log import Unavailable
 
 # The first key written to a new cluster. Its value tells that cluster from any other on the same addresses.
 ORIGIN_KEY = b"origin"
+# etcd puts a deletion through its Raft log like any write. That of a key which is never there makes no
+# revision, so the other nodes see nothing.
+_EMPTY_WRITE = rpc.DeleteRangeRequest(key=b"absent")
 
 # In election timeouts. An election takes one to two of them, so a healthy majority is not called cut off.
 _TICK = 0.25
 _TICKS_BETWEEN_READS = 2
 _TICKS_TO_HEDGE = 2
+# Members that are electing still say how they are, so a node that hears no majority of them need not wait.
+_TICKS_TO_ALONE = 7
 _TICKS_TO_CUT_OFF = 14
 _READ_TIMEOUT = 2.5
 
@@ -71,6 +79,18 @@ class Member:
         answer = await self.kv.Range(rpc.RangeRequest(key=ORIGIN_KEY), timeout=timeout_s)
         return (answer.kvs[0].value if answer.kvs else None), answer.header
 
+    async def catch_up(self, timeout_s: float | None = None) -> int:
+        """Returns the revision, once the member has applied all that was committed before this call."""
+        return int((await self.kv.DeleteRange(_EMPTY_WRITE, timeout=timeout_s)).header.revision)
+
+    async def leads(self, timeout_s: float) -> bool | None:
+        """Returns whether the member takes itself for the leader, or None if it does not answer."""
+        try:
+            status = await self.maintenance.Status(rpc.StatusRequest(), timeout=timeout_s)
+        except rpc.AioRpcError:
+            return None
+        return bool(status.leader == status.header.member_id)
+
 
 class Quorum:
     """Tracks the cluster whose origin is `origin`. The first of `members` is tried first."""
@@ -84,23 +104,12 @@ class Quorum:
         self._members = members
         self._origin = origin
         self._read_timeout_s = _READ_TIMEOUT * election_timeout_s
-        self._election_timeout_s = election_timeout_s
         self._term = 0
-        self._asked_s = time.monotonic()
-        self._waiting: list[asyncio.Future[int]] = []
-        self._wanted = asyncio.Event()
-
-    async def revision(self) -> int:
-        """Returns the newest revision, from a read that began after this call."""
-        self.require()
-        answer: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-        self._waiting.append(answer)
-        self._wanted.set()
-        return await answer
+        self._has_sought_leader = False
 
     def require(self) -> None:
         if not self.connected:
-            raise _cut_off()
+            raise Unavailable("this node cannot reach a majority of the replicas")
 
     async def until_connected(self) -> None:
         while not self.connected:
@@ -113,42 +122,35 @@ class Quorum:
         return bool(done)
 
     async def confirm(self) -> int:
-        """Waits a little or for a caller, then reads the newest revision, however long that takes."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_TICKS_BETWEEN_READS * self.tick_s):
-                await self._wanted.wait()
-        self._wanted.clear()
-        served = self._waiting[:]
-        last_asked_s = self._asked_s
-        revision = await self._read_revision()
-        # A leader that was paused, and has been replaced, can take a late reply to an old heartbeat for
-        # proof that it still leads (etcd issue 20418). The first read after such a gap is not believed.
-        if served and time.monotonic() - last_asked_s > self._election_timeout_s:
-            revision = await self._read_revision()
-        for answer in served:
-            if not answer.done():
-                answer.set_result(revision)
-        self._waiting = [answer for answer in self._waiting if not answer.done()]
-        return revision
+        """Waits a little, then reads a recent revision, however long that takes."""
+        first = self.member
+        if self.connected and not self._has_sought_leader:
+            first = await self._find_leader() or first
+            self._has_sought_leader = True
+        elif self.connected:
+            await asyncio.sleep(_TICKS_BETWEEN_READS * self.tick_s)
+        member, header = await self._first_answer(first)
+        if (member, header.raft_term, True) != (self.member, self._term, self.connected):
+            self.member, self._term, self.connected = member, header.raft_term, True
+            self._has_sought_leader = False
+            self._announce()
+        return int(header.revision)
 
     def disconnect(self) -> None:
         self.connected = False
         self._announce()
-        for answer in self._waiting:
-            if not answer.done():
-                answer.set_exception(_cut_off())
 
-    async def _read_revision(self) -> int:
-        self._asked_s = time.monotonic()
-        member, header = await self._first_answer()
-        if (member, header.raft_term, True) != (self.member, self._term, self.connected):
-            self.member, self._term, self.connected = member, header.raft_term, True
-            self._announce()
-        return int(header.revision)
+    async def _find_leader(self) -> Member | None:
+        timeout_s = _TICKS_BETWEEN_READS * self.tick_s
+        if await self.member.leads(timeout_s):
+            return self.member
+        leading = await asyncio.gather(*(member.leads(timeout_s) for member in self._members))
+        return next((member for member, leads in zip(self._members, leading, strict=True) if leads), None)
 
-    async def _first_answer(self) -> tuple[Member, Any]:
+    async def _first_answer(self, first: Member) -> tuple[Member, Any]:
         # Waits are counted and not timed, so that a stall of this process is not taken for a partition.
-        asking = [asyncio.create_task(self._keep_asking(self.member))]
+        asking = [asyncio.create_task(self._keep_asking(first))]
+        greeting: list[asyncio.Task[None]] = []
         ticks = 0
         try:
             while True:
@@ -157,13 +159,19 @@ class Quorum:
                     return next(task for task in asking if task in done).result()
                 ticks += 1
                 if ticks == _TICKS_TO_HEDGE:
-                    others = (member for member in self._members if member is not self.member)
+                    others = (member for member in self._members if member is not first)
                     asking += [asyncio.create_task(self._keep_asking(member)) for member in others]
-                if ticks == _TICKS_TO_CUT_OFF:
+                    greeting = [asyncio.create_task(self._until_heard(member)) for member in self._members]
+                alone = 2 * sum(task.done() for task in greeting) <= len(self._members)
+                if ticks == _TICKS_TO_CUT_OFF or (ticks == _TICKS_TO_ALONE and alone):
                     self.disconnect()
         finally:
-            for task in asking:
+            for task in (*asking, *greeting):
                 task.cancel()
+
+    async def _until_heard(self, member: Member) -> None:
+        while await member.leads(self._read_timeout_s) is None:
+            await asyncio.sleep(self.tick_s)
 
     async def _keep_asking(self, member: Member) -> tuple[Member, Any]:
         while True:
@@ -176,7 +184,3 @@ class Quorum:
     def _announce(self) -> None:
         self._changed.set_result(None)
         self._changed = asyncio.get_running_loop().create_future()
-
-
-def _cut_off() -> Unavailable:
-    return Unavailable("this node cannot reach a majority of the replicas")

@@ -7,11 +7,12 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Protocol
 
 import aiohttp
+from aetcd import rpc
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of
@@ -19,6 +20,7 @@ from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers, Progress, answering
 from soundfix.cluster.quorum.membership import connect, find_majority
+from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
@@ -30,17 +32,27 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Log, Unavailable
+from soundfix.store.records import SeatName
 from soundfix.store.sqlite_log import SqliteLog
 
 _RETRY_S = 0.1
 _REFILL_RETRY_S = 1.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
+_PLACE_EVERY_S = 0.5
+# Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
+_PLACE_REST_S = 5.0
+
+# Gives the seats that the node's service holds, or None while it is not ready.
+Seats = Callable[[], list[SeatName] | None]
 
 _logger = logging.getLogger(__name__)
 
 
 class Backing(Protocol):
+    seats: Seats
+    """Set by the node, for each service that it runs."""
+
     @property
     def relay(self) -> Relay | None:
         """The way to pass records to other nodes, if there are any."""
@@ -70,6 +82,7 @@ class Embedded:
     waiting_for = "starting"
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
+        self.seats: Seats = lambda: None
         self._log = log
         self._folder = folder
 
@@ -109,7 +122,10 @@ class Replicated:
         peers: Peers,
     ) -> None:
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
+        self.seats: Seats = lambda: None
         self._settings = settings
+        self._disk = DiskTimer(node.dir)
+        self._own_member = members.get(node.name)
         self._name = node.name
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
@@ -155,7 +171,10 @@ class Replicated:
         archived = self._folder.archived
         joining = self._voter is not None and self._voter.joining
         needs_after = self._fetching or archived
-        return Progress(self._folder.origin, archived, needs_after, joining, self._folder.archive_bytes)
+        seats = self.seats() if self._voter is not None and not joining else None
+        burden = None if seats is None else Burden(self._disk.sync_s, seats)
+        size = self._folder.archive_bytes
+        return Progress(self._folder.origin, archived, needs_after, joining, size, burden)
 
     async def holding(self) -> Holding:
         if self._voter is None:
@@ -186,7 +205,11 @@ class Replicated:
             if self._folder.archived > await _first_head(log):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
             self._log.set_result(log)
-            await (self._keep_trimming(log) if self._voter else asyncio.Event().wait())
+            chores = (
+                (self._keep_trimming(log), self._keep_placing(log), self._disk.run()) if self._voter else ()
+            )
+            async with running(*chores):
+                await asyncio.Event().wait()
         finally:
             await log.close()
 
@@ -201,6 +224,25 @@ class Replicated:
             size = max(progress.archive_bytes for progress in live.values())
             await _trim(log, trimmer.trim_through(time.monotonic(), archived, needs_after, size))
             await asyncio.sleep(self._settings.log.keep_s / _TRIMS_PER_KEEP)
+
+    async def _keep_placing(self, log: EtcdLog) -> None:
+        """While this node's member leads etcd, looks for a replica that should do so instead."""
+        while True:
+            await asyncio.sleep(_PLACE_EVERY_S)
+            if log.connected and log.member is self._own_member and (own := self.progress().burden):
+                others = {
+                    name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden
+                }
+                if name := better_place(own, others):
+                    await self._hand_lead_to(name, log.member)
+                    await asyncio.sleep(_PLACE_REST_S)
+
+    async def _hand_lead_to(self, name: str, own: Member) -> None:
+        # A refusal means that the lead or the members have changed, and the next look will show how.
+        with contextlib.suppress(rpc.AioRpcError):
+            live = await find_majority([own], self._settings.log.election_timeout_s)
+            if live is not None and await live.hand_lead_to(name):
+                _logger.info("handed etcd's lead to %s", name)
 
     async def _live_peers(self) -> dict[str, Progress]:
         answers = await self._peers.progress(self._others)

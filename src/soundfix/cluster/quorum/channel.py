@@ -19,6 +19,7 @@ from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.etcd_member import raft_url
+from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.tasks import running
@@ -48,6 +49,8 @@ class Progress(msgspec.Struct, frozen=True):
     # Whether its etcd member is on its way from learner to voter.
     joining: bool
     archive_bytes: int
+    # None unless it is a replica that is ready.
+    burden: Burden | None = None
 
 
 class _Listed(msgspec.Struct):

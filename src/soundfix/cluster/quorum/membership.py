@@ -37,8 +37,8 @@ class Majority:
     timeout_s: float
 
     async def places(self) -> list[Place]:
-        # etcd 3.4 lists members from local state, which a linearizable read first brings up to date.
-        await self.via.read_origin(self.timeout_s)
+        # etcd 3.4 lists members from local state, so that is first brought up to date.
+        await self.via.catch_up(self.timeout_s)
         answer = await self.via.cluster.MemberList(rpc.MemberListRequest(), timeout=self.timeout_s)
         return [Place(m.ID, m.name, m.peerURLs[0], m.isLearner) for m in answer.members]
 
@@ -52,6 +52,15 @@ class Majority:
     async def committed(self) -> int:
         """Returns the index of the last Raft entry that is known to be committed."""
         return int((await self.via.maintenance.Status(rpc.StatusRequest(), timeout=self.timeout_s)).raftIndex)
+
+    async def hand_lead_to(self, name: str) -> bool:
+        """Returns whether there is such a voter. `via` must be the leader."""
+        for place in await self.places():
+            if place.name == name and not place.learner:
+                request = rpc.MoveLeaderRequest(targetID=place.id)
+                await self.via.maintenance.MoveLeader(request, timeout=self.timeout_s)
+                return True
+        return False
 
     async def promote(self, place: Place) -> None:
         await self.via.cluster.MemberPromote(rpc.MemberPromoteRequest(ID=place.id), timeout=self.timeout_s)
@@ -71,7 +80,13 @@ async def find_majority(members: Sequence[Member], election_timeout_s: float) ->
     """Returns the majority behind the first of `members` that proves one."""
 
     async def ask(member: Member) -> Majority:
-        stored, _ = await member.read_origin(_SEARCH_TIMEOUT * election_timeout_s)
+        try:
+            stored, _ = await member.read_origin(_SEARCH_TIMEOUT * election_timeout_s)
+        except rpc.AioRpcError as error:
+            # etcd fails the reads that waited through an election, just when it has a majority again.
+            if "leader changed" not in (error.details() or ""):
+                raise
+            return await ask(member)
         origin = None if stored is None else Origin.decode(stored)
         return Majority(member, origin, _CHANGE_TIMEOUT * election_timeout_s)
 

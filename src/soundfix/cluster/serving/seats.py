@@ -23,13 +23,15 @@ from soundfix.store.state import NOBODY, Seat
 _LOOK_EVERY_S = 0.025
 # On a slow disk or link the holder's beats come less often, so patience grows with a write's time.
 _PATIENT_ROUND_TRIPS = 3
+# An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land.
+_LAST_WORD_S = 0.075
 _RESIGN_TIMEOUT_S = 0.25
 
 
 @dataclass(frozen=True, slots=True)
 class _Manners:
     patience_s: float
-    """The silence after which a holder is taken for gone."""
+    """The silence after which a holder is given its last word."""
     other_seat: SeatName
     deference_s: float
     """The head start that a node in the other seat gives the rest, so that the two jobs run apart."""
@@ -37,7 +39,7 @@ class _Manners:
     """For this long it also gives the seat up to a node that comes late. After that it has work to lose."""
 
 
-_MANNERS = {LEADER: _Manners(0.35, CALIBRATOR, 0.1, 0.0), CALIBRATOR: _Manners(3.0, LEADER, 3.0, 20.0)}
+_MANNERS = {LEADER: _Manners(0.2, CALIBRATOR, 0.1, 0.0), CALIBRATOR: _Manners(3.0, LEADER, 3.0, 20.0)}
 _logger = logging.getLogger(__name__)
 
 
@@ -91,7 +93,7 @@ class SeatKeeper:
             await self._until_due()
             claim = Claim(self._presence.name, self._name, self._seat.term, self._seat.pulse)
             try:
-                won = (await self._replica.commit(claim)).taken
+                won = await self._holder_stays_silent() and (await self._replica.commit(claim)).taken
             except Unavailable:
                 continue
             if won:
@@ -107,14 +109,25 @@ class SeatKeeper:
         due_since_s = time.monotonic()
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
-            now_s, seat = time.monotonic(), self._seat
+            now_s = time.monotonic()
             patience_s = manners.patience_s + _PATIENT_ROUND_TRIPS * presence.round_trip_s
-            vacant = seat.origin == NOBODY or seat.node == presence.name or now_s - self._heard_s > patience_s
+            vacant = self._is_vacant() or now_s - self._heard_s > patience_s
             if not (vacant and presence.current and presence.able[self._name]()):
                 due_since_s = now_s
                 continue
             if not self._is_better_elsewhere() or now_s - due_since_s > manners.deference_s:
                 return
+
+    async def _holder_stays_silent(self) -> bool:
+        if self._is_vacant():
+            return True
+        seen = self._seen
+        await self._replica.barrier()
+        await asyncio.sleep(_LAST_WORD_S)
+        return self._seen == seen
+
+    def _is_vacant(self) -> bool:
+        return self._seat.origin == NOBODY or self._seat.node == self._presence.name
 
     def _is_better_elsewhere(self) -> bool:
         busy = _MANNERS[self._name].other_seat in self._presence.holds

@@ -1,0 +1,73 @@
+"""Which replica should lead etcd. It is a matter of speed alone.
+
+Every write waits for the disk of etcd's leader. And if the node that makes the feed fails with it, the
+takeover can only begin once the election is over, so that the two stalls add up.
+"""
+
+import asyncio
+import os
+import statistics
+import time
+from collections import deque
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from soundfix.store.records import CALIBRATOR, LEADER, SeatName
+
+_PROBE_FILE = "disk-probe"
+_PROBE_EVERY_S = 0.5
+# Their median is moved by a slow spell of two seconds, and not by one slow write.
+_PROBES = 7
+# A disk is slow if it takes this many times as long as the best, and enough to matter to an acknowledgement.
+_SLOW_RATIO = 3.0
+_SLOW_S = 0.010
+# Stands for a write that was refused.
+_LONGEST_S = 60.0
+
+
+class Burden(msgspec.Struct, frozen=True):
+    """What speaks against a replica."""
+
+    sync_s: float
+    """How long its disk has lately taken to make a write durable."""
+    seats: list[SeatName]
+
+
+def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
+    """Returns the replica that should take over from the one that leads, if any."""
+    slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in (own, *others.values())))
+
+    def weight(burden: Burden) -> tuple[bool, ...]:
+        return burden.sync_s > slow_s, LEADER in burden.seats, CALIBRATOR in burden.seats
+
+    better = [name for name, other in others.items() if weight(other) < weight(own)]
+    return min(better, key=lambda name: (weight(others[name]), others[name].sync_s), default=None)
+
+
+class DiskTimer:
+    """Times a small durable write in a folder, again and again."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / _PROBE_FILE
+        self._times_s = deque([0.0], maxlen=_PROBES)
+
+    @property
+    def sync_s(self) -> float:
+        return statistics.median(self._times_s)
+
+    async def run(self) -> NoReturn:
+        while True:
+            self._times_s.append(await asyncio.to_thread(self._probe))
+            await asyncio.sleep(_PROBE_EVERY_S)
+
+    def _probe(self) -> float:
+        started_s = time.monotonic()
+        try:
+            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb", 0) as file:
+                file.write(b".")
+        except OSError:
+            return _LONGEST_S
+        return time.monotonic() - started_s
