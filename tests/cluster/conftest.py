@@ -1,0 +1,13 @@
+import pytest
+
+from tests.cluster.sites import Site
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = Site(tmp_path / "site")
+    yield site
+    for process in site.processes:
+        process.terminate()
+    for process in site.processes:
+        process.communicate()

@@ -1,0 +1,56 @@
+"""A site that an earlier release stored opens whole.
+
+The archive holds one node's data folder: 24 simulated arrays, calibrated and tied, killed just after it had
+acknowledged a report from the array `last`. Beside it is what that node had answered, and its tokens.
+"""
+
+import itertools
+import json
+import shutil
+import tarfile
+import urllib.request
+from pathlib import Path
+
+from tests.cluster.sites import LOOPBACK_ONLY, eventually
+
+
+def parsed(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def assert_kept(old, new):
+    """A later release may add fields."""
+    assert [{name: now[name] for name in then} for then, now in zip(old, new, strict=True)] == old
+
+
+def test_a_site_of_release_0_1_0_answers_as_it_did_and_goes_on(site):
+    site.up()
+    site.kill(site.nodes[0])
+    site.launcher.terminate()
+    site.launcher.wait()
+    shutil.rmtree(site.nodes[0]["dir"])
+    with tarfile.open(Path(__file__).with_name("site-0.1.0.tar.xz")) as stored:
+        stored.extractall(site.folder, filter="data")
+    given = json.loads((site.folder / "given.json").read_text())
+    site.up()
+    (node,), site.tokens = site.nodes, given["tokens"]
+
+    reports = parsed(site.call(node, "/v1/reports", "admin"))
+    assert reports.pop()["array"] == "last"
+    assert_kept(parsed(given["answers"].pop("/v1/reports")), reports)
+    for path, answer in given["answers"].items():
+        assert_kept(parsed(answer), parsed(site.call(node, path, "admin")))
+    assert len(json.loads(site.call(node, "/v1/ties", "admin"))["ties"]) == 8
+    headers = {"Authorization": f"Bearer {site.tokens['viewer']}"}
+    with LOOPBACK_ONLY.open(urllib.request.Request(node["url"] + "/v1/feed?after=0", None, headers)) as feed:
+        lines = (line.decode() for line in feed if b'"revision"' in line)
+        assert list(itertools.islice(lines, len(given["feed"]))) == given["feed"]
+
+    # The calibrator takes up the stored map: without the ties it has the same arrays, off the Earth.
+    def placed():
+        return [line for line in parsed(site.call(node, "/v1/calibration", "admin")) if "x" in line]
+
+    assert len(placed()) == 24 and all("lat" in line for line in placed())
+    site.call(node, "/v1/ties", "admin", b"array,lat,lon,accuracy_m\n", "PUT")
+    eventually(lambda: not any("lat" in line for line in placed()))
+    assert len(placed()) == 24
