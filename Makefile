@@ -3,7 +3,7 @@ BIN := .venv/bin
 SOURCES := $(shell find src -name '*.py')
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo install lint test lock
+.PHONY: bench demo install lint test lock
 
 demo: install
 	$(BIN)/soundfix demo
@@ -35,6 +35,17 @@ test: lint install
 	scripts/get-etcd
 	scripts/get-mosquitto
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile
+
+# PyOcto needs NumPy 1, and OpenSoundscape's dependencies include PyTorch, so the peers stay out of .venv.
+.tools/peers/installed: .venv/installed
+	$(PYTHON) -m venv .tools/peers/pyocto
+	.tools/peers/pyocto/bin/python -m pip install --quiet pyocto==0.2.2
+	$(BIN)/python -m pip install --quiet --upgrade --no-deps --target .tools/peers/others gtsam==4.3.0 opensoundscape==0.13.2
+	touch $@
+
+bench: install .tools/peers/installed
+	scripts/get-etcd
+	OPENBLAS_NUM_THREADS=1 PYTHONPATH=.tools/peers/others $(BIN)/python -m bench.tables --peer-python .tools/peers/pyocto/bin/python $(ARGS)
 
 lock:
 	uv pip compile pyproject.toml --all-extras --universal --python-version 3.11 --no-header --no-annotate --output-file requirements.lock

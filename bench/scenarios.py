@@ -60,16 +60,21 @@ def call(*command: object) -> str:
     return subprocess.check_output(words, cwd=REPOSITORY, env=ENVIRONMENT, text=True)
 
 
-def replay_and_score(world: Path, tied: bool) -> dict[str, float] | None:
-    result = world / ("tied" if tied else "untied")
-    ties = ["--ties", world / "ties.csv"] if tied else []
-    command = [*SOUNDFIX, "replay", world / "reports.jsonl", "--out", result, *ties]
+def timed_replay(reports: Path, result: Path, *options: object) -> dict[str, float] | None:
+    """Return the CPU time of all its processes and the memory of the largest, or None if it fails."""
+    command = [*SOUNDFIX, "replay", reports, "--out", result, *options]
     with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.DEVNULL) as replay:
         _, status, usage = os.wait4(replay.pid, 0)
-    if status:
+    cost = {"replay.cpu_s": usage.ru_utime + usage.ru_stime, "replay.memory_mb": usage.ru_maxrss / 1024}
+    return None if status else cost
+
+
+def replay_and_score(world: Path, tied: bool) -> dict[str, float] | None:
+    result = world / ("tied" if tied else "untied")
+    cost = timed_replay(world / "reports.jsonl", result, *(["--ties", world / "ties.csv"] if tied else []))
+    if cost is None:
         return None
     figures = json.loads(call(*SOUNDFIX, "score", world, result, "--json"))
-    cost = {"replay.cpu_s": usage.ru_utime + usage.ru_stime, "replay.memory_mb": usage.ru_maxrss / 1024}
     return {name: math.inf if value is None else value for name, value in figures.items()} | cost
 
 
@@ -102,9 +107,13 @@ def table(runs: list[Run]) -> str:
         if any(cells):
             binds = any(row.binds(scenario, runs[0].tied) for scenario in columns)
             rows.append([row.label, row.target if binds else "", *cells])
+    return markdown(rows)
+
+
+def markdown(rows: list[list[str]]) -> str:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    rows.insert(1, ["-" * width for width in widths])
-    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)
+    ruled = [rows[0], ["-" * width for width in widths], *rows[1:]]
+    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in ruled)
 
 
 def main() -> None:

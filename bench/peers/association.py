@@ -10,7 +10,8 @@ as it runs live, and again with every direction, level and label taken away.
 import argparse
 import subprocess
 import tempfile
-from dataclasses import replace
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -24,28 +25,38 @@ from soundfix.simulator.truth import World, load_world
 from soundfix.simulator.world import NO_EVENT
 
 # Tiles a side, tolerance in seconds, smallest node in metres, the fewest picks of an event, and how far its
-# search looks for them in metres. These were the best of some twenty; looser ones did not finish.
-SETTINGS = ((10, 0.02, 40, 7, 500), (10, 0.035, 40, 7, 500), (10, 0.05, 60, 8, 550), (5, 0.025, 60, 7, 500))
+# search looks for them in metres. Of some forty, these had the best recall, speed and share of ghosts.
+SETTINGS = ((10, 0.035, 30, 7, 600), (10, 0.03, 25, 7, 500), (5, 0.03, 25, 7, 550))
+PYOCTO_DURATION_S = 12.0  # of the world; it would take a quarter of an hour over ten minutes
 # A sound this near the end of the window has not been heard out.
 EDGE_S = 4.0
 
 
-def show(name: str, world: World, groups: list[list[int]], until_s: float, reports_per_s: float) -> None:
+@dataclass(frozen=True)
+class Outcome:
+    name: str
+    reports_per_s: float
+    recall: float
+    ghosts: float
+
+
+def judge(name: str, world: World, groups: list[list[int]], until_s: float, reports_per_s: float) -> Outcome:
     event_of = world.origins["event"].tolist()
     events = np.array([majority([event_of[row] for row in group]) for group in groups])
     counted = (world.num_direct() >= 3) & (world.events["time_s"] < until_s - EDGE_S)
     recall, ghosts = np.isin(np.flatnonzero(counted), events).mean(), np.mean(events == NO_EVENT)
-    print(f"{name:44} {reports_per_s:10,.0f} {recall:8.2%} {ghosts:8.2%}", flush=True)
+    return Outcome(name, reports_per_s, recall, ghosts)
 
 
-def run_product(name: str, world: World, calibration: Calibration) -> None:
+def run_product(name: str, world: World, calibration: Calibration) -> Outcome:
     proposals, cpu_s = stream(world, calibration, LocatorOptions())
     newest = {proposal.track: proposal.report_ids for proposal in proposals}
-    show(name, world, [ids for ids in newest.values() if ids], world.header.end, len(world.reports) / cpu_s)
+    groups = [ids for ids in newest.values() if ids]
+    return judge(name, world, groups, world.header.end, len(world.reports) / cpu_s)
 
 
-def run_pyocto(world: World, python: str, duration_s: float) -> None:
-    until_s = world.header.start + duration_s
+def run_pyocto(world: World, python: str) -> Iterator[Outcome]:
+    until_s = world.header.start + PYOCTO_DURATION_S
     rows = np.flatnonzero(world.origins["time_s"] < until_s)
     with tempfile.TemporaryDirectory() as scratch:
         source, target = Path(scratch, "in.npz"), Path(scratch, "out.npz")
@@ -64,24 +75,30 @@ def run_pyocto(world: World, python: str, duration_s: float) -> None:
                 rows[found["sound"] == each].tolist() for each in np.unique(found["sound"]) if each >= 0
             ]
             name = "PyOcto: {0} x {0} tiles, {1} s, {2} m, {3} picks".format(*setting)
-            show(name, world, groups, until_s, len(rows) / float(found["cpu_s"]))
+            yield judge(name, world, groups, until_s, len(rows) / float(found["cpu_s"]))
+
+
+def compare(world: World, peer_python: str) -> list[Outcome]:
+    """Print every outcome, and return the product's followed by PyOcto's."""
+    ours = run_product("soundfix, streaming", world, learned_calibration(world))
+    blind = world.reports[: len(world.reports) // 10].copy()
+    blind["reliability"], blind["doa"], blind["level_db"], blind["kind"] = 0, 0, np.nan, OTHER_KIND
+    header = msgspec.structs.replace(world.header, end=float(blind["received_s"][-1]))
+    times_only = replace(world, header=header, reports=blind, origins=world.origins[: len(blind)])
+    ours_blind = run_product("soundfix, streaming, times only", times_only, learned_calibration(world, blind))
+    theirs = list(run_pyocto(world, peer_python))
+    print(f"{'':44} {'reports/s':>10} {'recall':>8} {'ghosts':>8}")
+    for each in (ours, ours_blind, *theirs):
+        print(f"{each.name:44} {each.reports_per_s:10,.0f} {each.recall:8.2%} {each.ghosts:8.2%}")
+    return [ours, *theirs]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("world", type=Path)
     parser.add_argument("--peer-python", required=True)
-    parser.add_argument("--duration", type=float, default=12.0, help="seconds of the world to give PyOcto")
     arguments = parser.parse_args()
-    world = load_world(arguments.world)
-    print(f"{'':44} {'reports/s':>10} {'recall':>8} {'ghosts':>8}")
-    run_product("soundfix, streaming", world, learned_calibration(world))
-    blind = world.reports[: len(world.reports) // 10].copy()
-    blind["reliability"], blind["doa"], blind["level_db"], blind["kind"] = 0, 0, np.nan, OTHER_KIND
-    header = msgspec.structs.replace(world.header, end=float(blind["received_s"][-1]))
-    times_only = replace(world, header=header, reports=blind, origins=world.origins[: len(blind)])
-    run_product("soundfix, streaming, times only", times_only, learned_calibration(world, blind))
-    run_pyocto(world, arguments.peer_python, arguments.duration)
+    compare(load_world(arguments.world), arguments.peer_python)
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ from bench.geometry_problem import errors, spoiled, true_problem
 from soundfix.calibrate.solve.problem import Problem
 from soundfix.calibrate.solve.steps import refine
 from soundfix.calibrate.solve.uncertainty import assess
-from soundfix.simulator.truth import load_world
+from soundfix.simulator.truth import World, load_world
 
 NUM_SOUNDS = 5000
 CAUCHY_SIGMAS = 2.0  # the same weights as Student's t with 4 degrees of freedom
@@ -78,10 +78,8 @@ def with_values(problem: Problem, values: gtsam.Values) -> Problem:
     return replace(problem, poses=poses)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("world", type=Path)
-    world = load_world(parser.parse_args().world)
+def compare(world: World) -> tuple[float, float]:
+    """Print each one's figures. Return how many times as fast we are, without and with covariances."""
     truth = true_problem(world, NUM_SOUNDS)
     start = replace(spoiled(truth, bend_m=0.0), air=truth.air.copy())
     truth.air["wind_mps"] = world.events["wind_mps"].mean(axis=0)
@@ -103,6 +101,13 @@ def main() -> None:
     print(f"covariances: soundfix {ours_assess_s:.2f} s, GTSAM {peer_assess_s:.1f} s")
     both = (peer_s + peer_assess_s) / (ours_s + ours_assess_s)
     print(f"soundfix is {peer_s / ours_s:.1f} times as fast, and {both:.1f} times with covariances")
+    return peer_s / ours_s, both
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("world", type=Path)
+    compare(load_world(parser.parse_args().world))
 
 
 if __name__ == "__main__":

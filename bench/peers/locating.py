@@ -88,10 +88,8 @@ def run_soundfinder(world: World, groups: list[Ints], dimensions: int) -> tuple[
     return np.array(fixes), min(cpu_s)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("world", type=Path)
-    world = load_world(parser.parse_args().world)
+def compare(world: World) -> tuple[float, float]:
+    """Print each one's figures. Return how many times as fast and as accurate we are as the peer's best."""
     from_s, until_s = world.header.start, world.header.start + 2 * AIR_S
     calibration = with_air(world, learned_calibration(world), from_s, until_s)
     chosen = (world.num_direct() >= LEAST_REPORTS) & (world.events["time_s"] < until_s)
@@ -101,6 +99,7 @@ def main() -> None:
     groups, blind = np.split(rows, starts[1:-1]), world.reports[rows]
     blind["reliability"], blind["doa"] = 0, 0
     print(f"{len(groups)} sounds{'':24} {'events/s':>10} {'median m':>9} {'p95 m':>9}")
+    costs = {}
     for name, (fixes_m, cpu_s) in {
         "soundfix": run_product(world.reports[rows], starts, calibration),
         "soundfix, times only": run_product(blind, starts, calibration),
@@ -110,6 +109,15 @@ def main() -> None:
         error_m = np.nan_to_num(np.hypot(*(fixes_m - world.events["position_m"][chosen, :2]).T), nan=np.inf)
         median_m, p95_m = np.quantile(error_m, [0.5, 0.95])
         print(f"{name:35} {len(groups) / cpu_s:10,.0f} {median_m:9.2f} {p95_m:9.2f}")
+        costs[name] = np.array([cpu_s, median_m])
+    best = np.minimum(costs["soundfinder, in the plane"], costs["soundfinder, in space"])
+    return tuple(best / costs["soundfix"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("world", type=Path)
+    compare(load_world(parser.parse_args().world))
 
 
 if __name__ == "__main__":
