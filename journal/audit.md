@@ -45,6 +45,9 @@ the test uses a scripted member.
 - **gRPC.** Pings are slower than the server's limit, the size limit is lifted, and nothing forks.
 - **Feed, client, webhooks, pyproj.** No mismatch. The webhook library signs bytes as bytes, and the sign of the
   meridian convergence is right.
+- **Connectors.** Read again against EarthRanger's event serializer (it takes a caller's `id`, and drops unknown details),
+  ATAK's `DrawingEllipseImporter` (it halves both axes) and ChirpStack's `http.rs` (every kind of event goes to the one
+  address, with 5 s and no retry). No mismatch.
 - After the changes, `python -m bench.rejoin_soak` lost none of 14,343 records (seed 21, 25 rounds) and none of 10,975
   (seed 22, 15 rounds, five replicas).
 
@@ -58,4 +61,4 @@ the test uses a scripted member.
   uplink before it is durable. Every node subscribes, but a single node that crashes loses what it holds.
 - The feed gives its place in comments, which a standard SSE client ignores. One that began with no cursor, and is cut off
   before its first line, resumes from the present. soundfix's own client reads the comments.
-- The formats of EarthRanger, TAK and the radio servers were not checked again.
+- The Things Stack's envelope was not checked again.
