@@ -20,6 +20,7 @@ from soundfix.site.backfill import Backfill, Debts
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels
+from soundfix.site.outages import Outages
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
 from soundfix.site.regions import is_news
@@ -110,6 +111,7 @@ class Leader:
         self._arbiter.age()
         self.backfill.plan(heard_s, epoch)
         self._pen.degraded = {state.region for state in states if state.state == "degraded"}
+        self._pen.outages = Outages(epoch, unreachable)
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
         self._retract_unresolved(heard_s)

@@ -7,12 +7,14 @@ Which event a line is for is the arbiter's business.
 from collections.abc import Set
 
 from soundfix.locate.proposal import Proposal
+from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import Head, Revision
 from soundfix.site.labels import Labels
+from soundfix.site.outages import Outages
 from soundfix.site.published import Published
 
 PROMISE_S = 2.0
@@ -32,6 +34,7 @@ class Pen:
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
         """The names of the degraded regions."""
+        self.outages = Outages(Epoch(0, Calibration()), [])
         self.written: list[Revision] = []
 
     def advance(self, now_s: float) -> None:
@@ -51,8 +54,10 @@ class Pen:
             x_m, y_m, z_m = round(fix.x_m, 2), round(fix.y_m, 2), round(fix.z_m, 2)
             lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
             ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
-            was_located = old is not None and old.status == "located"
-            late = old.delayed if old and was_located else self.now_s - time_s > PROMISE_S
+            if old and old.status == "located":
+                late = old.delayed
+            else:
+                late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
             incident = old.incident if old and old.kind == kind else None
             incident = incident or self._published.incidents.find(frame.name, kind, time_s, x_m, y_m, ellipse)

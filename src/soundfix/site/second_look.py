@@ -12,6 +12,7 @@ from scipy.spatial import cKDTree
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
+from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
@@ -34,6 +35,7 @@ _CLOCK_SLACK_S = 4.0
 _SCAN_REPORTS = 10_000
 _GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
 _SOUNDS_A_PARCEL = 50
+_AS_LIVE = LocatorOptions()  # a late sound needs no more evidence than a prompt one
 
 Opener = Callable[[], History]
 
@@ -136,5 +138,5 @@ def _sounds_with(reports: Table, chosen: Mask, wanted: Mask, epoch: Epoch) -> li
     if not wanted.any():
         return []
     wanted_ids = set(reports["id"][wanted].tolist())
-    proposals = associate(reports.compress(chosen), epoch.calibration).proposals()
+    proposals = associate(reports.compress(chosen), epoch.calibration, options=_AS_LIVE).proposals()
     return [proposal for proposal in proposals if not wanted_ids.isdisjoint(proposal.report_ids)]
