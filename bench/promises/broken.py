@@ -15,6 +15,7 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper
 from soundfix.store.ledger import Ledger
+from soundfix.web.hub import Hub
 
 _WRITE_BEHIND_S = 1.0
 
@@ -67,11 +68,17 @@ def _read_stale() -> None:
     Replica.barrier = lambda self: asyncio.sleep(0)
 
 
+def _keep_streams() -> None:
+    """A node that is cut off leaves its streams open."""
+    Hub.cut_off = lambda self: None
+
+
 BREAKAGES = {
     "term-check": _break_term_check,
     "fence": _break_fence,
     "early-ack": _acknowledge_early,
     "stale-reads": _read_stale,
+    "open-streams": _keep_streams,
 }
 
 if __name__ == "__main__":

@@ -4,15 +4,17 @@ python -m bench.promises.check RECORD SITE
 """
 
 import argparse
+import itertools
 import sys
 from pathlib import Path
 
 import numpy as np
 
+from bench.promises import keeping, safety
+from bench.promises.bounds import bounds_of
 from bench.promises.record import Record
-from bench.promises.safety import RULES, secrets_in
 from bench.promises.site import Site
-from bench.promises.timing import STOPPAGES, Cost, Timing
+from bench.promises.timing import Cost, Timing
 from soundfix.simulator.scoring.targets import render
 
 _EXAMPLES = 3
@@ -20,26 +22,9 @@ _EXAMPLES = 3
 
 def find_breaches(record: Record, site: Site) -> dict[str, list[str]]:
     """Return the breaches of each rule of safety. The logs are those in the site's folder, and beside it."""
-    breaches = {rule.__name__: list(rule(record)) for rule in RULES}
+    breaches = {rule.__name__: list(rule(record)) for rule in (*safety.RULES, *keeping.RULES)}
     logs = [*site.folder.glob("*.log"), *record.folder.glob("*.log")]
-    return breaches | {"no_secret_is_logged": list(secrets_in(logs, list(site.tokens.values())))}
-
-
-def _bounds(timing: Timing) -> list[tuple[str, float, float]]:
-    """Each figure that has a promise, and the most that it may be."""
-    promised = [cost for cost in timing.costs if cost.fault.kind in STOPPAGES and not cost.fault.outage]
-    single = [cost for cost in promised if len(cost.fault.nodes) == 1]
-    restarts = [cost for cost in timing.costs if cost.fault.kind in ("kill", "power")]
-    misses = [share for name, share in timing.figures.items() if name.startswith("misses.")]
-    bounds = [("ellipse misses, worst of the shares, %", 100 * max(misses, default=1), 5)]
-    if promised:
-        late = sum(cost.num_late for cost in promised) / sum(cost.num_events for cost in promised)
-        bounds.append(("over 2 s from the third report, round crashes, pauses and cuts, %", 100 * late, 1))
-    if single:
-        bounds.append(("longest stall with one machine stopped, s", max(cost.stall_s for cost in single), 1))
-    if restarts:
-        bounds.append(("longest from restart to ready, s", max(cost.ready_s for cost in restarts), 10))
-    return bounds
+    return breaches | {"no_secret_is_logged": list(safety.secrets_in(logs, list(site.tokens.values())))}
 
 
 def _print_costs(costs: list[Cost], start_s: float) -> None:
@@ -51,6 +36,19 @@ def _print_costs(costs: list[Cost], start_s: float) -> None:
             f"{' '.join(cost.roles):<24}{cost.stall_s:7.2f}{cost.typical_stall_s:8.2f}{cost.ready_s:7.1f}"
             f"  {cost.num_late}/{cost.num_events}{', no majority' * fault.outage}"
         )
+    num_aimed = sum(bool({"etcd", "leader"} & {*cost.roles}) for cost in costs)
+    print(f"{num_aimed} of {len(costs)} faults hit etcd's leader or the leader's seat, which also locates\n")
+
+
+def _print_usage(record: Record, timing: Timing) -> None:
+    calm = timing.is_calm(np.array([usage.time_s for usage in record.usage]))
+    for node in record.run.nodes:
+        if own := [usage for usage in itertools.compress(record.usage, calm) if usage.node == node]:
+            kinds = sorted({kind for usage in own for kind in usage.cores})
+            cores = (f"{kind} {np.mean([usage.cores.get(kind, 0) for usage in own]):.2f}" for kind in kinds)
+            print(
+                f"{node} with no fault: {np.mean([u.busy for u in own]):.0%} busy; cores: {', '.join(cores)}"
+            )
 
 
 def report(folder: Path, site_folder: Path) -> int:
@@ -67,11 +65,12 @@ def report(folder: Path, site_folder: Path) -> int:
         print(f"{f'{len(found):,} BROKEN' if found else 'ok':>14}  {name.replace('_', ' ')}", flush=True)
         print("".join(f"{'':18}{breach}\n" for breach in found[:_EXAMPLES]), end="")
     timing = Timing(record)
-    bounds = _bounds(timing)
+    bounds = list(bounds_of(record, timing))
     for name, value, most in bounds:
         print(f"{'ok' if value <= most else 'MISSED':>14}  {name}: {value:.2f} (at most {most})")
     _print_costs(timing.costs, record.run.start_s)
-    acks_ms = 1000 * np.percentile(timing.acknowledgements_s(), [50, 99])
+    _print_usage(record, timing)
+    acks_ms = 1000 * np.percentile(timing.acknowledgements_s()[1], [50, 99])
     print(
         f"\nThe whole run, outages included. Acknowledgement p50 {acks_ms[0]:.0f} ms, p99 {acks_ms[1]:.0f} ms"
     )

@@ -78,6 +78,9 @@ class Machine:
         self._signal(signal.SIGKILL)
         self._pid_file.unlink(missing_ok=True)
 
+    def stop(self) -> None:
+        os.kill(self.pid, signal.SIGTERM)
+
     def pause(self) -> None:
         self._signal(signal.SIGSTOP)
 
@@ -140,6 +143,9 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
         return [step for name in victims for step in (Step(0, name, do), Step(lasts_s, name, undo))]
     if kind in _DISK_ACTIONS:
         return _crash(victims, kind, 0, DOWN_S)
+    if kind == "stop":
+        actions = ((0, "stop"), (DOWN_S - _DEAD_S, "kill"), (DOWN_S, "start"))
+        return [Step(at_s, name, action) for name in victims for at_s, action in actions]
     if kind == "alone":
         return script("pause", others, site)
     if not kind.startswith("lag-"):

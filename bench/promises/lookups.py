@@ -120,7 +120,8 @@ class Asker:
 def _digest(call: str, body: bytes) -> dict:
     if call == "calibration":
         first = body.partition(b"\n")[0]
-        return {"epoch": msgspec.json.decode(first)["epoch"] if first else 0, "crc": zlib.crc32(body)}
+        epoch = msgspec.json.decode(first)["epoch"] if first else 0
+        return {"epoch": epoch, "crc": zlib.crc32(body), "placed": body.count(b'"x":')}
     answer = msgspec.json.decode(body)
     if call == "history":
         return {"revisions": {line["event"]: line["revision"] for line in answer["events"]}}

@@ -27,6 +27,7 @@ import psutil
 import uvloop
 
 from bench.promises import check, record
+from bench.promises.bounds import MOST_MB
 from bench.promises.faults import Machine
 from bench.promises.followers import FAILURES, open_session
 from bench.promises.local import site_running
@@ -34,7 +35,6 @@ from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.site import Site
 
 _SURGE_S, _REST_S = 40.0, 20.0
-_MOST_MB = 2000
 _EXTRA_PEAKS = 4
 _TICK_S = 0.02
 _BIG_BATCH = 5000
@@ -167,7 +167,7 @@ def main() -> None:
             while not surge.done() or not sizes_mb:
                 sizes_mb.append(_largest_mb(machines))
                 time.sleep(0.5)
-            too_large |= max(sizes_mb) > _MOST_MB
+            too_large |= max(sizes_mb) > MOST_MB
             memory = f"largest process {sizes_mb[0]:.0f} MB, then at most {max(sizes_mb):.0f} MB"
             print(f"{name}: reports by answer {dict(surge.result())}; {memory}", flush=True)
         recording.result()

@@ -88,6 +88,37 @@ class Access(Struct):
     allowed: bool
 
 
+class History(Struct):
+    """Every page of a node's history, at the end."""
+
+    node: str
+    cursor: int
+    """The end of the feed before the first page was read."""
+    revisions: list[tuple[str, int]]
+
+
+class OldEpoch(Struct):
+    """An epoch as a node gave it at the end."""
+
+    node: str
+    epoch: int
+    crc: int
+    """0 if it gave none."""
+
+
+class Usage(Struct):
+    """One server over the last few seconds, by its own clock."""
+
+    node: str
+    time_s: float
+    busy: float
+    """The share of all its cores' time, whoever used it."""
+    log_mb: float
+    cores: dict[str, float]
+    """By kind of process."""
+    largest_mb: float
+
+
 class Stream(Struct):
     """One connection to the feed."""
 
@@ -122,6 +153,9 @@ LINES = {
     Holders: "holders",
     Fault: "faults",
     Access: "access",
+    History: "histories",
+    OldEpoch: "old-epochs",
+    Usage: "usage",
 }
 
 
@@ -141,10 +175,11 @@ class Record:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.run = msgspec.json.decode((folder / "run.json").read_bytes(), type=Run)
-        self.sends, self.lookups, self.readiness, self.holders, self.faults, self.access = (
-            read(folder, kind) for kind in LINES
-        )
-        self.faults.sort(key=lambda fault: fault.start_s)
+        self.sends, self.lookups = read(folder, Send), read(folder, Lookup)
+        self.readiness, self.holders = read(folder, Readiness), read(folder, Holders)
+        self.access, self.usage = read(folder, Access), read(folder, Usage)
+        self.histories, self.old_epochs = read(folder, History), read(folder, OldEpoch)
+        self.faults = sorted(read(folder, Fault), key=lambda fault: fault.start_s)
         paths = sorted(folder.glob("clients/*"), key=lambda path: int(path.stem))
         self.followers = [msgspec.msgpack.decode(path.read_bytes(), type=Follower) for path in paths]
         self.feeds = {path.stem: path.read_bytes().splitlines() for path in sorted(folder.glob("feeds/*"))}

@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import contextlib
 import csv
+import itertools
 import multiprocessing
 import subprocess
 import sys
@@ -15,20 +16,18 @@ from dataclasses import dataclass
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
-import aiohttp
 import msgspec
 import uvloop
 
-from bench.promises.followers import FAILURES, NOT_YET, Following, blocks_of, follow_all, open_session
+from bench.promises.ending import PROGRESS_S, Reader
+from bench.promises.followers import NOT_YET, Following, follow_all, open_session
 from bench.promises.gateway import Gateway
 from bench.promises.lookups import Asker
 from bench.promises.record import Follower, Run
 from bench.promises.site import Site
 
 _SETTLE_S = 10.0  # for the last sounds' final revisions
-_PROGRESS_S = 90.0  # what has not happened in this long, with no fault in force, is taken never to
 _CLIENTS_PER_PROCESS = 40
-_EPOCHS_FETCHED = 100
 _BOX_DEG = 0.01  # either side of a tie: about a kilometre
 
 
@@ -68,7 +67,7 @@ def record_run(site: Site, folder: Path, load: Load, start_s: float) -> None:
         run = Run(site.names, start_s, start_s + load.duration_s, last_cursor=0)
         uvloop.run(_record(site, folder, run, first, last_cursor))
         (folder / "run.json").write_bytes(msgspec.json.encode(run))
-        deadline_s = time.monotonic() + _PROGRESS_S
+        deadline_s = time.monotonic() + PROGRESS_S
         for process in processes:
             process.join(deadline_s - time.monotonic())
     finally:
@@ -92,73 +91,26 @@ def _cast(site: Site, folder: Path, num_clients: int) -> list[Follower]:
 
 async def _record(site: Site, folder: Path, run: Run, first: Follower, last_cursor: Synchronized) -> None:
     async with open_session() as session, asyncio.TaskGroup() as tasks:
-        asker = Asker(site, session, folder)
-        await _call(session, site, site.names[0], "PUT /v1/ties", (folder / "world/ties.csv").read_bytes())
+        asker, reader = Asker(site, session, folder), Reader(site, session, folder)
+        await reader.call(site.names[0], "PUT /v1/ties", (folder / "world/ties.csv").read_bytes())
         asking = tasks.create_task(asker.run())
         following = tasks.create_task(Following(first, site, asker.hear).run(last_cursor, folder))
         with contextlib.suppress(TimeoutError):  # the check names what was never acknowledged
-            async with asyncio.timeout(run.end_s - time.time() + _PROGRESS_S):
+            async with asyncio.timeout(run.end_s - time.time() + PROGRESS_S):
                 await Gateway(site, session, folder).play()
-        while asker.latest_sound_s < run.end_s - _SETTLE_S and time.time() < run.end_s + _PROGRESS_S:
+        while asker.latest_sound_s < run.end_s - _SETTLE_S and time.time() < run.end_s + PROGRESS_S:
             await asyncio.sleep(1)
         await asyncio.sleep(run.end_s + _SETTLE_S - time.time())
-        statuses = await asyncio.gather(*(_call(session, site, n, "GET /v1/status") for n in site.names))
-        ends = [int(msgspec.json.decode(status)["cursor"]) for status in statuses if status]
-        run.last_cursor = last_cursor.value = max(ends)
-        await asyncio.wait([following], timeout=_PROGRESS_S)
+        await asyncio.gather(*itertools.starmap(reader.save_history, (await reader.cursors()).items()))
+        ends = await reader.cursors()
+        run.last_cursor = last_cursor.value = max(ends.values())
+        await asyncio.wait([following], timeout=PROGRESS_S)
         following.cancel()
         asking.cancel()
-        alive = [name for name, status in zip(site.names, statuses, strict=True) if status]
-        await asyncio.gather(*(_save_node(session, site, name, folder, run.last_cursor) for name in alive))
-        await _save_calibrations(session, site, alive[0], folder)
-        if alive == site.names:
+        await asyncio.gather(*(reader.save_node(name, run.last_cursor) for name in ends))
+        await reader.save_calibrations(list(ends))
+        if list(ends) == site.names:
             await asker.try_tokens()
-
-
-async def _call(
-    session: aiohttp.ClientSession, site: Site, node: str, call: str, body: bytes | None = None
-) -> bytes:
-    """Return the answer of a node once it gives one, or nothing if it fails or never does."""
-    method, path = call.split()
-    deadline_s, url = time.monotonic() + _PROGRESS_S, site.urls[node] + path
-    while time.monotonic() < deadline_s:
-        with contextlib.suppress(*FAILURES):
-            async with (
-                asyncio.timeout(_PROGRESS_S),
-                session.request(method, url, data=body, headers=site.bearer("admin")) as answer,
-            ):
-                if answer.status not in (429, 503):
-                    return await answer.read() if answer.ok else b""
-        await asyncio.sleep(0.2)
-    return b""
-
-
-async def _save_node(session: aiohttp.ClientSession, site: Site, node: str, folder: Path, last: int) -> None:
-    (folder / f"reports/{node}.jsonl").write_bytes(await _call(session, site, node, "GET /v1/reports"))
-    texts, cursor, deadline_s = [], 0, time.monotonic() + _PROGRESS_S
-    while cursor < last and time.monotonic() < deadline_s:
-        url = f"{site.urls[node]}/v1/feed?after={cursor}"
-        with contextlib.suppress(*FAILURES):
-            async with asyncio.timeout(_PROGRESS_S), session.get(url, headers=site.bearer("viewer")) as feed:
-                async for blocks in blocks_of(feed):
-                    for block in blocks:
-                        if block.startswith(b"id: ") and (cursor := int(block.split()[1])) <= last:
-                            texts.append(block.partition(b"\ndata: ")[2] + b"\n")
-                        elif block.startswith(b": cursor "):
-                            cursor = int(block.split()[2])
-                    if cursor >= last:
-                        break
-    (folder / f"feeds/{node}.jsonl").write_bytes(b"".join(texts))
-
-
-async def _save_calibrations(session: aiohttp.ClientSession, site: Site, node: str, folder: Path) -> None:
-    """The scorer needs each frame's first epoch, and enough others to time the cold start."""
-    lines = msgspec.json.Decoder().decode_lines((folder / f"feeds/{node}.jsonl").read_bytes())
-    firsts = {line["frame"]: line["solved_epoch"] for line in lines[::-1] if "solved_epoch" in line}
-    last = max((line["epoch"] for line in lines), default=0)
-    with (folder / "result/calibration.jsonl").open("wb") as file:
-        for epoch in sorted({*range(1, last, 1 + last // _EPOCHS_FETCHED), *firsts.values(), last}):
-            file.write(await _call(session, site, node, f"GET /v1/calibration?epoch={epoch}"))
 
 
 def add_load_arguments(parser: argparse.ArgumentParser) -> None:

@@ -19,6 +19,7 @@ _WRAP_S = 60.0  # the same counters in events this far apart are different repor
 _NOTICE_S = 3.0  # for a fault to take hold, and for a node to find that it is cut off
 _ALWAYS = ("event", "revision", "epoch", "status", "published", "cursor")
 _POSITION = ("x", "y", "z", "ellipse")
+_LOCATED = ("solved_epoch", "reports", "delayed", "kind", "incident", "time", "frame", "region")
 
 Breaches = Iterator[str]
 
@@ -64,13 +65,15 @@ def answers_are_those_of_the_contract(record: Record) -> Breaches:
 def lines_have_their_fields(record: Record) -> Breaches:
     for line in record.lines:
         located = line.get("status") == "located"
-        needed = (*_ALWAYS, *_POSITION, "solved_epoch", "reports", "delayed") if located else _ALWAYS
+        needed = (*_ALWAYS, *_POSITION, *_LOCATED) if located else _ALWAYS
         if missing := [name for name in needed if line.get(name) is None]:
             yield f"line {line.get('cursor')} lacks {missing}"
         elif located and not 0 < line["solved_epoch"] <= line["epoch"]:
             yield f"line {line['cursor']} was solved in epoch {line['solved_epoch']} of {line['epoch']}"
         elif located and not 0 < line["ellipse"]["semi_minor_m"] <= line["ellipse"]["semi_major_m"]:
             yield f"line {line['cursor']} has the ellipse {line['ellipse']}"
+        elif line["status"] not in ("located", "delayed", "retracted"):
+            yield f"line {line['cursor']} has the status {line['status']}"
         elif line["status"] == "delayed" and line.keys() & {*_POSITION, "lat", "lon"}:
             yield f"line {line['cursor']} is delayed, but has a position"
 

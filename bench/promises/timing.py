@@ -10,14 +10,15 @@ import numpy as np
 from bench.promises.record import EXTRA_OFFERED, EXTRA_TAKEN, Fault, Record
 from bench.promises.safety import PROMPT_S, keys_in
 from soundfix.simulator.scoring.score import score_result
-from soundfix.simulator.scoring.waits import first_seen_s, third_report_s
+from soundfix.simulator.scoring.waits import first_seen_s, third_report_s, wait_figures
 from soundfix.simulator.world import load_world
 
 CRASHES = ("kill", "power", "empty", "old", "damaged")
-STOPPAGES = (*CRASHES, "pause", "cut", "deaf", "mute")
+STOPPAGES = (*CRASHES, "stop", "pause", "cut", "deaf", "mute")
 """The faults for which the stall and the waits are promised, so long as a majority is left."""
 _EARLY_S = 2.5  # a fault's effect is looked for from this long before it, as its time is not exact
 _AFTERMATH_S = 22.0
+_BACKLOG_S = 100.0  # from the start; until then the site works on the backlog, and the load is above the peak
 
 
 @dataclass(frozen=True)
@@ -46,11 +47,21 @@ class Timing:
         self.figures = score.figures
         self._third_s = third_report_s(world)
         self._wait_s = first_seen_s(world, score.feed, score.feed.located) - self._third_s
+        self.calm_figures = wait_figures(world, score.feed, self.is_calm(world.events["time_s"]))
+        """The waits of the sounds that no fault was near."""
         starts_s = [*(fault.start_s for fault in record.faults), record.run.end_s + _EARLY_S]
         self.costs = [
             self._cost(fault, min(next_s - _EARLY_S, fault.end_s + _AFTERMATH_S))
             for fault, next_s in zip(record.faults, starts_s[1:], strict=True)
         ]
+
+    def is_calm(self, times_s: np.ndarray) -> np.ndarray:
+        """By time: whether the load was the usual one, and every fault and its aftermath over."""
+        run = self._record.run
+        calm = (times_s > run.start_s + _BACKLOG_S) & (times_s < run.end_s - _EARLY_S)
+        for fault in self._record.faults:
+            calm &= (times_s < fault.start_s - 2 * _EARLY_S) | (times_s > fault.end_s + _AFTERMATH_S)
+        return calm
 
     def _write_locations(self) -> None:
         """Each event is timed at one client, so that the waits sample them all."""
@@ -91,14 +102,15 @@ class Timing:
             return since_s
         return next((c.time_s for c in changes if c.ready and c.time_s > since_s), math.inf)
 
-    def acknowledgements_s(self) -> np.ndarray:
-        """By batch: from its first sending to its first acknowledgement, by any node."""
+    def acknowledgements_s(self) -> tuple[np.ndarray, np.ndarray]:
+        """By batch: when it was first sent, and the wait for its first acknowledgement, by any node."""
         sent_s, taken_s = {}, {}
         for send in self._record.sends:
             sent_s[send.first] = min(send.start_s, sent_s.get(send.first, math.inf))
             if send.status == 200:
                 taken_s[send.first] = min(send.end_s, taken_s.get(send.first, math.inf))
-        return np.array([end_s - sent_s[first] for first, end_s in taken_s.items()])
+        starts_s = np.array([sent_s[first] for first in taken_s])
+        return starts_s, np.array(list(taken_s.values())) - starts_s
 
 
 def _longest_gap_s(seen_s: np.ndarray, since_s: float, until_s: float) -> float:

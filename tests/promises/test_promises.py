@@ -11,7 +11,7 @@ import sys
 import msgspec
 import pytest
 
-from bench.promises import safety
+from bench.promises import keeping, safety
 from bench.promises.check import find_breaches
 from bench.promises.local import record_locally, site_running
 from bench.promises.record import Record
@@ -152,6 +152,38 @@ def let_a_device_read(record):
     next(each for each in record.access if each.role == "device" and not each.allowed).status = 200
 
 
+def cite_a_report_that_nobody_sent(record):
+    located(record)[0]["reports"].append(["stranger", 1, 1])
+
+
+def merge_into_nothing(record):
+    record.lines[-1]["merged_into"] = "nothing"
+
+
+def leave_a_line_delayed(record):
+    record.lines.append({"event": "left", "status": "delayed", "published": 0, "cursor": "0"})
+
+
+def publish_by_a_wrong_clock(record):
+    record.lines[-1]["published"] += 300
+
+
+def forget_the_map(record):
+    answered(record, "calibration")[-1].answer["placed"] = 0
+
+
+def lose_an_old_epoch(record):
+    record.old_epochs[0].crc = 0
+
+
+def change_an_old_epoch(record):
+    record.old_epochs[0].crc ^= 1
+
+
+def lose_a_page_of_history(record):
+    del record.histories[-1].revisions[:100]
+
+
 PLANTED = {
     refuse_without_saying_when: safety.answers_are_those_of_the_contract,
     drop_an_ellipse: safety.lines_have_their_fields,
@@ -170,6 +202,14 @@ PLANTED = {
     change_an_epoch: safety.what_was_read_never_changes,
     keep_a_stream_open_in_a_minority: safety.a_minority_refuses_and_ends_its_streams,
     let_a_device_read: safety.tokens_do_only_what_their_role_may,
+    cite_a_report_that_nobody_sent: keeping.lines_name_real_reports_and_events,
+    merge_into_nothing: keeping.lines_name_real_reports_and_events,
+    leave_a_line_delayed: keeping.a_delayed_line_is_located_or_retracted,
+    publish_by_a_wrong_clock: keeping.a_wrong_clock_moves_no_line,
+    forget_the_map: keeping.the_map_is_kept,
+    lose_an_old_epoch: keeping.every_node_keeps_every_epoch,
+    change_an_old_epoch: keeping.every_node_keeps_every_epoch,
+    lose_a_page_of_history: keeping.history_is_the_feed_on_every_node,
 }
 
 
@@ -188,6 +228,7 @@ def test_a_report_that_is_lost_or_stored_twice_is_found(folder, tmp_path, copies
     (breach,) = safety.acknowledged_reports_are_stored_once(record)
     assert word in breach
     assert msgspec.json.decode(first)["array"] in breach
+    assert list(keeping.every_node_keeps_the_same_reports(record))
 
 
 def test_a_secret_in_a_log_is_found(tmp_path):
