@@ -60,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=600.0, help="seconds of sound")
     parser.add_argument("--arrays", type=int, help="in place of the scenario's own number")
+    parser.add_argument("--uneven", action="store_true", help="as in `soundfix simulate`")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=10)
     parser.add_argument("--area-clients", type=int, default=0, help="further ones, each on a 2 km square")
@@ -219,8 +220,8 @@ async def run_faults(cluster: Cluster, args: argparse.Namespace, start_s: float)
 
 async def supervise(
     cluster: Cluster, args: argparse.Namespace, start_s: float, world: Path
-) -> dict[str, str]:
-    """Upload the ties, cause the faults, and return the cores that each node kept busy."""
+) -> tuple[Counter, Counter]:
+    """Upload the ties, cause the faults, and return the CPU time used in all and in the last quarter."""
     await asyncio.sleep(start_s - time.time())
     if args.ties:
         await cluster.call("PUT", "/v1/ties", (world / "ties.csv").read_bytes())
@@ -231,19 +232,23 @@ async def supervise(
             cluster.cpu_s()
             await asyncio.sleep(1)
         used_s.append(cluster.cpu_s())
-    busy = cpu_facts(used_s[2] - used_s[0], used_s[2] - used_s[1], args.duration)
     try:
         await asyncio.wait_for(faults, args.down + SETTLE_S)
     except TimeoutError:
         print("A FAULTED NODE NEVER BECAME READY", file=sys.stderr)
-    return busy
+    return used_s[2] - used_s[0], used_s[2] - used_s[1]
+
+
+def cores_busy(used_s: Counter, duration_s: float) -> dict[str, float]:
+    nodes = sorted({node for node, _ in used_s})
+    return {node: sum(s for (name, _), s in used_s.items() if name == node) / duration_s for node in nodes}
 
 
 def cpu_facts(whole_s: Counter, late_s: Counter, duration_s: float) -> dict[str, str]:
     facts = {}
-    for node in sorted({node for node, _ in whole_s}):
+    for node, cores in cores_busy(whole_s, duration_s).items():
         roles = [role for name, role in whole_s if name == node]
-        facts[f"Cores busy on {node}"] = f"{sum(whole_s[node, role] for role in roles) / duration_s:.2f}"
+        facts[f"Cores busy on {node}"] = f"{cores:.2f}"
         late = {role: late_s[node, role] / (LATE_SHARE * duration_s) for role in roles}
         facts[f"  in the last quarter, {node}"] = ", ".join(f"{role} {n:.2f}" for role, n in late.items())
     return facts
@@ -299,14 +304,9 @@ def late_facts(world: World, score: Score, area_times_s: np.ndarray) -> dict[str
     return facts
 
 
-def feed_facts(viewers: list[Viewer], since_s: float, until_s: float) -> dict[str, object]:
-    gaps_s = [
-        np.diff([s for s in viewer.seen_s if since_s <= s <= until_s]).max(initial=0) for viewer in viewers
-    ]
-    return {
-        "Clients whose feed differs": sum(viewer.checksums != viewers[0].checksums for viewer in viewers),
-        "Longest silence at any client": f"{max(gaps_s) * 1000:.0f} ms",
-    }
+def longest_silence_s(viewers: list[Viewer], since_s: float, until_s: float) -> float:
+    seen_s = ([s for s in viewer.seen_s if since_s <= s <= until_s] for viewer in viewers)
+    return max(float(np.diff(times_s).max(initial=0)) for times_s in seen_s)
 
 
 def grouped(count: int, size: int) -> list[range]:
@@ -317,6 +317,7 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
     cluster = Cluster(folder, args.nodes, stack)
     world_dir, start_s = folder / "world", time.time() + LEAD_S
     sizes = [f"--duration={args.duration}", *([f"--arrays={args.arrays}"] if args.arrays else [])]
+    sizes += ["--uneven"] * args.uneven
     command = [*SOUNDFIX, "simulate", args.scenario, f"--seed={args.seed}", f"--start={start_s}", *sizes]
     player = subprocess.Popen(
         [*command, "--out", world_dir, "--to", *cluster.urls],
@@ -332,7 +333,7 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
     with ProcessPoolExecutor(len(groups) + len(areas), multiprocessing.get_context("spawn")) as pool:
         jobs = [pool.submit(run_viewers, group, *following) for group in groups]
         area_jobs = [pool.submit(run_area_viewers, group, *following) for group in areas]
-        busy = asyncio.run(supervise(cluster, args, start_s, world_dir))
+        whole_s, late_s = asyncio.run(supervise(cluster, args, start_s, world_dir))
         viewers = [viewer for job in jobs for viewer in job.result()]
         area_times_s = np.concatenate([np.zeros((0, 2)), *(job.result() for job in area_jobs)])
     sends = json.loads(player.communicate(timeout=START_TIMEOUT_S)[0])
@@ -348,6 +349,7 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
         report_hashes((world_dir / "reports.jsonl").read_bytes()),
         report_hashes(stored_text.result()),
     )
+    silence_s = longest_silence_s(viewers, start_s + figures["cold_start_s"], start_s + args.duration)
     facts = {
         "Reports acknowledged": f"{sends['reports']:,.0f}, {sends['rejected']:.0f} refused",
         "  lost": len(np.setdiff1d(sent, stored)),
@@ -357,14 +359,22 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
         )
         + " ms",
         "The player's own lag, p99": f"{sends['send_lag_p99_s'] * 1000:.1f} ms",
-        **feed_facts(viewers, start_s + figures["cold_start_s"], start_s + args.duration),
+        "Clients whose feed differs": sum(viewer.checksums != viewers[0].checksums for viewer in viewers),
+        "Longest silence at any client": f"{silence_s * 1000:.0f} ms",
         "Ready again after a fault": ", ".join(f"{taken_s:.1f} s" for taken_s in cluster.restarts_s) or "-",
-        **busy,
+        **cpu_facts(whole_s, late_s, args.duration),
         "Largest processes": ", ".join(f"{role} {mb} MB" for role, mb in cluster.peak_memory_mb.items()),
         **late,
     }
     print("\n".join(f"{label:<36}{value}" for label, value in facts.items()))
-    (folder / "figures.json").write_text(json.dumps({"score": figures, "sends": sends, "facts": facts}))
+    numbers = {
+        "longest_silence_s": silence_s,
+        "restarts_s": cluster.restarts_s,
+        "cores_busy": cores_busy(whole_s, args.duration),
+    }
+    (folder / "figures.json").write_text(
+        json.dumps({"score": figures, "sends": sends, "facts": facts, **numbers})
+    )
 
 
 def main() -> None:

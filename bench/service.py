@@ -1,6 +1,6 @@
 """The service's own share of the wait, its stalls and its CPU, on a site that is already calibrated.
 
-    python -m bench.service fernmoor --duration 60
+    python -m bench.service fernmoor --duration 60 --clients 200
     python -m bench.service fernmoor --duration 120 --fault kill --variant cold
     python -m bench.service park --duration 40 --gather-ms 5
 
@@ -15,6 +15,7 @@ import dataclasses
 import gc
 import itertools
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -22,6 +23,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import aiohttp
@@ -30,7 +32,8 @@ import numpy as np
 import psutil
 import uvloop
 
-from bench.live import Cluster
+from bench.crowd import follow_crowd
+from bench.live import AREA_M, Cluster
 from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
@@ -52,6 +55,8 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, default=60.0)
     parser.add_argument("--lead", type=float, default=25.0, help="seconds allowed for starting")
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--clients", type=int, default=0, help="of the whole feed; not with --fault")
+    parser.add_argument("--area-clients", type=int, default=0, help="each on a 2 km square")
     parser.add_argument("--cores", type=int, help="confine each node to this many of its own")
     parser.add_argument("--gather-ms", type=float, default=1.0, help="reports due this close share a request")
     parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS.name}")
@@ -191,6 +196,12 @@ class Run:
             rows = (line.rsplit(" ", 1) for line in (await answer.text()).splitlines() if line[0] != "#")
             return {name.removeprefix("soundfix_"): float(value) for name, value in rows}
 
+    async def received(self, node):
+        """Return when each stored report was stamped, which is as its record was made."""
+        async with self.session.get(f"{node['url']}/v1/reports") as answer:
+            reports = map(msgspec.json.decode, (await answer.read()).splitlines())
+            return {(each["array"], each["boot"], each["seq"]): each["received"] for each in reports}
+
     async def until_ready(self, node):
         while True:
             with contextlib.suppress(aiohttp.ClientError):
@@ -218,27 +229,32 @@ def quantiles_ms(values_s):
     return "p50 {:.1f}  p99 {:.1f}  worst {:.0f} ms".format(*np.quantile(values_s, [0.5, 0.99, 1]) * 1000)
 
 
-def print_waits(run, due_of, span_s):
-    print(
-        "ack",
-        quantiles_ms([wait_s for due_s, wait_s in run.acks if span_s[0] < due_s < span_s[1]]),
-        dict(run.statuses),
-    )
-    waits_s, own_s = {True: [], False: []}, []
+def crowd_queries(world, arguments):
+    calibration, rng = true_calibration(world), np.random.default_rng(arguments.seed)
+    middles_m = rng.choice(calibration.placements["position_m"][:, :2], arguments.area_clients)
+    boxes = (",".join(map(str, (*middle_m - AREA_M / 2, *middle_m + AREA_M / 2))) for middle_m in middles_m)
+    return [{}] * arguments.clients + [{"bbox": box, "frame": "f1"} for box in boxes]
+
+
+def print_waits(run, due_of, received_of, crowd, span_s):
+    """A line's wait is counted from its newest report, and for each client that got it."""
+    acks_s = [wait_s for due_s, wait_s in run.acks if span_s[0] < due_s < span_s[1]]
+    print(f"{'acknowledgement':<34}", quantiles_ms(acks_s), dict(run.statuses))
+    steps_s, own = {}, []
     for text, came_s in run.lines.items():
         line = json.loads(text[6:])
         if span_s[0] < came_s < span_s[1] and line["status"] == "located":
-            own_s.append(came_s - line["published"])
-            waits_s[line["revision"] == 1].append(
-                came_s - max(due_of[tuple(report)] for report in line["reports"])
-            )
+            newest = max(map(tuple, line["reports"]), key=received_of.get)
+            steps_s[int(line["cursor"])] = (due_of[newest], received_of[newest], line["published"])
+            own.append((int(line["cursor"]), came_s))
+    deliveries = zip(*(column.tolist() for column in crowd), strict=True) if len(crowd[0]) else own
+    times_s = np.array([(*steps_s[cursor], came_s) for cursor, came_s in deliveries if cursor in steps_s])
     print(
-        "newest report to client: first revisions",
-        quantiles_ms(waits_s[True]),
-        "| later",
-        quantiles_ms(waits_s[False]),
+        f"{'newest report to client':<34}", quantiles_ms(times_s[:, 3] - times_s[:, 0]), f"{len(own)} lines"
     )
-    print("published to client", quantiles_ms(own_s), f"| {len(own_s)} lines")
+    parts = ("request and batching", "log and locating", "commit and delivery")
+    for part, waits_s in zip(parts, np.diff(times_s).T, strict=True):
+        print(f"  {part:<32}", quantiles_ms(waits_s))
     came_s = np.sort(list(run.lines.values()))
     gaps_s, ends_s = np.diff(came_s), came_s[1:]
     if run.faults_s:
@@ -248,7 +264,7 @@ def print_waits(run, due_of, span_s):
         print("stalls", stalls_s, "s; back until ready", run.restarts_s, "s")
 
 
-async def measure(site, arguments, requests, due_of, start_s):
+async def measure(site, arguments, requests, due_of, start_s, crowd):
     headers = {"Authorization": f"Bearer {site.token}"}
     connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout()
     async with aiohttp.ClientSession(headers=headers, connector=connector, timeout=timeout) as session:
@@ -268,16 +284,17 @@ async def measure(site, arguments, requests, due_of, start_s):
             {key: (child, sum(child.cpu_times()[:2])) for key, child in site.processes()},
         )
         await playing
+        taken_s = time.time() - since_s
+        used_s = {key: sum(child.cpu_times()[:2]) - cpu_s for key, (child, cpu_s) in before.items()}
         for follower in followers:
             follower.cancel()
-        print_waits(run, due_of, span_s)
+        print_waits(run, due_of, await run.received(site.nodes[0]), await asyncio.wrap_future(crowd), span_s)
         for node in site.nodes:
             found = await run.metrics(node)
             costs = [
-                f"{job} {(sum(child.cpu_times()[:2]) - cpu_s) / (time.time() - since_s):.0%} "
-                f"{child.memory_info().rss >> 20} MB"
-                for (name, job), (child, cpu_s) in before.items()
-                if name == node["name"] and child.is_running()
+                f"{job} {used_s[name, job] / taken_s:.0%} {child.memory_info().rss >> 20} MB"
+                for (name, job), (child, _) in before.items()
+                if name == node["name"]
             ]
             means = [
                 f"{part} {1000 * found[f'{part}_seconds_sum'] / count:.1f}"
@@ -302,8 +319,11 @@ def main():
         for node in site.nodes:
             site.start(node)
         requests, due_of = make_requests(world, start_s - world.header.start, arguments.gather_ms / 1000)
+        pool = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+        urls, span_s = [node["url"] for node in site.nodes], (start_s, start_s + arguments.duration)
+        crowd = pool.submit(follow_crowd, urls, site.token, crowd_queries(world, arguments), span_s)
         gc.freeze()
-        uvloop.run(measure(site, arguments, requests, due_of, start_s))
+        uvloop.run(measure(site, arguments, requests, due_of, start_s, crowd))
 
 
 if __name__ == "__main__":
