@@ -6,6 +6,10 @@ fixed-MS  The same on a timer: a record is cut every MS milliseconds, whenever i
 pool-A-B  The relay with other gaps: A milliseconds between a node's records, and B between entries.
 cold      No hot standby: a core starts only once its node has won the leader's seat.
 warm      A standby's process is up and compiled, but reads no reports until it has won.
+home      A node talks to its own etcd member, and not to etcd's leader.
+patient   Lines wait for the gap between entries, as reports do.
+
+Several may be joined by `+`.
 """
 
 import asyncio
@@ -19,7 +23,9 @@ from soundfix.cluster import node, service
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import start_process
 from soundfix.cluster.serving import intake
+from soundfix.cluster.serving.bundler import Bundler
 from soundfix.cluster.serving.relay import Relay
+from soundfix.store.etcd_quorum import Quorum
 
 
 def batch_on_a_timer(period_s):
@@ -63,8 +69,8 @@ def hold_back_until_leading(step):
     CoreRole.lead, CoreRole.able = lead_once_started, lambda role: role.has_run
 
 
-if __name__ == "__main__":
-    match sys.argv.pop(1).split("-"):
+def choose(variant):
+    match variant.split("-"):
         case ["fixed", period_ms]:
             batch_on_a_timer(float(period_ms) / 1000)
         case ["own", gap_ms]:
@@ -76,6 +82,16 @@ if __name__ == "__main__":
             hold_back_until_leading("run")
         case ["warm"]:
             hold_back_until_leading("_attend")
+        case ["home"]:
+            Quorum._find_leader = lambda quorum: asyncio.sleep(0, quorum._members[0])
+        case ["patient"]:
+            put = Bundler.put
+            Bundler.put = lambda *arguments, urgent=False: put(*arguments)
         case other:
             assert other == ["chosen"], __doc__
+
+
+if __name__ == "__main__":
+    for variant in sys.argv.pop(1).split("+"):
+        choose(variant)
     main()

@@ -1,5 +1,6 @@
 """The map page in headless Chromium. Each test also fails on a script error or an outside request."""
 
+import contextlib
 import csv
 import dataclasses
 import json
@@ -12,7 +13,8 @@ from playwright.sync_api import expect, sync_playwright
 
 from soundfix.model.calibration import Reason, State
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.web.scripted import DEADLINE_S, Node, region, wait_for
+from soundfix.web.siblings import ORIGINS
+from tests.web.scripted import DEADLINE_S, Node, Relay, region, wait_for
 
 CHROMIUM = os.environ.get("SOUNDFIX_CHROMIUM") or shutil.which("chromium") or shutil.which("chromium-browser")
 pytestmark = pytest.mark.skipif(
@@ -32,13 +34,13 @@ def browser():
 def visit(browser):
     contexts, faults = [], []
 
-    def open_page(url, fragment="token=viewer", **device):
+    def open_page(url, fragment="token=viewer", siblings=(), **device):
         contexts.append(browser.new_context(timezone_id="UTC", **device))
         page = contexts[-1].new_page()
         page.set_default_timeout(1000 * DEADLINE_S)
         page.on("pageerror", faults.append)
         page.on("console", lambda message: "Content Security" in message.text and faults.append(message.text))
-        own = (url, f"blob:{url}")
+        own = (url, f"blob:{url}", *siblings)
         page.on(
             "request", lambda r: ("viewer" in r.url or not r.url.startswith(own)) and faults.append(r.url)
         )
@@ -116,6 +118,40 @@ def test_the_page_says_when_its_feed_falls_silent_and_then_catches_up(node, rela
     relay.flowing.set()
     expect(rows(page)).to_have_count(1)
     expect(page.locator("#lost")).to_be_hidden()
+
+
+@pytest.fixture
+def two_ways(tmp_path):
+    """One node, listed both at a relay's address and at its own."""
+    with Node(tmp_path, node_urls=["http://127.0.0.1"] * 2) as node, contextlib.closing(Relay(node)) as relay:
+        node.app[ORIGINS][:] = relay.url, node.url
+        yield node, relay
+
+
+def test_the_page_goes_on_with_another_node_when_its_own_falls_silent(two_ways, visit):
+    node, relay = two_ways
+    page = visit(relay.url, siblings=[node.url])
+    expect(page.locator("#link")).to_have_text("Live")
+    relay.flowing.clear()
+    (shot,) = node.publish(node.line())
+    expect(rows(page)).to_have_count(1)
+    rows(page).click()
+    page.click("#verdicts [value=confirmed]")
+    expect(page.locator("#facts")).to_contain_text("Confirmed")
+    assert node.ask("GET", f"/v1/incidents/{shot.incident}").json["mark"]["verdict"] == "confirmed"
+    relay.flowing.set()
+
+
+def test_a_page_that_came_through_a_proxy_sends_its_token_nowhere_else(two_ways, visit):
+    node, relay = two_ways
+    node.app[ORIGINS][0] = node.url
+    page = visit(relay.url)
+    expect(page.locator("#link")).to_have_text("Live")
+    relay.flowing.clear()
+    node.publish(node.line())
+    expect(page.locator("#lost")).to_contain_text(" s old")
+    relay.flowing.set()
+    expect(rows(page)).to_have_count(1)
 
 
 def test_last_nights_gunshots_are_found_and_exported(node, visit):

@@ -46,7 +46,11 @@ def node(
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     make_app = functools.partial(
-        create_app, basemap_path=settings.http.basemap, brokers=settings.mqtt, tools=settings.alerts
+        create_app,
+        basemap_path=settings.http.basemap,
+        brokers=settings.mqtt,
+        tools=settings.alerts,
+        node_urls=[settings.http.url(each.host, each.port) for each in settings.nodes],
     )
     inherited = None if port_fd is None else socket.socket(fileno=port_fd)
     run_until_signalled(run_node(settings, replace(own, port=port or own.port), make_app, inherited))

@@ -14,6 +14,7 @@ from soundfix.connectors.assembly import Connectors
 from soundfix.web import admin, basemap, feed, health, history, ingest, radios
 from soundfix.web.calls import SERVICE, refusals, reply
 from soundfix.web.openapi import openapi
+from soundfix.web.siblings import ORIGINS, add_siblings
 
 CALLS = (
     *ingest.calls,
@@ -26,8 +27,8 @@ CALLS = (
 )
 _STATIC = Path(__file__).parent / "static"
 _CONTENT_SECURITY_POLICY = (
-    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; "
-    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 )
 
 
@@ -36,6 +37,7 @@ def create_app(
     basemap_path: Path | None = None,
     brokers: Sequence[MqttSettings] = (),
     tools: Sequence[AlertSettings] = (),
+    node_urls: Sequence[str] = (),
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
     app = web.Application(middlewares=[refusals])
@@ -48,6 +50,7 @@ def create_app(
     app[radios.UPLINKS] = connectors.uplinks
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
+    add_siblings(app, node_urls, [call.path for call in CALLS])
     app.router.add_get("/openapi.json", _get_openapi)
     app.router.add_get("/", _get_page)
     app.router.add_static("/static", _STATIC)
@@ -79,7 +82,9 @@ async def _get_page(request: web.Request) -> web.FileResponse:
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers["X-Content-Type-Options"] = "nosniff"
     if isinstance(response, web.FileResponse):
-        response.headers["Content-Security-Policy"] = _CONTENT_SECURITY_POLICY
+        response.headers["Content-Security-Policy"] = " ".join(
+            [_CONTENT_SECURITY_POLICY, *request.app[ORIGINS]]
+        )
         response.headers["Referrer-Policy"] = "no-referrer"
         response.headers["Cache-Control"] = "no-cache"
     else:

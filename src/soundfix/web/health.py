@@ -14,6 +14,7 @@ from soundfix.model.calibration import Calibration, State
 from soundfix.site.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
+from soundfix.web.siblings import ORIGINS
 
 
 class Ok(msgspec.Struct):
@@ -36,6 +37,8 @@ class Status(msgspec.Struct):
     hearing_range_m: float
     """Half the arrays at this range report a gunshot or a chainsaw, whichever carries less far."""
     nodes: list[NodeHealth]
+    urls: list[str]
+    """Those of all the nodes, as the settings give them, if there are several."""
 
 
 class Nodes(msgspec.Struct):
@@ -96,6 +99,7 @@ async def get_status(request: web.Request) -> web.Response:
         arrays=_count_states(epoch.calibration, service),
         hearing_range_m=round(float(epoch.calibration.noise.half_range_m[alert_kinds].min())),
         nodes=service.health(),
+        urls=request.app[ORIGINS],
     )
     return reply(status)
 

@@ -14,8 +14,8 @@ from collections.abc import Callable
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.archiver import Archiver
+from soundfix.cluster.serving.bundler import Bundler
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.outbox import Outbox
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
@@ -39,7 +39,7 @@ class Replica:
     def __init__(
         self,
         log: Log,
-        outbox: Outbox,
+        bundler: Bundler,
         relay: Relay | None,
         ledger: Ledger,
         archiver: Archiver,
@@ -51,7 +51,7 @@ class Replica:
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
-        self._outbox = outbox
+        self._bundler = bundler
         self._relay = relay
         self._reported_s = self._distrust_s = -math.inf
         self._metrics = metrics
@@ -59,7 +59,7 @@ class Replica:
         self._writers: dict[int, asyncio.Future[Outcome]] = {}
         self._advanced = asyncio.Event()
         if relay is not None:
-            relay.deliver = outbox.put
+            relay.deliver = bundler.put
 
     async def run(self) -> None:
         """Apply the log until cancelled. Raises `Trimmed` if the archive is too far behind it."""
@@ -77,7 +77,7 @@ class Replica:
 
     def close(self) -> None:
         """Give up the writes that are still on their way."""
-        self._outbox.close()
+        self._bundler.close()
         if self._relay is not None:
             self._relay.deliver = None
             self._relay.drop_link()
@@ -91,7 +91,7 @@ class Replica:
             async with asyncio.timeout(_TIMEOUT_S):
                 if not (isinstance(record, Reports) and await self._try_relay(data, applied)):
                     urgent = not isinstance(record, Reports | Beat)
-                    self._outbox.put(data, functools.partial(_fail, applied), urgent=urgent)
+                    self._bundler.put(data, functools.partial(_fail, applied), urgent=urgent)
                 return await applied
         except TimeoutError:
             raise Unavailable(f"a write did not come back from the log in {_TIMEOUT_S:.0f} s") from None

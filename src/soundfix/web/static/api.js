@@ -1,5 +1,5 @@
-// Calls to the node that served the page. The token travels only in a header, which is why the feed is
-// read with fetch: EventSource cannot send one.
+// Calls to the node that served the page, and to the site's next node whenever one fails. The token travels
+// only in a header, which is why the feed is read with fetch: EventSource cannot send one.
 
 const TOKEN_KEY = "soundfix-token";
 const KEEPALIVE_S = 1;
@@ -24,13 +24,34 @@ let clockOffsetS = 0;
 /** The time on the service's clock, which a phone's may be far from. */
 export const nowS = () => Date.now() / 1000 + clockOffsetS;
 
-export async function call(path, query = {}, options = {}) {
+// Where calls go. The first is in use. A page that came through a proxy knows only that way in.
+let bases = [""];
+const waiting = new Set();
+
+/** Turn to the next node if this one is still in use, and give up the calls that wait on it. */
+function leave(base) {
+  if (bases.length === 1 || bases[0] !== base) return;
+  bases.push(bases.shift());
+  for (const connection of waiting) connection.abort();
+}
+
+async function ask(path, options, connection) {
+  const base = bases[0];
+  const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
+  waiting.add(connection);
+  const response = await fetch(base + path, { ...options, headers, signal: connection.signal })
+    .finally(() => waiting.delete(connection))
+    .catch((error) => {
+      if (!connection.signal.aborted) leave(base);
+      throw error;
+    });
+  if (response.status === 503) leave(base);
+  return response;
+}
+
+export async function call(path, query = {}, options = {}, connection = new AbortController()) {
   const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
-  const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, {
-    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
-    ...options,
-    headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` },
-  });
+  const response = await ask(`v1/${path}?${new URLSearchParams(given)}`, options, connection);
   if (response.ok) return response;
   const failure = await response.json().catch(() => ({ error: response.statusText }));
   const refusal = new Refusal(response.status, failure.error);
@@ -38,13 +59,25 @@ export async function call(path, query = {}, options = {}) {
   throw refusal;
 }
 
-export const get = async (path, query) => (await call(path, query)).json();
-export const put = async (path, body) => (await call(path, {}, { method: "PUT", body })).json();
+async function exchange(path, query, options) {
+  const connection = new AbortController();
+  const timeout = setTimeout(() => connection.abort(), CALL_TIMEOUT_MS);
+  try {
+    return await (await call(path, query, options, connection)).json();
+  } finally {
+    clearTimeout(timeout);
+  }
+}
+
+export const get = (path, query) => exchange(path, query);
+export const put = (path, body) => exchange(path, {}, { method: "PUT", body });
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {
   const answer = await get("status");
   clockOffsetS = answer.now - Date.now() / 1000;
+  if (bases.length === 1 && answer.urls.includes(location.origin))
+    bases.push(...answer.urls.filter((url) => url !== location.origin).map((url) => `${url}/`));
   return answer;
 }
 
@@ -68,13 +101,16 @@ export class Feed {
   }
 
   async #run(kind, listener) {
+    let failures = 0;
     while (!this.#stopped) {
+      const base = bases[0];
       const connection = (this.#connection = new AbortController());
       let heardMs = performance.now();
       const watchdog = setInterval(() => performance.now() - heardMs > SILENCE_MS && connection.abort(), 250);
       try {
         const query = { after: this.after, kind, keepalive: KEEPALIVE_S };
-        const response = await call("feed", query, { signal: connection.signal });
+        const response = await call("feed", query, {}, connection);
+        failures = 0;
         listener.connected();
         for await (const events of batches(response)) {
           [this.live, this.wasLive, this.heardS, heardMs] = [true, true, nowS(), performance.now()];
@@ -86,7 +122,8 @@ export class Feed {
       clearInterval(watchdog);
       connection.abort();
       this.live = false;
-      await sleep(RETRY_MS);
+      if (!this.#stopped) leave(base);
+      if (++failures >= bases.length) await sleep(RETRY_MS);
     }
   }
 

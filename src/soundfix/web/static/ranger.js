@@ -191,11 +191,7 @@ export class Ranger {
   async #export() {
     const format = byId("export").value;
     byId("export").value = "";
-    const response = await call(
-      "incidents",
-      { ...timesOf(this.#span), kind: this.kinds, format },
-      { signal: null },
-    );
+    const response = await call("incidents", { ...timesOf(this.#span), kind: this.kinds, format });
     const link = element("a", "");
     Object.assign(link, {
       href: URL.createObjectURL(await response.blob()),

@@ -18,7 +18,7 @@ GAP_S = 0.010
 OnFailure = Callable[[Unavailable], None]
 
 
-class Outbox:
+class Bundler:
     """Appends. Whether a record landed is learnt from following the log, and not from here."""
 
     def __init__(self, log: Log, gap_s: float) -> None:
