@@ -41,7 +41,7 @@ from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.state import Changes, State
 
-VARIANTS = Path(__file__).parent / "alternatives" / "node_variant.py"
+VARIANTS = "bench.alternatives.node_variant"
 WARM_UP_S = 5.0  # of the run, left out of the figures
 FAULT_EVERY_S, DOWN_S = 15.0, 3.0
 RESEND_S = 0.3
@@ -59,7 +59,7 @@ def parse_arguments():
     parser.add_argument("--area-clients", type=int, default=0, help="each on a 2 km square")
     parser.add_argument("--cores", type=int, help="confine each node to this many of its own")
     parser.add_argument("--gather-ms", type=float, default=1.0, help="reports due this close share a request")
-    parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS.name}")
+    parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS}")
     parser.add_argument("--fault", choices=("kill", "pause"))
     parser.add_argument("--disturb", choices=("history", "backlog"), help="done without rest on one node")
     parser.add_argument("--keep", type=Path, help="keep the site in this new folder")
@@ -115,7 +115,13 @@ class Site:
         return process
 
     def start(self, node):
-        command = [sys.executable, VARIANTS, self._variant, *node["command"][node["command"].index("node") :]]
+        command = [
+            sys.executable,
+            "-m",
+            VARIANTS,
+            self._variant,
+            *node["command"][node["command"].index("node") :],
+        ]
         if self._cores:
             last = os.cpu_count() - 1 - self._cores * self.nodes.index(node)
             command = ["taskset", "--cpu-list", f"{last - self._cores + 1}-{last}", *command]
@@ -213,7 +219,9 @@ class Run:
     async def break_leaders(self, fault, until_s):
         while time.time() + FAULT_EVERY_S + 2 * DOWN_S < until_s:
             await asyncio.sleep(FAULT_EVERY_S - DOWN_S)
-            node = next(iter([node for node in self.site.nodes if (await self.metrics(node))["leading"]]))
+            node = None
+            while node is None:
+                node = next(iter([n for n in self.site.nodes if (await self.metrics(n))["leading"]]), None)
             self.faults_s.append(time.time())
             os.killpg(node["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
             try:

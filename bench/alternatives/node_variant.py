@@ -8,6 +8,8 @@ cold      No hot standby: a core starts only once its node has won the leader's 
 warm      A standby's process is up and compiled, but reads no reports until it has won.
 home      A node talks to its own etcd member, and not to etcd's leader.
 patient   Lines wait for the gap between entries, as reports do.
+beside    Locating beside the durable write: see beside_the_write.py.
+two       Two live locators: see two_leaders.py.
 
 Several may be joined by `+`.
 """
@@ -18,6 +20,7 @@ import dataclasses
 import sys
 import time
 
+from bench.alternatives import beside_the_write, two_leaders
 from soundfix.cli.main import main
 from soundfix.cluster import node, service
 from soundfix.cluster.roles.core import CoreRole
@@ -87,6 +90,10 @@ def choose(variant):
         case ["patient"]:
             put = Bundler.put
             Bundler.put = lambda *arguments, urgent=False: put(*arguments)
+        case ["beside"]:
+            beside_the_write.install()
+        case ["two"]:
+            two_leaders.install()
         case other:
             assert other == ["chosen"], __doc__
 
