@@ -61,6 +61,7 @@ def parse_arguments():
     parser.add_argument("--gather-ms", type=float, default=1.0, help="reports due this close share a request")
     parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS}")
     parser.add_argument("--fault", choices=("kill", "pause"))
+    parser.add_argument("--slow-disk-ms", type=int, help="added to each sync on n1; needs strace")
     parser.add_argument("--disturb", choices=("history", "backlog"), help="done without rest on one node")
     parser.add_argument("--keep", type=Path, help="keep the site in this new folder")
     return parser.parse_args()
@@ -103,6 +104,7 @@ class Site:
 
     def __init__(self, folder, arguments, stack):
         self._stack, self._variant, self._cores = stack, arguments.variant, arguments.cores
+        self._slow_ms = arguments.slow_disk_ms
         with contextlib.ExitStack() as laying_out:
             cluster = Cluster(folder, arguments.nodes, laying_out)
         self.nodes, self.token = cluster.nodes, cluster.tokens["admin"]
@@ -125,6 +127,18 @@ class Site:
         if self._cores:
             last = os.cpu_count() - 1 - self._cores * self.nodes.index(node)
             command = ["taskset", "--cpu-list", f"{last - self._cores + 1}-{last}", *command]
+        if self._slow_ms and node["name"] == "n1":
+            delay = f"--inject=fsync,fdatasync:delay_exit={self._slow_ms}ms"
+            command = [
+                "strace",
+                "-DDD",
+                "-f",
+                "--seccomp-bpf",
+                "-o/dev/null",
+                "--trace=fsync,fdatasync",
+                delay,
+                *command,
+            ]
         node["pid"] = self._start(command).pid
 
     def processes(self):

@@ -85,7 +85,7 @@ class Guesser:
                 self.guess(other)
 
     def guard(self):
-        """Return the first step of a `Feed`: the guesses that the core has been told, and none has checked."""
+        """Return the first step of a `Feed`: what the core has been told that is not checked yet."""
         told = [key for _, rows in self.flying for key in keys_of(rows) if key[0] < self.role._sent_id]
         return msgspec.msgpack.encode([self.ledger.state.next_report_id, len(told), checksum(told)])
 

@@ -7,6 +7,7 @@ pool-A-B  The relay with other gaps: A milliseconds between a node's records, an
 cold      No hot standby: a core starts only once its node has won the leader's seat.
 warm      A standby's process is up and compiled, but reads no reports until it has won.
 home      A node talks to its own etcd member, and not to etcd's leader.
+stay      etcd's lead is put on n1, and left there.
 patient   Lines wait for the gap between entries, as reports do.
 beside    Locating beside the durable write: see beside_the_write.py.
 two       Two live locators: see two_leaders.py.
@@ -23,6 +24,7 @@ import time
 from bench.alternatives import beside_the_write, two_leaders
 from soundfix.cli.main import main
 from soundfix.cluster import node, service
+from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import start_process
 from soundfix.cluster.serving import intake
@@ -87,6 +89,8 @@ def choose(variant):
             hold_back_until_leading("_attend")
         case ["home"]:
             Quorum._find_leader = lambda quorum: asyncio.sleep(0, quorum._members[0])
+        case ["stay"]:
+            backing.better_place = lambda own, others: "n1" if "n1" in others else None
         case ["patient"]:
             put = Bundler.put
             Bundler.put = lambda *arguments, urgent=False: put(*arguments)

@@ -1,7 +1,7 @@
 """Two live locators: the first two nodes both write lines, and the ledger takes whichever come first.
 
 There is no silence to wait for. A core whose lines were dropped has numbered events that do not exist, so it
-reads the feed's end again and goes on from there. A run of batches counts only if no other lines came between.
+reads the feed's end again and goes on from there. A run of batches counts only if no others came between.
 """
 
 import asyncio

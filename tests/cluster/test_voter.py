@@ -13,6 +13,7 @@ from soundfix.cluster import recovery
 from soundfix.cluster.files.origin import declare_origin
 from soundfix.cluster.quorum.etcd_wal import read_end
 from soundfix.cluster.quorum.membership import Majority
+from soundfix.cluster.quorum.placing import DiskTimer
 from soundfix.cluster.quorum.rejoin import Start
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
@@ -152,6 +153,26 @@ def test_a_disk_can_be_lost_while_another_replica_is_half_replaced(check, monkey
             await cluster.kill(*cluster.names)
         {"empty": shutil.rmtree, "damaged": damage}[disk](cluster.folder("n2"))
         await cluster.start(*cluster.names)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+def test_etcds_lead_leaves_a_slow_disk_and_then_the_leaders_seat(check, monkeypatch):
+    async def until_led_by(cluster, name):
+        while await cluster.leader() != name:
+            await asyncio.sleep(0.05)
+
+    async def test(cluster):
+        slow, second, third = sorted(cluster.names, key=(await cluster.leader()).__ne__)
+        monkeypatch.setattr(
+            DiskTimer, "sync_s", property(lambda disk: 0.1 * (disk._path.parent.name == slow))
+        )
+        acknowledged = await write(cluster, slow, b"before")
+        cluster.backings[slow].seats = cluster.backings[second].seats = list
+        await until_led_by(cluster, second)
+        cluster.backings[second].seats, cluster.backings[third].seats = lambda: ["leader"], list
+        await until_led_by(cluster, third)
         await assert_kept(cluster, acknowledged)
 
     check(test)

@@ -66,8 +66,10 @@ class DiskTimer:
     def _probe(self) -> float:
         started_s = time.monotonic()
         try:
-            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb", 0) as file:
+            # It is overwritten in place, as etcd's log is, so that no metadata need be synced with it.
+            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
                 file.write(b".")
+                os.fdatasync(file)
         except OSError:
             return _LONGEST_S
         return time.monotonic() - started_s
