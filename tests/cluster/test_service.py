@@ -13,6 +13,8 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tie import Tie
+from soundfix.site.backfill import Backfill
+from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive
 from soundfix.store.archive_writer import ArchiveWriter
@@ -186,6 +188,21 @@ def test_a_stored_report_cannot_crash_the_core_for_ever(new_cluster, monkeypatch
         cluster.call(node, node.service.submit([report(seq=13)]))
         cluster.run(30)
         assert node.gauge("worker_restarts_total", worker="core") == 3 and cluster.leader()
+
+
+def test_a_backfill_that_crashes_the_core_is_held_and_its_debts_are_kept(new_cluster, monkeypatch):
+    def work_badly(backfill, *_):
+        if backfill.debts and isinstance(backfill._executor, Inline):
+            raise FloatingPointError("unlucky")
+
+    monkeypatch.setattr(Backfill, "work", work_badly)
+    with new_cluster(num_nodes=1) as cluster:
+        cluster.start()
+        (node,) = cluster.nodes
+        cluster.call(node, node.service.submit([report()]))
+        cluster.run(60)
+        assert node.gauge("worker_restarts_total", worker="core") == 6 and cluster.leader()
+        assert node.core._host._site._leader.backfill.debts == {0: (0, 0)}
 
 
 def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_cluster, tmp_path):

@@ -6,9 +6,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from soundfix.locate.batch import associate
+from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site import second_look
+from soundfix.site.epoch import Epoch
 from soundfix.site.memory import MemoryHistory
+from soundfix.site.outages import Outages
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from tests.site.feed_rules import check_order
@@ -137,6 +142,49 @@ def test_twins_from_two_frames_become_one_event_when_the_frames_merge(world):
     site.adopt(2, whole)
     run.until(300)
     assert run.recall() >= 0.99
+
+
+@pytest.mark.parametrize("harmful_arrays", [[], [0], [41, 119]])
+def test_reports_that_make_the_backfill_fail_are_left_out_and_the_rest_located(
+    world, monkeypatch, harmful_arrays
+):
+    """The first look also fails once, for no reason."""
+    bad_luck = [MemoryError()]
+
+    def associate_badly(reports, *arguments, **options):
+        if bad_luck:
+            raise bad_luck.pop()
+        early = reports["received_s"] < world.header.start + 15
+        if np.isin(reports["array"][early], harmful_arrays).any():
+            raise FloatingPointError("unlucky")
+        return associate(reports, *arguments, **options)
+
+    monkeypatch.setattr(second_look, "associate", associate_badly)
+    run = Run(world, np.where(world.reports["received_s"] < world.header.start + 50, 0.0, np.inf))
+    site = run.start(calibrated=False)
+    run.until(50)
+    site.adopt(1, run.calibration)
+    run.until(120)
+    assert site.settled and run.recall(0, 45) >= 0.99
+    cited = {
+        name
+        for line in run.feed
+        if line.location.time < world.header.start + 10
+        for name, _, _ in line.location.reports
+    }
+    assert not cited & {world.roster.arrays.names[array] for array in harmful_arrays}
+
+
+def test_a_sound_beside_an_outage_is_marked_when_it_may_be_late(world):
+    epoch = Epoch(1, true_calibration(world))
+    x_m, y_m, _ = world.placements["position_m"][0]
+    by_range = np.argsort(np.hypot(*(world.placements["position_m"][:, :2] - (x_m, y_m)).T))
+    kind, arrays = int(world.events["kind"][0]), world.placements["array"][by_range].tolist()
+    sound = Proposal(0, 0.0, [1, 2, 3], kind, 100.0, 0, Fix(x_m, y_m, 0.0, (1.0, 0.0, 1.0)))
+    for unreachable, marked_from_s in (([], 100.01), (arrays[-20:], 100.01), (arrays[:4], 99.5)):
+        outages = Outages(epoch, unreachable)
+        assert outages.may_precede(sound, epoch, marked_from_s)
+        assert not outages.may_precede(sound, epoch, marked_from_s - 0.4)
 
 
 def test_an_outage_is_marked_and_its_backlog_is_located_once(world):

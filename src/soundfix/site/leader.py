@@ -16,7 +16,8 @@ from soundfix.locate.proposal import Proposal
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
 from soundfix.site.arbiter import Arbiter
-from soundfix.site.backfill import Backfill, Debts
+from soundfix.site.backfill import Backfill
+from soundfix.site.debts import Debts
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels

@@ -5,20 +5,23 @@ take and return little.
 """
 
 import pickle
+from collections import Counter
 from collections.abc import Callable
+from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
-from scipy.spatial import cKDTree
+from scipy.spatial import KDTree
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import History
+from soundfix.site.history import History, Revision
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
 BEFORE_S, AFTER_S = 6.0, 4.0
@@ -28,31 +31,46 @@ _WHOLE_BOX = (2.5, 2.5, (BEFORE_S + AFTER_S) / 2)
 _SOURCE_HALF_RANGES, _SOURCE_BOX = 0.6, (1.5, 1.5, 3.0)
 # Missed reports fewer than this share of those of their time are stragglers, not a backlog.
 _STRAGGLER_SHARE = 0.1
+# An event with this many reports gains little from more. A report is one more if it is this near in
+# time, which allows for a saw's late onset, and its direction's cosine is this high.
+_AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
+# A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
+_VAGUE_S = 0.03
+_WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many is the same one
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
 SETTLE_S = Locator.HORIZON_S + 8.0
 # Late reports are filed by their array's clock, which history is searched this far round.
 _CLOCK_SLACK_S = 4.0
-_SCAN_REPORTS = 10_000
+_SCAN_REPORTS = 10_000  # a megabyte at a time
 _GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
-_SOUNDS_A_PARCEL = 50
+_SOUNDS_A_PARCEL = 50  # a few milliseconds of the core's time
 _AS_LIVE = LocatorOptions()  # a late sound needs no more evidence than a prompt one
 
 Opener = Callable[[], History]
 
 
-def gather_debts(
-    opener: Opener, calibration: Calibration, first_ids: Ints, last_ids: Ints, first_id: int, stop_id: int
-) -> tuple[Ints, Floats, int]:
-    """Return the ids of the next group of owed reports, their rising site times, and the id to go on from.
+class Window(NamedTuple):
+    """A stretch of site time, and the missed reports in the middle of it."""
 
-    `first_ids` and `last_ids` are by array, and their last entries stand for all further arrays.
-    """
+    missed_ids: Ints
+    known_ids: Ints
+    """All the owed reports of the stretch. History may file them elsewhere, by a clock that was wrong."""
+    since_s: float
+    until_s: float
+
+
+def gather_debts(
+    opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int
+) -> tuple[Ints, Floats, int]:
+    """Return the ids of the next group of owed reports, their rising site times, and the id to go on from."""
     history, clocks, ids, times_s = opener(), ClockIndex(calibration.clocks), list[Ints](), list[Floats]()
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
-        rows = np.minimum(reports["array"], len(first_ids) - 1)
-        owed = (reports["id"] >= first_ids[rows]) & (reports["id"] <= last_ids[rows])
-        reports = reports.compress(owed & (reports["kind"] != HEARTBEAT_KIND))
+        span = spans.take(reports["array"], mode="clip")
+        owed = (reports["id"] >= span["first_id"]) & (reports["id"] <= span["last_id"])
+        reports = reports.compress(
+            owed & (reports["array"] < len(spans)) & (reports["kind"] != HEARTBEAT_KIND)
+        )
         ids.append(reports["id"].copy())
         times_s.append(clocks.read(reports)[1])
     site_time_s = np.concatenate(times_s)
@@ -60,48 +78,126 @@ def gather_debts(
     return np.concatenate(ids)[order], site_time_s[order], first_id
 
 
-def look_again(
-    opener: Opener,
-    calibration: Calibration,
-    missed_ids: Ints,
-    known_ids: Ints,
-    since_s: float,
-    until_s: float,
-) -> list[bytes]:
-    """Return parcels of the sounds that hold a missed report. History may file the known elsewhere.
+def look_again(opener: Opener, calibration: Calibration, window: Window, shunned: Mask) -> list[bytes]:
+    """Return parcels of the sounds that hold a missed report.
 
-    A straggler nearly always belongs to a sound that is already located, or to none. So stragglers are
-    first tried against the free reports alone, and only those that make a sound of them get the full
-    look, which can tell an echo from a new sound.
+    `shunned` says whose reports to leave out, by array; its last entry stands for all further ones.
+
+    A straggler nearly always belongs to a sound that is already located, or to none. So those that fit a
+    located sound are let go, and the rest are tried against the free reports alone. Only those that make
+    a sound of them get the full look, which can tell an echo from a new sound.
     """
-    history, epoch = opener(), Epoch(0, calibration)
-    reports = _heard_around(history, known_ids, since_s, until_s)
-    clocks, site_time_s = epoch.clock_index.read(reports)
-    during = (since_s <= site_time_s) & (site_time_s <= until_s) | np.isin(reports["id"], missed_ids)
-    order = np.argsort(reports["id"])
-    order = order[(during & (clocks != NO_ROW))[order]]
-    reports = reports.take(order)
-    placements = calibration.clocks["placement"][clocks[order]]
-    points = np.column_stack(
-        [epoch.ground_m[placements] / calibration.noise.half_range_m.max(), site_time_s[order]]
-    )
-    wanted = np.isin(reports["id"], missed_ids)
+    past = _Past(opener(), Epoch(0, calibration), window, shunned)
+    wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
-        turns = calibration.placements["frame_from_array"][placements[wanted]]
-        toward = np.matvec(turns, reports["doa"][wanted]) * (_SOURCE_HALF_RANGES, _SOURCE_HALF_RANGES, 0.0)
-        free = ~np.isin(reports["id"], _located_ids(history, since_s - BEFORE_S, until_s))
-        free[free] = _near(points[free], points[wanted] + toward, _SOURCE_BOX)
-        found = _sounds_with(reports, free, wanted, epoch)
-        wanted &= np.isin(reports["id"], _ids_of(found))
-    near = wanted.copy()
-    near[~wanted] = _near(points[~wanted], points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2), _WHOLE_BOX)
-    return _parcels(_sounds_with(reports, near, wanted, epoch), reports)
+        wanted[wanted] = ~past.fit_located(wanted)
+        wanted &= np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
+    return _parcels(past.sounds_among_all(wanted), past.reports)
 
 
 def open_parcel(parcel: bytes) -> tuple[list[Proposal], Table]:
     """Return a few sounds, and their reports. A whole window's would take the core too long to unpack."""
     contents: tuple[list[Proposal], Table] = pickle.loads(parcel)
     return contents
+
+
+class _Past:
+    """A window's reports that have a clock, in order of id, and the events located in it."""
+
+    def __init__(self, history: History, epoch: Epoch, window: Window, shunned: Mask) -> None:
+        self._history, self._epoch, self._window = history, epoch, window
+        reports, calibration = _heard_around(history, window), epoch.calibration
+        clocks, time_s = epoch.clock_index.read(reports)
+        kept = (window.since_s <= time_s) & (time_s <= window.until_s) | np.isin(
+            reports["id"], window.missed_ids
+        )
+        kept &= (clocks != NO_ROW) & ~shunned.take(reports["array"], mode="clip")
+        order = np.argsort(reports["id"])
+        order = order[kept[order]]
+        self.reports, self._clocks = reports.take(order), clocks[order]
+        self._placements = calibration.clocks["placement"][self._clocks]
+        self._half_range_m = calibration.noise.half_range_m.max()
+        self._points = np.column_stack([epoch.ground_m[self._placements] / self._half_range_m, time_s[order]])
+        """Place in half-ranges, and site time."""
+
+    def fit_located(self, chosen: Mask) -> Mask:
+        """Return which of some reports fit an event that is well located already."""
+        sources, calibration = self._sources(), self._epoch.calibration
+        points, fits = self._points[chosen], np.zeros(chosen.sum(), bool)
+        pairs = KDTree(points / _WHOLE_BOX).sparse_distance_matrix(
+            KDTree(sources / _WHOLE_BOX), 1.0, p=np.inf, output_type="ndarray"
+        )
+        paths, placements = sources[pairs["j"]] - points[pairs["i"]], self._placements[chosen][pairs["i"]]
+        half_ranges = np.hypot(paths[:, 0], paths[:, 1])
+        speed_mps = calibration.regions["speed_mps"][calibration.placements["region"][placements]]
+        timely = np.abs(paths[:, 2] + half_ranges * self._half_range_m / speed_mps) < _FIT_S
+        toward = self._toward(chosen)[pairs["i"], :2]
+        aligned = np.vecdot(toward, paths[:, :2]) >= _FIT_COSINE * half_ranges * np.hypot(*toward.T)
+        fits[pairs["i"][timely & aligned]] = True
+        return fits
+
+    def sounds_among_free(self, wanted: Mask) -> list[Proposal]:
+        """Return the sounds that wanted reports make with near ones that no event holds."""
+        free = ~np.isin(self.reports["id"], list(self._holders))
+        sources = self._points[wanted] + self._toward(wanted) * (
+            _SOURCE_HALF_RANGES,
+            _SOURCE_HALF_RANGES,
+            0.0,
+        )
+        free[free] = _near(self._points[free], sources, _SOURCE_BOX)
+        return self._sounds_with(free, wanted)
+
+    def sounds_among_all(self, wanted: Mask) -> list[Proposal]:
+        """Return the sounds that hold a wanted report.
+
+        An event that was located with the clocks of its own time is not broken up on the word of vague ones.
+        """
+        near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
+        near[~wanted] = _near(self._points[~wanted], centres, _WHOLE_BOX)
+        clocks = self._epoch.calibration.clocks.take(self._clocks[near])
+        vague = clock_sigma_s(clocks, self.reports["array_time_s"][near]) > _VAGUE_S
+        vague_ids = set(self.reports["id"][near][vague].tolist())
+        return [
+            sound
+            for sound in self._sounds_with(near, wanted)
+            if vague_ids.isdisjoint(sound.report_ids) or not self._breaks_up_event(sound)
+        ]
+
+    @cached_property
+    def _located(self) -> list[Revision]:
+        events = self._history.events_between(self._window.since_s - BEFORE_S, self._window.until_s)
+        return [event for event in events if event.location.status == "located"]
+
+    @cached_property
+    def _holders(self) -> dict[int, int]:
+        """By report id: its event's index in `_located`."""
+        return {each: index for index, event in enumerate(self._located) for each in event.report_ids}
+
+    def _breaks_up_event(self, sound: Proposal) -> bool:
+        taken = Counter(self._holders[each] for each in sound.report_ids if each in self._holders)
+        return any(
+            count < _WHOLE_SHARE * len(self._located[index].report_ids) for index, count in taken.items()
+        )
+
+    def _sources(self) -> Floats:
+        """Return, as `_points`, the events of the present frames that have ample reports."""
+        regions = {frame.name: row for row, frame in enumerate(self._epoch.region_frames)}
+        ample = (event.location for event in self._located if len(event.report_ids) >= _AMPLE_REPORTS)
+        rows = [(line.x, line.y, line.time, regions[line.frame]) for line in ample if line.frame in regions]
+        table = np.array(rows).reshape(-1, 4)
+        xy_m = self._epoch.on_plane(table[:, :2], table[:, 3].astype(np.int64))
+        return np.column_stack([xy_m / self._half_range_m, table[:, 2]])
+
+    def _toward(self, chosen: Mask) -> Floats:
+        turns = self._epoch.calibration.placements["frame_from_array"][self._placements[chosen]]
+        return np.asarray(np.matvec(turns, self.reports["doa"][chosen]))
+
+    def _sounds_with(self, chosen: Mask, wanted: Mask) -> list[Proposal]:
+        if not wanted.any():
+            return []
+        wanted_ids = set(self.reports["id"][wanted].tolist())
+        sounds = associate(self.reports.compress(chosen), self._epoch.calibration, options=_AS_LIVE)
+        return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
 
 def _parcels(proposals: list[Proposal], reports: Table) -> list[bytes]:
@@ -114,29 +210,16 @@ def _ids_of(proposals: list[Proposal]) -> list[int]:
     return [report_id for proposal in proposals for report_id in proposal.report_ids]
 
 
-def _heard_around(history: History, known_ids: Ints, since_s: float, until_s: float) -> Table:
-    parts = [history.reports_around(since_s - _CLOCK_SLACK_S, until_s + SETTLE_S)]
-    unfiled = known_ids[~np.isin(known_ids, parts[0]["id"])]
+def _heard_around(history: History, window: Window) -> Table:
+    parts = [history.reports_around(window.since_s - _CLOCK_SLACK_S, window.until_s + SETTLE_S)]
+    unfiled = window.known_ids[~np.isin(window.known_ids, parts[0]["id"])]
     for first_id in (np.unique(unfiled // _SCAN_REPORTS) * _SCAN_REPORTS).tolist():
         reports = history.reports_by_id(first_id, min(first_id + _SCAN_REPORTS, int(unfiled.max()) + 1))
         parts.append(reports[np.isin(reports["id"], unfiled)])
     return np.concatenate(parts, dtype=parts[0].dtype) if len(unfiled) else parts[0]
 
 
-def _located_ids(history: History, since_s: float, until_s: float) -> list[int]:
-    events = history.events_between(since_s, until_s)
-    return [i for event in events if event.location.status == "located" for i in event.report_ids]
-
-
 def _near(points: Floats, centres: Floats, box: tuple[float, float, float]) -> Mask:
     """Return which points (n, 3) lie in the box, given by its half sides, round any centre."""
-    apart, _ = cKDTree(centres / box).query(points / box, p=np.inf, distance_upper_bound=1.0)
+    apart, _ = KDTree(centres / box).query(points / box, p=np.inf, distance_upper_bound=1.0)
     return np.asarray(np.isfinite(apart))
-
-
-def _sounds_with(reports: Table, chosen: Mask, wanted: Mask, epoch: Epoch) -> list[Proposal]:
-    if not wanted.any():
-        return []
-    wanted_ids = set(reports["id"][wanted].tolist())
-    proposals = associate(reports.compress(chosen), epoch.calibration, options=_AS_LIVE).proposals()
-    return [proposal for proposal in proposals if not wanted_ids.isdisjoint(proposal.report_ids)]

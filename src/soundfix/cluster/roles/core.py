@@ -24,8 +24,8 @@ _SLOW_S = 2.0
 _STUCK_S = 60.0
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
-# After this many crashes in a row the cause is taken to be a stored report.
-_CRASHES_TO_MASK = 3
+# After this many crashes in a row the cause is taken to be a stored report, and after so many, the backfill.
+_CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 _LOOK_EVERY_S = 0.05
 
 _logger = logging.getLogger(__name__)
@@ -66,7 +66,7 @@ class CoreRole:
         while True:
             try:
                 async with self._start(CORE) as worker:
-                    await self._attend(worker, mask=len(crashes) >= _CRASHES_TO_MASK)
+                    await self._attend(worker, len(crashes))
             except WorkerEnded as ended:
                 _logger.error("the core ended, and will be restarted: %s", ended)
                 self._metrics.restarts.labels("core").inc()
@@ -105,11 +105,11 @@ class CoreRole:
         await tenure.commit(Feed(tenure.term, tenure.sequence, steps))
         self._metrics.commit.observe(time.monotonic() - decided_s)
 
-    async def _attend(self, worker: Worker, mask: bool) -> NoReturn:
+    async def _attend(self, worker: Worker, num_crashes: int) -> NoReturn:
         await worker.receive(None)
         while not self._presence.current:
             await asyncio.sleep(_LOOK_EVERY_S)
-        self._begin(worker, mask)
+        self._begin(worker, num_crashes)
         try:
             while True:
                 self._take(await worker.receive(_STUCK_S))
@@ -117,12 +117,15 @@ class CoreRole:
             self._worker, self._pulsed_s = None, -math.inf
             self._changed.set()
 
-    def _begin(self, worker: Worker, mask: bool) -> None:
+    def _begin(self, worker: Worker, num_crashes: int) -> None:
         roster, status, stop_id = self._ledger.roster, self._status(), self._ledger.state.next_report_id
-        if mask:
-            _logger.error("the core keeps crashing, so it will not look at reports before number %d", stop_id)
+        masked_id, held = stop_id if num_crashes >= _CRASHES_TO_MASK else 0, num_crashes >= _CRASHES_TO_HOLD
+        if held:
+            _logger.error("the core still crashes, so late reports wait for a restart or another leader")
+        elif masked_id:
+            _logger.error("the core keeps crashing, so reports before number %d go to the backfill", stop_id)
         path = str(self._replica.archiver.path)
-        worker.send(Begin(path, status, roster.arrays.names, roster.kinds.names, stop_id if mask else 0))
+        worker.send(Begin(path, status, roster.arrays.names, roster.kinds.names, masked_id, held))
         self._worker, self._sent_id, self._read_id = worker, status.archived_id, status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
         self._send_reports()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess
+from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
 from soundfix.cluster.roles.messages import Begin, Decided, Heard, Lead, Message, Pulse, Status, Warm
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import REPORT, Roster
@@ -35,7 +35,7 @@ class CoreHost:
         self._history = ArchiveHistory(
             Path(begin.archive), self._archive, begin.status.archived_id, begin.masked_id
         )
-        self._site = Site(self._roster, self._history, executor)
+        self._site = Site(self._roster, self._history, Held() if begin.holds_backfill else executor)
         self._status = Status(0.0, 0, 0)
         self._update(begin.status)
         self._term: int | None = None

@@ -1,5 +1,6 @@
 """The past as a node's core sees it, and the process in which its backfill reads that past."""
 
+import logging
 import os
 from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
@@ -19,6 +20,8 @@ from soundfix.store.recent import RecentReports
 
 _NICENESS = 10  # after live reports, and before calibration
 
+_logger = logging.getLogger(__name__)
+
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
 
@@ -35,7 +38,7 @@ class ArchiveHistory:
         return msgspec.structs.replace(self._archive.state().head(), next_report_id=self.reports.next_id)
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
-        return self.mask(self.reports.by_id(first_id, stop_id))
+        return self.reports.by_id(first_id, stop_id)
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
         return self.mask(self.reports.around(since_s, until_s))
@@ -46,10 +49,13 @@ class ArchiveHistory:
     def opener(self) -> Callable[[], History]:
         first_id = self.reports.first_id
         rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()
-        return partial(_reopen, self._path, first_id, rows, self._masked_id)
+        return partial(_reopen, self._path, first_id, rows)
 
     def mask(self, reports: Table) -> Table:
-        """Turn the reports that must not be looked at into heartbeats, in place."""
+        """Turn the reports that the live locator must not hear into heartbeats, in place.
+
+        The backfill hears them in its own process, where it can find the harmful ones and locate the rest.
+        """
         if len(reports) and reports["id"][0] < self._masked_id:
             masked = reports["id"] < self._masked_id
             reports["kind"][masked] = HEARTBEAT_KIND
@@ -70,9 +76,22 @@ class BackfillProcess(Executor):
         return self._waiter.submit(self._run, partial(fn, *args, **kwargs))
 
     def _run(self, job: Callable[[], _Result]) -> _Result:
-        self._pool.host([job])
-        results: list[_Result] = self._pool.call(_politely, [()])
+        try:
+            self._pool.host([job])
+            results: list[_Result] = self._pool.call(_politely, [()])
+        except Exception:
+            _logger.exception("a look at stored reports failed; any that cause this will be left out")
+            raise
         return results[0]
+
+
+class Held(Executor):
+    """Runs nothing, so the backfill's debts stay in the checkpoint for another core."""
+
+    def submit(
+        self, fn: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
+    ) -> Future[_Result]:
+        return Future()
 
 
 def _politely(job: Callable[[], _Result]) -> _Result:
@@ -80,7 +99,7 @@ def _politely(job: Callable[[], _Result]) -> _Result:
     return job()
 
 
-def _reopen(path: Path, first_id: int, rows: bytes, masked_id: int) -> History:
-    history = ArchiveHistory(path, Archive(path), first_id, masked_id)
+def _reopen(path: Path, first_id: int, rows: bytes) -> History:
+    history = ArchiveHistory(path, Archive(path), first_id, masked_id=0)
     history.reports.add(rows)
     return history

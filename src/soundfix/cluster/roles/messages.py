@@ -36,7 +36,9 @@ class Begin(_Message):
     arrays: list[str]
     kinds: list[str]
     masked_id: int
-    """Reports below this id count only as heartbeats, because one of them may be what crashes the core."""
+    """Reports below this id are left to the backfill, because one of them may be what crashes the core."""
+    holds_backfill: bool
+    """Whether even the backfill must wait, because its sounds may be what crashes the core."""
 
 
 class Heard(_Message):

@@ -1,0 +1,105 @@
+"""Which reports are owed a second look, and when to take it.
+
+Each array has one debt, a span of ids, which is due once the array is usable. A cold start places arrays in
+waves, and each wave is owed the whole past. Such debts wait for one another, so the past is seldom read.
+"""
+
+import numpy as np
+
+from soundfix.model.arrays import Ints, Mask, Table
+
+Debts = dict[int, tuple[int, int]]
+"""By array: the first and last id of the reports that are owed a second look."""
+
+# A backlog comes in over some seconds. A sweep waits for a lull in new debts, so that it sees whole sounds,
+# but not for ever.
+_LULL_S, _LONGEST_WAIT_S = 5.0, 30.0
+# A debt that reaches into what has been swept waits this share of its age for others like it, up to a limit.
+_REREAD_WAIT_SHARE, _LONGEST_REREAD_WAIT_S = 0.5, 600.0
+_WAVE_SHARE = 0.15  # of all arrays; so many are worth a reading at once, and there are at most six such waves
+
+SPAN = np.dtype([("first_id", "i8"), ("last_id", "i8")])
+_NO_SPAN = np.array((np.iinfo(np.int64).max, -1), SPAN)
+
+
+class Debtors:
+    """Every array's debt. Times are on the clock of `received_s`."""
+
+    def __init__(self, inherited: Debts) -> None:
+        self._owed = np.zeros(0, SPAN)
+        self._sweeping = np.zeros(0, SPAN)
+        self._seen_s, self._ripe_s = np.zeros(0), np.zeros(0)
+        """By array: when its debt was first seen, and when it has waited long enough. NaN until known."""
+        self._hurried = bool(inherited)
+        """A former leader's debts have had their wait; otherwise frequent takeovers would starve them."""
+        self._num_ripe = 0
+        self._ripe_since_s: float | None = None
+        self._grew_s = self._swept_s = -np.inf
+        self.any_due = False
+        """Whether a usable array was owed anything at the last look."""
+        self.owe(np.array(list(inherited), np.int64), *np.array(list(inherited.values())).reshape(-1, 2).T)
+
+    def outstanding(self) -> Debts:
+        """Return everything that is not yet on the feed, the present sweep's included."""
+        first_ids, last_ids, count = (
+            self._owed["first_id"].copy(),
+            self._owed["last_id"].copy(),
+            len(self._sweeping),
+        )
+        first_ids[:count] = np.minimum(first_ids[:count], self._sweeping["first_id"])
+        last_ids[:count] = np.maximum(last_ids[:count], self._sweeping["last_id"])
+        arrays = np.flatnonzero(last_ids >= 0)
+        spans = zip(first_ids[arrays].tolist(), last_ids[arrays].tolist(), strict=True)
+        return dict(zip(arrays.tolist(), spans, strict=True))
+
+    def owe(self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int) -> None:
+        """Widen the debts of these arrays, which may repeat."""
+        if (num_new := int(arrays.max(initial=-1)) + 1 - len(self._owed)) > 0:
+            self._owed = np.append(self._owed, np.full(num_new, _NO_SPAN))
+            self._seen_s = np.append(self._seen_s, np.full(num_new, np.nan))
+            self._ripe_s = np.append(self._ripe_s, np.full(num_new, np.nan))
+        np.minimum.at(self._owed["first_id"], arrays, first_ids)
+        np.maximum.at(self._owed["last_id"], arrays, last_ids)
+
+    def expect_more(self, now_s: float) -> None:
+        """Say that a backlog may be coming in."""
+        self._grew_s = now_s
+
+    def begin_sweep(self, now_s: float, usable: Mask) -> Table | None:
+        """Return a `SPAN` for each array, if it is time to sweep. Call it about once a second."""
+        owing = self._owed["last_id"] >= 0
+        self._seen_s[owing & np.isnan(self._seen_s)] = now_s
+        due = owing & np.pad(usable, (0, len(owing)))[: len(owing)]
+        self.any_due = bool(due.any())
+        ripe = self._ripen(due, now_s)
+        if not self._has_lulled(int(ripe.sum()), now_s):
+            return None
+        # Any that reach back not much further than the ripe ones cost little more.
+        age_s = now_s - self._seen_s
+        chosen = due & (age_s <= 2 * age_s[ripe].max())
+        self._sweeping = np.where(chosen, self._owed, _NO_SPAN)
+        self._owed[chosen], self._seen_s[chosen], self._ripe_s[chosen] = _NO_SPAN, np.nan, np.nan
+        self._swept_s, self._ripe_since_s, self._num_ripe, self._hurried = now_s, None, 0, False
+        return self._sweeping
+
+    def end_sweep(self) -> None:
+        """Say that what was being swept is on the feed."""
+        self._sweeping = self._sweeping[:0]
+
+    def _ripen(self, due: Mask, now_s: float) -> Mask:
+        new = due & np.isnan(self._ripe_s)
+        wait_s = np.minimum(_REREAD_WAIT_SHARE * (now_s - self._seen_s[new]), _LONGEST_REREAD_WAIT_S)
+        self._ripe_s[new] = now_s + wait_s * (self._seen_s[new] <= self._swept_s)
+        waiting = due & (self._ripe_s > now_s)
+        return due if waiting.sum() >= _WAVE_SHARE * len(due) else due & ~waiting
+
+    def _has_lulled(self, num_ripe: int, now_s: float) -> bool:
+        if num_ripe > self._num_ripe:
+            self._grew_s = now_s
+        self._num_ripe = num_ripe
+        if not num_ripe:
+            self._ripe_since_s = None
+            return False
+        if self._ripe_since_s is None:
+            self._ripe_since_s = now_s - (_LONGEST_WAIT_S - _LULL_S if self._hurried else 0.0)
+        return now_s - self._grew_s >= _LULL_S or now_s - self._ripe_since_s >= _LONGEST_WAIT_S

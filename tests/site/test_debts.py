@@ -1,0 +1,35 @@
+"""When the past is read again."""
+
+import numpy as np
+
+from soundfix.site.debts import Debtors
+
+
+def sweeps(usable_from_s, end_s):
+    """Arrays owe all that they report until they are usable. Return each sweep's time and number of arrays."""
+    debtors, found = Debtors({}), []
+    for now_s in range(end_s):
+        debtors.owe(np.flatnonzero(usable_from_s > now_s), now_s, now_s)
+        if (spans := debtors.begin_sweep(now_s, usable_from_s <= now_s)) is not None:
+            found.append((now_s, int((spans["last_id"] >= 0).sum())))
+            debtors.end_sweep()
+    assert debtors.outstanding() == {}
+    return found
+
+
+def test_the_first_calibration_and_a_large_wave_are_swept_at_once():
+    assert sweeps(np.repeat([100, 400], 50), 500) == [(105, 50), (405, 50)]
+
+
+def test_arrays_that_are_placed_one_by_one_share_their_readings_of_the_past():
+    found = sweeps(np.append(np.full(750, 100), np.arange(120, 1120, 20)), 2000)
+    assert sum(count for _, count in found) == 800 and len(found) <= 7
+
+
+def test_a_debt_outlives_a_leader_that_is_sweeping_it():
+    debtors, usable = Debtors({3: (10, 20)}), np.ones(4, bool)
+    assert [now_s for now_s in range(6) if debtors.begin_sweep(now_s, usable) is not None] == [5]
+    debtors.owe(np.array([3, 7, 3]), np.array([30, 31, 32]), np.array([30, 31, 32]))
+    assert debtors.outstanding() == {3: (10, 32), 7: (31, 31)}
+    debtors.end_sweep()
+    assert debtors.outstanding() == {3: (30, 32), 7: (31, 31)}
