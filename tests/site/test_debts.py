@@ -6,7 +6,7 @@ from soundfix.site.debts import Debtors
 
 
 def sweeps(usable_from_s, end_s):
-    """Arrays owe all that they report until they are usable. Return each sweep's time and number of arrays."""
+    """Arrays owe all that they report until they are usable. Return each sweep's time and size."""
     debtors, found = Debtors({}), []
     for now_s in range(end_s):
         debtors.owe(np.flatnonzero(usable_from_s > now_s), now_s, now_s)
