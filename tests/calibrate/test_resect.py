@@ -2,12 +2,13 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.resect.case import HEARD, LANDMARK, NUM_UNKNOWNS, Case, Guess, sigmas
+from soundfix.calibrate.resect.case import HEARD, LANDMARK, NUM_UNKNOWNS, Case, Guess, RoughClock, sigmas
 from soundfix.calibrate.resect.fit import linearise
 from soundfix.calibrate.resect.search import find_clock, find_placement
+from soundfix.calibrate.resect.vote import Atlas, Scope
 
 POSITION_M, OFFSET_S = np.array([430.0, -210.0, 5.0]), 1.7
-BOX_M = np.array([-2000.0, -2000.0]), np.array([2000.0, 2000.0])
+ANY_CLOCK = Scope(RoughClock(0.0, 2.0))
 
 
 def scene(turn, seed=0, along_a_track=False, noise=0.0):
@@ -30,29 +31,33 @@ def scene(turn, seed=0, along_a_track=False, noise=0.0):
     return Case(np.sort(heard, order="array_time_s"), landmarks, 0.0)
 
 
+def seek(case, scope=ANY_CLOCK):
+    return find_placement(case.heard, Atlas(case.landmarks), scope, 0.0)
+
+
 @pytest.mark.parametrize("angles", [(0.3, 2.0), (np.pi - 0.3, -1.0), (1.3, 0.5)])
 def test_with_no_noise_any_orientation_is_found_exactly(angles):
     turn = Rotation.from_euler("xz", angles)
-    guess = find_placement(scene(turn), 0.0, *BOX_M).guess
+    guess = seek(scene(turn)).guess
     assert np.abs(guess.position_m - POSITION_M)[:2].max() < 0.1
     assert (Rotation.from_matrix(guess.frame_from_array) * turn.inv()).magnitude() < 0.005
     assert guess.offset_s == pytest.approx(OFFSET_S, abs=3e-4)
 
 
 def test_its_sigmas_cover_its_errors():
-    fits = [find_placement(scene(Rotation.identity(), seed, noise=1.0), 0.0, *BOX_M) for seed in range(30)]
+    fits = [seek(scene(Rotation.identity(), seed, noise=1.0)) for seed in range(30)]
     errors = np.array([(found.guess.position_m - POSITION_M)[:2] / found.sigmas[:2] for found in fits])
     assert 0.7 < errors.std() < 1.3
 
 
 def test_sounds_along_one_track_leave_a_mirror_image_and_so_no_answer():
-    assert find_placement(scene(Rotation.identity(), along_a_track=True, noise=1.0), 0.0, *BOX_M) is None
+    assert seek(scene(Rotation.identity(), along_a_track=True, noise=1.0)) is None
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_reports_of_other_sounds_give_neither_a_placement_nor_a_clock(seed):
     case = Case(scene(Rotation.identity(), seed).heard, scene(Rotation.identity(), seed + 10).landmarks, 0.0)
-    assert find_placement(case, 0.0, *BOX_M) is None
+    assert seek(case) is None
     assert find_clock(case, Guess(POSITION_M, np.eye(3), 0.0, 0.0, 0.0), sigmas()) is None
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.merge import Merger
+from soundfix.calibrate.growing.recruit import Recruiter
 from soundfix.calibrate.growing.refine import Step
 from soundfix.calibrate.growing.survey import Surveyor
 from soundfix.calibrate.growing.upkeep import Upkeep
@@ -67,6 +68,7 @@ class Calibrator:
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, evidence)
         self._mender = Mender(chart, intake, evidence)
+        self._recruiter = Recruiter(chart, intake, evidence)
         self._upkeep = Upkeep(chart, intake, evidence, workers)
         self._publisher = Publisher(chart, intake, roster, previous)
         self._last_id = -1
@@ -95,12 +97,13 @@ class Calibrator:
             self._publisher.geometry_changed()
         self._merger.merge(effort)
         self._mender.mend(self._tracker.newest, effort)
+        self._recruiter.recruit(self._tracker.newest, effort)
         self._surveyor.welcome_newcomers()
         return Round(self._publisher.publish(now_s), effort.spent_s, self._pause_s(num_new), tuple(steps))
 
     def _pause_s(self, num_new: int) -> float:
         if self._surveyor.due:
             return 0.0
-        if self._mender.behind or self._mender.awaits_clocks:
+        if self._recruiter.behind or self._mender.behind or self._mender.awaits_clocks:
             return _EAGER_PAUSE_S
         return _PAUSE_S if num_new >= _QUIET_REPORTS else _QUIET_PAUSE_S

@@ -182,7 +182,7 @@ def _pick_all(job: list[tuple[Table, float]]) -> list[tuple[Floats, Table]]:
 def _pick(reports: Table, origin_s: float) -> tuple[Floats, Table]:
     """Return one array's `level_from_array` and its picks."""
     doa = reports["doa"].astype(np.float64)
-    level_from_array = _level(doa)
+    level_from_array = levelling(doa)
     x, y, z = level_from_array @ doa.T
     picks = np.zeros(len(reports), PICK)
     picks["time_s"] = reports["array_time_s"] - origin_s
@@ -213,7 +213,7 @@ def _weigh(picks: Table) -> Mask:
     return np.asarray(np.floor(time_s / _SLOT_S) * _GOLDEN % 1.0 < kept_share)
 
 
-def _level(doa: Floats) -> Floats:
+def levelling(doa: Floats) -> Floats:
     """Return the least turn that lays flat the plane near which most directions lie."""
     top = np.array([0.0, 0.0, 1.0])
     # Directions all one way leave the plane free to roll. One report's worth of doubt then keeps it upright.

@@ -6,9 +6,10 @@ from functools import cached_property
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.resect.case import Case, Guess, sigmas, tabulate_heard
+from soundfix.calibrate.resect.case import Case, Guess, RoughClock, sigmas, tabulate_heard
 from soundfix.calibrate.resect.fit import Fit
-from soundfix.calibrate.resect.search import CELL_M, LAG_REACH_S, find_clock, find_placement
+from soundfix.calibrate.resect.search import LAG_REACH_S, find_clock, find_placement
+from soundfix.calibrate.resect.vote import Atlas, Scope
 from soundfix.calibrate.state.chart import WANDER, Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import spot_weights
@@ -22,6 +23,10 @@ CARRY_M = 600.0  # an array that has moved is sought this far away first
 _EARSHOT_M = 1500.0
 _MARGIN_S = 2 * LAG_REACH_S + 4.0
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
+# How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
+_MIN_RECEIPT_ARRAYS, _RECEIPT_ARRAYS, _RECEIPT_REPORTS = 4, 60, 30
+_RECEIPT_QUANTILE = 0.85  # of their errors, which is taken as a sigma, since the tails are long
+_LEAST_RECEIPT_SIGMA_S = 0.03  # however alike they are, it must not outweigh the sounds
 
 
 @dataclass(frozen=True, eq=False)
@@ -45,8 +50,7 @@ class Dossier:
     @cached_property
     def rough_offset_s(self) -> float:
         """The run's clock, as far as receipt tells."""
-        ahead_s = np.sort(self.reports["array_time_s"][self.run] - self.reports["received_s"][self.run])
-        return float(ahead_s[round(_PROMPT_QUANTILE * (len(ahead_s) - 1))])
+        return _rough_offset_s(self.reports[self.run])
 
     @cached_property
     def earliest_s(self) -> float:
@@ -70,6 +74,9 @@ class Casebook:
         self._chart, self._landmarks, self._effort = chart, landmarks, effort
         wanted = np.zeros(len(chart.arrays), bool)
         wanted[arrays] = True
+        self._atlases: dict[int, Atlas | None] = {}
+        self._receipt_errors: dict[int, RoughClock] = {}
+        self._recent = intake.reports[-2 * _RECEIPT_REPORTS * len(chart.arrays) :]
         reports = intake.reports[-depth * len(chart.arrays) :]
         reports = reports.compress(wanted[reports["array"]])
         reports = reports[reports["boot"] == chart.arrays["boot"][reports["array"]]]
@@ -119,20 +126,64 @@ class Casebook:
         return find_clock(run, rough, blur_of(placement))
 
     def search(
-        self, dossier: Dossier, frame: int, position_m: Floats | None, reach_m: float = 0.0
+        self,
+        dossier: Dossier,
+        frame: int,
+        position_m: Floats | None,
+        reach_m: float = 0.0,
+        thorough: bool = True,
     ) -> Fit | None:
-        """Seek the placement that explains the run, within reach of a position or anywhere in the frame."""
-        case = self.case(dossier, frame, position_m, reach_m).part(dossier.run)
-        if not len(case.landmarks):
-            return None
+        """Seek the placement that explains the run, within reach of a position or anywhere in the frame.
+
+        It is taken to be upright, and on a radio like the others'. A `thorough` search then doubts both.
+        """
         if position_m is None:
-            xy_m = case.landmarks["position_m"][:, :2]
-            low_m, high_m = xy_m.min(axis=0) - CELL_M, xy_m.max(axis=0) + CELL_M
+            atlas = self._atlas(frame)
         else:
-            low_m, high_m = position_m[:2] - reach_m, position_m[:2] + reach_m
-        self._effort.spend(Task.VOTE_SOUND, len(case.landmarks))
-        self._effort.spend(Task.FIT_REPORT, 3 * len(case.heard))
-        return find_placement(case, dossier.rough_offset_s, low_m, high_m)
+            landmarks = self.case(dossier, frame, position_m, reach_m).landmarks
+            atlas = Atlas(landmarks) if len(landmarks) else None
+        if atlas is None:
+            return None
+        usual = self._receipt_error(frame)
+        clock = usual._replace(offset_s=dossier.rough_offset_s + usual.offset_s)
+        scopes = [Scope(clock, False, position_m, reach_m)]
+        if thorough:
+            scopes.append(Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m))
+        heard, path_sigma_s_per_m = (
+            dossier.heard[dossier.run],
+            self._chart.calibration.noise.path_sigma_s_per_m,
+        )
+        found = next(
+            filter(None, (find_placement(heard, atlas, scope, path_sigma_s_per_m) for scope in scopes)), None
+        )
+        self._effort.spend(Task.VOTE, atlas.num_votes)
+        self._effort.spend(Task.FIT_REPORT, atlas.num_fitted)
+        atlas.num_votes = atlas.num_fitted = 0
+        return found
+
+    def _atlas(self, frame: int) -> Atlas | None:
+        if frame not in self._atlases:
+            landmarks = self._landmarks.compress(self._landmarks["frame"] == frame)
+            landmarks["weight"] = spot_weights(landmarks, landmarks)
+            self._atlases[frame] = Atlas(landmarks) if len(landmarks) else None
+        return self._atlases[frame]
+
+    def _receipt_error(self, frame: int) -> RoughClock:
+        """Return what must be added to a rough offset, as the frame's own arrays show."""
+        if frame not in self._receipt_errors:
+            chart, reports = self._chart, self._recent
+            timed = np.flatnonzero((chart.frame_of_arrays() == frame) & (chart.arrays["clock"] != NO_ROW))
+            sample = timed[:: len(timed) // _RECEIPT_ARRAYS + 1]
+            reports = reports.compress(np.isin(np.arange(len(chart.arrays)), sample)[reports["array"]])
+            errors_s = []
+            for array in sample.tolist():
+                own = reports.compress(reports["array"] == array)[-_RECEIPT_REPORTS:]
+                if len(own) >= PLACEMENT_REPORTS:
+                    errors_s.append(
+                        chart.clocks["offset_s"][chart.arrays["clock"][array]] - _rough_offset_s(own)
+                    )
+            self._receipt_errors[frame] = _usual_error(np.array(errors_s))
+        return self._receipt_errors[frame]
 
     @cached_property
     def _tree(self) -> KDTree:
@@ -143,6 +194,19 @@ class Casebook:
     @cached_property
     def _times_s(self) -> Floats:
         return np.ascontiguousarray(self._landmarks["time_s"])
+
+
+def _rough_offset_s(reports: Table) -> float:
+    ahead_s = np.sort(reports["array_time_s"] - reports["received_s"])
+    return float(ahead_s[round(_PROMPT_QUANTILE * (len(ahead_s) - 1))])
+
+
+def _usual_error(errors_s: Floats) -> RoughClock:
+    if len(errors_s) < _MIN_RECEIPT_ARRAYS:
+        return RoughClock(0.0, LAG_REACH_S / 2)
+    middle_s = float(np.median(errors_s))
+    spread_s = np.quantile(np.abs(errors_s - middle_s), _RECEIPT_QUANTILE)
+    return RoughClock(middle_s, float(np.clip(spread_s, _LEAST_RECEIPT_SIGMA_S, LAG_REACH_S / 2)))
 
 
 def guess_of(placement: Table, clock: Table) -> Guess:

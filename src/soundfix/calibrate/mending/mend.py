@@ -53,7 +53,7 @@ class Mender:
             & (arrays["polish_reports"] > 0)
             & (arrays["num_reports"] >= arrays["polish_reports"])
         )
-        lost = due & ~timed & (sent >= np.where(self._clockless(), _CLOCK_REPORTS, PLACEMENT_REPORTS))
+        lost = due & self._clockless() & (sent >= _CLOCK_REPORTS)
         self.behind = False
         if not len(self._evidence.landmarks) or not len(wanted := np.flatnonzero(alarmed | young | lost)):
             return

@@ -73,6 +73,13 @@ class Guess(NamedTuple):
         return self._replace(reference_array_time_s=array_time_s, offset_s=offset_s)
 
 
+class RoughClock(NamedTuple):
+    """An array's clock less the frame's, as far as times of receipt tell."""
+
+    offset_s: float
+    sigma_s: float
+
+
 @dataclass(frozen=True, slots=True, eq=False)
 class Case:
     """One array's `HEARD` rows, of one boot and in order of time, and one frame's `LANDMARK` rows."""

@@ -7,7 +7,7 @@ guess's own uncertainty blurs every likelihood, and the blur shrinks from step t
 import math
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -29,6 +29,10 @@ _OUTAGE_GAPS = 12.0  # a gap this many times the usual one between reports is an
 _COOLING = 0.3  # the share of the blur's variance that one step passes on
 _MAX_STEPS = 16
 _SETTLED = 1.3  # the blur's variance over the fit's, times (1 - _COOLING)
+_LIKELY_MATCH = 0.3
+_SPOT_RAD, _SPOT_RANGE_SHARE = 0.2, 0.3  # sounds this near in bearing and range check each other little
+
+_Ranges = TypeVar("_Ranges", float, Floats)
 
 
 class Verdict(NamedTuple):
@@ -42,6 +46,14 @@ class Verdict(NamedTuple):
     """The weight of that landmark; 1 without one."""
     landmarks: Ints
     """The row of the likeliest one."""
+
+
+class Spots(NamedTuple):
+    """A fit's matches, with all those from one bearing and range counted as one."""
+
+    count: float
+    gain: float
+    """The log-likelihood ratio that they add."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,6 +82,17 @@ class Fit:
     @cached_property
     def expected(self) -> float:
         return expected_matches(self.case, self.guess)
+
+    @cached_property
+    def spots(self) -> Spots:
+        """Seen from the array. Seen from above, a camp beyond the map's edge is smeared over many spots."""
+        likely = self.verdict.matched > _LIKELY_MATCH
+        matched, sounds = self.verdict.matched[likely], self.case.landmarks[self.verdict.landmarks[likely]]
+        paths_m = (sounds["position_m"] - self.guess.position_m)[:, :2] @ [1, 1j]
+        ratios = paths_m[:, None] / paths_m
+        same = (np.abs(np.angle(ratios)) < _SPOT_RAD) & (np.abs(np.log(np.abs(ratios))) < _SPOT_RANGE_SHARE)
+        shares = matched / np.maximum(same @ matched, 1.0)
+        return Spots(float(shares.sum()), float(shares @ self._gains[likely]))
 
     @property
     def _gains(self) -> Floats:
@@ -115,6 +138,12 @@ def expected_matches(case: Case, guess: Guess) -> float:
     return float(_audible(case, guess) @ case.landmarks["weight"])
 
 
+@kernel
+def heard_share(half_ranges: _Ranges) -> _Ranges:
+    """Return the share of the sounds this far away that an array reports."""
+    return _DIRECT_SHARE / (1 + half_ranges**_FADE)
+
+
 def _audible(case: Case, guess: Guess) -> Floats:
     """Return the chance that each landmark is among the reports."""
     time_s = guess.site_time_s(case.heard["array_time_s"])
@@ -125,7 +154,7 @@ def _audible(case: Case, guess: Guess) -> Floats:
     range_m = np.linalg.norm(landmarks["position_m"] - guess.position_m, axis=1)
     arrival_s = landmarks["time_s"] + range_m / landmarks["speed_mps"]
     during = np.array([False, *delivering, False])[np.searchsorted(time_s, arrival_s)]
-    heard = _DIRECT_SHARE / (1 + (range_m / landmarks["half_range_m"]) ** _FADE)
+    heard = heard_share(range_m / landmarks["half_range_m"])
     return np.asarray(heard * during)
 
 
@@ -287,7 +316,7 @@ def _likelihood(
     misfit = rows[0, -1] ** 2 / variance
     if misfit > _GATE**2:
         return 0.0
-    ratio = _DIRECT_SHARE / (1 + (range_m / landmark["half_range_m"]) ** _FADE) / heard["chance_hz"]
+    ratio = heard_share(range_m / landmark["half_range_m"]) / heard["chance_hz"]
     ratio *= _TIME_PEAK / math.sqrt(variance) * (1 + misfit / _DOF) ** (-(_DOF + 1) / 2)
     precisions[0] = (_DOF + 1) / (_DOF + misfit) / variance
     precisions[1] = precisions[2] = 0.0

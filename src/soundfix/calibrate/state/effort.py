@@ -16,7 +16,7 @@ class Task(Enum):
     ASSESS_OBSERVATION = 3e-5
     FIT_REPORT = 5e-5
     TWIN_PAIR = 5e-9
-    VOTE_SOUND = 0.9e-5
+    VOTE = 1.2e-8
 
 
 # The share of each task that workers do side by side.

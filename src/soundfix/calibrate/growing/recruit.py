@@ -1,0 +1,112 @@
+"""Places the arrays that have no placement, by resection, ring by ring.
+
+Each ring of newcomers helps to locate sounds that were heard earlier, further out, and those place the next.
+An array is sought again only when it has sent more, or when the map has gained sounds.
+"""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.mending.amend import Amender
+from soundfix.calibrate.mending.casebook import Casebook
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW
+
+_BUDGET_S, _BUDGET_S_PER_ARRAY = 2.5, 5e-4  # of searching in one round
+_LEAST_REPORTS = 10  # fewer never hold enough spots
+_MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
+_PATIENCE, _MAX_WAIT_REPORTS = 0.08, 2000  # after a failure, wait for this share more reports
+# A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
+_THOROUGH_REPORTS = 60
+_RINGS = 4  # in one round; the map must be solved before it grows much further
+_RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
+_SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far out, along the range
+
+
+class Recruiter:
+    """Owns the schedule of the search for arrays without a placement."""
+
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
+        self._chart, self._intake, self._evidence = chart, intake, evidence
+        self._amender = Amender(chart, evidence)
+        self._thorough_at: dict[int, int] = {}
+        """By array: how many reports it had sent at its last thorough search."""
+        self.behind = False
+        """Whether the last round stopped while it was still placing arrays."""
+
+    def recruit(self, newest: Table, effort: Effort) -> None:
+        """`newest` holds landmarks that the evidence does not have yet."""
+        arrays = self._chart.arrays
+        stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
+        self.behind = False
+        for _ in range(_RINGS):
+            if not len(placed := self._ring(newest, stop_s, effort)):
+                return
+            self._hear_around(placed, newest, effort)
+            if effort.spent_s > stop_s:
+                break
+            arrays["due_reports"][arrays["placement"] == NO_ROW] = 0
+        self.behind = True
+
+    def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
+        """Seek the arrays that are due, the longest overdue first. Return those that were placed."""
+        chart, arrays = self._chart, self._chart.arrays
+        sent, overdue = (arrays["num_reports"] - arrays[name] for name in ("since_reports", "due_reports"))
+        due = np.flatnonzero((arrays["placement"] == NO_ROW) & (overdue >= 0) & (sent >= _LEAST_REPORTS))
+        if not len(due) or not len(self._evidence.landmarks):
+            return due[:0]
+        landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), chart.frames()
+        book = Casebook(due, chart, self._intake, landmarks, effort, 2 * _MOST_REPORTS)
+        due = due[np.argsort(-overdue[due] / sent[due], kind="stable")]
+        for array in due.tolist():
+            if effort.spent_s < stop_s:
+                wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
+                arrays["due_reports"][array] = arrays["num_reports"][array] + wait
+                self._seek(array, book, frames, thorough=False)
+        if (arrays["placement"][due] == NO_ROW).all():
+            for array in due.tolist():
+                wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
+                if effort.spent_s < stop_s and sent[array] >= wanted:
+                    self._thorough_at[array] = int(sent[array])
+                    self._seek(array, book, frames, thorough=True)
+        return np.asarray(due[arrays["placement"][due] != NO_ROW])
+
+    def _seek(self, array: int, book: Casebook, frames: list[int], thorough: bool) -> None:
+        if dossier := book.dossier(array, self._chart.arrays["since_id"][array], _MOST_REPORTS):
+            for frame in frames:
+                if found := book.search(dossier, frame, None, thorough=thorough):
+                    self._amender.settle(array, frame, found)
+                    return
+
+    def _hear_around(self, newcomers: Ints, newest: Table, effort: Effort) -> None:
+        """Add the landmarks that newcomers make, and sharpen those that they heard."""
+        chart, evidence = self._chart, self._evidence
+        reach_m = _RING_HALF_RANGES * float(evidence.landmarks["half_range_m"].mean())
+        first_id = self._intake.first_id_after(float(evidence.landmarks["time_s"][0]))
+        reports = self._intake.of(chart.arrays_near(newcomers, reach_m), first_id)
+        found = Hearing.of(reports, chart, effort).trusted().landmarks(chart)
+        found = found[found["time_s"] < evidence.landmarks["time_s"][-1]]
+        gap, known = KDTree(_keys(evidence.landmarks)).query(_keys(found), distance_upper_bound=1.0)
+        new = np.isinf(gap)
+        sharper = np.flatnonzero(~new)
+        sharper = sharper[found["sigma_m"][sharper] < evidence.landmarks["sigma_m"][known[sharper]]]
+        evidence.landmarks = np.delete(evidence.landmarks, known[sharper])
+        new[sharper] = True
+        evidence.weigh(found := found[new])
+        evidence.remember(found, chart)
+
+
+def _keys(landmarks: Table) -> Table:
+    """Return points that are under 1 apart for two fixes of one sound."""
+    return np.column_stack(
+        [
+            landmarks["position_m"][:, :2] / _SAME_SOUND_M,
+            landmarks["time_s"] / _SAME_SOUND_S,
+            2 * landmarks["frame"],
+        ]
+    )
