@@ -51,7 +51,7 @@ class Verdict(NamedTuple):
 class Spots(NamedTuple):
     """A fit's matches, with all those from one bearing and range counted as one."""
 
-    count: float
+    number: float
     gain: float
     """The log-likelihood ratio that they add."""
 

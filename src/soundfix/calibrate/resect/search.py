@@ -69,7 +69,8 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
     """Return the placement and clock that explain an array's `HEARD` rows, if the sounds leave no doubt."""
     prior = FREE_PLACEMENT.copy()
     prior[OFFSET] = scope.clock.sigma_s
-    blur = sigmas(*(cells * atlas.cell_m for cells in _VOTE_CELLS), *_VOTE_RAD, atlas.cell_s / 2, DRIFT_SIGMA)
+    position_m, height_m = (cells * atlas.cell_m for cells in _VOTE_CELLS)
+    blur = sigmas(position_m, height_m, *_VOTE_RAD, atlas.cell_s / 2, DRIFT_SIGMA)
 
     def settle(guess: Guess, share: float = 1.0) -> Fit:
         atlas.num_fitted += len(heard) + _FIT_OVERHEAD_REPORTS
@@ -100,7 +101,7 @@ def is_pinned(found: Fit, luck: float = _USUAL_LUCK) -> bool:
         found.varied_score > _PLACEMENT_SCORE + luck
         and found.sigmas[:2].max() < _MAX_POSITION_SIGMA_M
         and found.support > _MIN_HEARD_SHARE * found.expected
-        and found.spots.count > _MIN_SPOTS
+        and found.spots.number > _MIN_SPOTS
         and found.spots.gain > _MIN_SPOTS_GAIN
     )
 
