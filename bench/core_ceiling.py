@@ -1,27 +1,43 @@
-"""How many reports a second one core process can carry, and how long it pauses, by the size of the site.
+"""How many reports a second the core can carry, how long it pauses, and what cutting it into parts costs.
 
-    python -m bench.core_ceiling --arrays 800 5000 20000
+    python -m bench.core_ceiling --arrays 800 5000 20000 --parts 1 4
+    python -m bench.core_ceiling --arrays 20000 --parts 1 4 --crowd-at 20
 
-A leader and a standby read a world at its peak rate, 10 ms at a time, with the true calibration. All times
-are CPU times. The backfill, which has a process of its own, is left out.
+A leader and a standby read a world at its peak rate, 10 ms at a time, with the true calibration. The ceiling
+is the rate of a second leader that is behind, and so reads half a second at a time: it is in wall time, and
+wants idle cores. The backfill, which has a process of its own, is left out.
 """
 
 import argparse
+import tempfile
 import time
-from concurrent.futures import Executor, Future
+from collections import Counter
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
 from soundfix.cluster.roles.worker import shorten_pauses
-from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.simulator.folder import write_world
+from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.scoring.waits import third_report_s
+from soundfix.simulator.stage import draw_stage
+from soundfix.simulator.truth import load_world, true_calibration
 from soundfix.site.memory import MemoryHistory
+from soundfix.site.parts import MOST_PARTS, Parts
 from soundfix.site.site import Site
 from soundfix.site.warm import warm_up
 from soundfix.store.records import encode_steps
 
-STEP_S = 0.01
+STEP_S, BEHIND_STEP_S = 0.01, 0.5
 WARM_S = 10.0
+CROWD_SHARE, CROWD_AREA = 0.9, 1 / 20
+THREADS = ThreadPoolExecutor(MOST_PARTS)
+HEADING = (
+    " arrays parts reports/s cpu_us standby_us arbiter_us ceiling_hz p99_step_ms worst_ms epoch_ms"
+    " takeover_ms  recall  ghosts   twins   lines"
+)
 
 
 class Never(Executor):
@@ -29,10 +45,27 @@ class Never(Executor):
         return Future()
 
 
+def make_park(num_arrays, options):
+    """From `crowd_at` on, nine tenths of the sounds move to the places of those in one twentieth."""
+    stage = draw_stage(
+        replace(SCENARIOS["park"], num_arrays=num_arrays, duration_s=options.duration), options.seed
+    )
+    if options.crowd_at is not None:
+        rng, places_m = np.random.default_rng(options.seed), stage.sounds["position_m"]
+        apart_m = np.hypot(*(places_m[:, :2] - np.quantile(places_m[:, :2], 0.3, axis=0)).T)
+        inside = np.flatnonzero(apart_m < np.quantile(apart_m, CROWD_AREA))
+        moved = (stage.sounds["time_s"] > options.crowd_at) & (rng.random(len(places_m)) < CROWD_SHARE)
+        places_m[moved] = places_m[rng.choice(inside, moved.sum())]
+    with tempfile.TemporaryDirectory() as folder:
+        write_world(stage, Path(folder))
+        return load_world(folder)
+
+
 def timed(work, *arguments):
-    started_s = time.thread_time()
+    """Return the wall time, the CPU time, and this thread's share of that; and the result."""
+    before_s = np.array([time.perf_counter(), time.process_time(), time.thread_time()])
     result = work(*arguments)
-    return time.thread_time() - started_s, result
+    return np.array([time.perf_counter(), time.process_time(), time.thread_time()]) - before_s, result
 
 
 def step(site, reports, now_s):
@@ -42,34 +75,76 @@ def step(site, reports, now_s):
     return batch
 
 
-def take_over(site, reports, now_s):
-    site.lead()
-    step(site, reports, now_s)
-
-
-def measure(num_arrays, options):
-    world = make_world("park", options.seed, num_arrays=num_arrays, duration_s=options.duration)
-    calibration, history = true_calibration(world), MemoryHistory(world.reports)
-    leader, standby = sites = [Site(world.roster, history, Never()) for _ in range(2)]
+def play(world, calibration, most_parts, step_s, num_sites):
+    """Return the sites, of which the first leads; each step's reports and times; and the feed."""
+    history, steps, feed = MemoryHistory(world.reports), [], []
+    parts = [Parts(most_parts, THREADS.map, part_load_hz=1.0) for _ in range(num_sites)]
+    sites = [Site(world.roster, history, Never(), each) for each in parts]
     for site in sites:
         site.adopt(1, calibration)
-    leader.lead()
-    steps = []
-    for now_s in (world.header.start + np.arange(0, options.duration, STEP_S)).tolist():
+    sites[0].lead()
+    for now_s in np.arange(world.header.start, world.header.end, step_s).tolist():
         reports = history.receive_until(now_s)
-        leading_s, batch = timed(step, leader, reports, now_s)
-        if batch:
-            history.commit(batch)
-        steps.append((len(reports), leading_s, timed(step, standby, reports, now_s)[0]))
-    counts, leading_s, standing_s = np.transpose(steps[round(WARM_S / STEP_S) :])
+        times_s, batches = zip(*(timed(step, site, reports, now_s) for site in sites), strict=True)
+        steps.append((len(reports), *np.concatenate(times_s)))
+        if batches[0]:
+            history.commit(batches[0])
+            feed += [
+                (line.location.event, np.array(line.report_ids, np.int64)) for line in batches[0].revisions
+            ]
+    return sites, len(parts[0]), np.transpose(steps[round(WARM_S / step_s) :]), feed
+
+
+def answers(world, feed):
+    """Return recall of the sounds with four direct reports, and the shares of ghosts and of twins."""
+    sounds_of, true_events = {}, world.origins["event"].copy()
+    for event, ids in feed:
+        if len(ids):
+            sound, count = Counter(true_events[ids].tolist()).most_common(1)[0]
+            sounds_of.setdefault(event, set()).add(sound if 2 * count > len(ids) else -1)
+    counts = Counter(sound for sounds in sounds_of.values() for sound in sounds)
+    heard = (world.num_direct() >= 4) & (third_report_s(world) < world.header.end - WARM_S)
+    recall = np.isin(np.flatnonzero(heard), list(counts)).mean()
+    ghosts = sum(sounds == {-1} for sounds in sounds_of.values())
+    return (
+        recall,
+        ghosts / len(sounds_of),
+        sum(n > 1 for sound, n in counts.items() if sound >= 0) / len(counts),
+    )
+
+
+def adopt_moved_clocks(site, calibration, world):
     clocks = calibration.clocks.copy()
     clocks["offset_s"] += 0.002
-    epoch_s, _ = timed(leader.adopt, 2, replace(calibration, clocks=clocks))
-    takeover_s, _ = timed(take_over, standby, reports[:0], now_s)
-    load_hz, cost_s = counts.mean() / STEP_S, leading_s.sum() / counts.sum()
+    site.adopt(2, replace(calibration, clocks=clocks))
+    step(site, world.reports[:0], world.header.end)
+
+
+def take_over(site, world):
+    site.lead()
+    step(site, world.reports[:0], world.header.end)
+
+
+def measure(world, most_parts):
+    calibration = true_calibration(world)
+    sites, num_parts, steps, feed = play(world, calibration, most_parts, STEP_S, 2)
+    counts, wall_s, cpu_s, _, _, standby_s, _ = steps
+    takeover_s, _ = timed(take_over, sites.pop(), world)
+    epoch_s, _ = timed(adopt_moved_clocks, sites.pop(), calibration, world)
+    behind = play(world, calibration, most_parts, BEHIND_STEP_S, 1)[2]
+    costs_us = [1e6 * each.sum() / counts.sum() for each in (cpu_s, standby_s, behind[3])]
+    pauses_ms = [1e3 * each for each in (np.quantile(wall_s, 0.99), wall_s.max(), epoch_s[0], takeover_s[0])]
     print(
-        f"{num_arrays:7} {load_hz:9.0f} {1e6 * cost_s:9.1f} {1e6 * standing_s.sum() / counts.sum():10.1f}"
-        f" {1 / cost_s:10.0f} {1e3 * leading_s.max():13.0f} {1e3 * epoch_s:8.0f} {1e3 * takeover_s:11.0f}",
+        "{:7} {:5} {:9.0f} {:6.1f} {:10.1f} {:10.1f} {:10.0f} {:11.0f} {:8.0f} {:8.0f} {:11.0f}".format(
+            len(calibration.arrays),
+            num_parts,
+            counts.mean() / STEP_S,
+            *costs_us,
+            behind[0].sum() / behind[1].sum(),
+            *pauses_ms,
+        ),
+        *(f"{share:7.3%}" for share in answers(world, feed)),
+        f"{len(feed):7}",
         flush=True,
     )
 
@@ -77,14 +152,18 @@ def measure(num_arrays, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--arrays", nargs="+", type=int, default=[800, 5000, 20_000])
+    parser.add_argument("--parts", nargs="+", type=int, default=[1, 2, 4])
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=40.0, help="seconds of sound")
+    parser.add_argument("--duration", type=float, default=50.0, help="seconds of sound")
+    parser.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
     options = parser.parse_args()
     warm_up()
     shorten_pauses()
-    print(" arrays reports/s leader_us standby_us ceiling_hz worst_step_ms epoch_ms takeover_ms")
+    print(HEADING)
     for num_arrays in options.arrays:
-        measure(num_arrays, options)
+        world = make_park(num_arrays, options)
+        for most_parts in options.parts:
+            measure(world, most_parts)
 
 
 if __name__ == "__main__":

@@ -40,8 +40,8 @@ class Run:
         self.history = MemoryHistory(reports)
         self.now_s, self.sites, self.feed, self.states = world.header.start, [], [], []
 
-    def start(self, calibrated=True, lead=True):
-        site = Site(self.world.roster, self.history, Inline())
+    def start(self, calibrated=True, lead=True, parts=None):
+        site = Site(self.world.roster, self.history, Inline(), parts)
         if calibrated:
             site.adopt(1, self.calibration)
         if lead:

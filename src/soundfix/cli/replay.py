@@ -1,6 +1,7 @@
 """`soundfix replay`: the service's own logic over a recording."""
 
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -49,7 +50,8 @@ def replay(
             spool = stack.enter_context(spooled(recording))
             recording = spool.recording
             rounds = stack.enter_context(closing(calibrate_elsewhere(spool, fixes, options, workers)))
-            outputs = spool.paged_out(core.replay(recording, rounds))
+            threads = stack.enter_context(ThreadPoolExecutor(workers))
+            outputs = spool.paged_out(core.replay(recording, rounds, threads.map))
         else:
             outputs = core.replay(recording, core.calibrate(recording, fixes, options, InProcess()))
         folder = stack.enter_context(closing(ResultFolder(out, recording)))

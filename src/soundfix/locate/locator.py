@@ -28,10 +28,20 @@ class Locator:
 
     HORIZON_S = HORIZON_S
 
-    def __init__(self, calibration: Calibration, options: LocatorOptions = _DEFAULTS) -> None:
+    def __init__(
+        self,
+        calibration: Calibration,
+        options: LocatorOptions = _DEFAULTS,
+        *,
+        first_track: int = 0,
+        share: float = 1.0,
+    ) -> None:
+        """Tracks are numbered from after `first_track`. It has this share of the room for a whole site."""
+        self._share = share
         self._options = options
         self._frames = Names()
         self._memory = empty_memory(streaming=True)
+        self._memory.desk["last_number"] = first_track
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
         self._scene = lay_out(Calibration(), [], options)
@@ -43,16 +53,16 @@ class Locator:
         old_scene, self._scene = self._scene, lay_out(calibration, frame_numbers, self._options)
         self._clocks = ClockIndex(calibration.clocks)
         num_arrays = count_arrays(calibration)
-        room = int(np.clip(_REPORTS_PER_ARRAY * num_arrays, *_REPORT_ROOM))
+        room = int(np.clip(_REPORTS_PER_ARRAY * num_arrays * self._share, *_REPORT_ROOM))
         degraded = np.isin(calibration.regions["number"], self._degraded_numbers)
         self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
         memory.listeners["usable"] = _usable_arrays(calibration, len(memory.listeners))
         steady = steady_arrays(old_scene, self._scene, len(memory.listeners))
         slots = np.flatnonzero(memory.heard["usable"] & ~steady[memory.heard["array"]])
-        reports = memory.reports.take(slots)
-        clock_rows, times_s = self._clocks.read(reports)
-        clock_rows[reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
-        read_again(self._scene, memory, slots, clock_rows, times_s)
+        # Reading the whole ring in place is several times quicker than copying most of it out.
+        clock_rows, times_s = self._clocks.read(memory.reports)
+        clock_rows[memory.reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
+        read_again(self._scene, memory, slots, clock_rows[slots], times_s[slots])
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""

@@ -37,6 +37,11 @@ class Epoch:
         placements = self.calibration.placements
         return self.on_plane(placements["position_m"][:, :2], placements["region"])
 
+    @cached_property
+    def placed_ground_m(self) -> np.ndarray:
+        """The rows of `ground_m` for the present placements of `placed`."""
+        return np.asarray(self.ground_m[self.calibration.arrays["placement"][self.placed]])
+
     def absorbed_since(self, earlier: "Epoch") -> Ints:
         """Return the arrays of the earlier frames that have since been merged into a larger one."""
         if len(earlier.calibration.frames) < 2 or earlier.calibration.frames == self.calibration.frames:

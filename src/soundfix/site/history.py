@@ -11,6 +11,9 @@ import msgspec
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 
+MOST_LINES_FOLLOWED = 20_000
+"""A standby that is further behind the feed than this does better to read the present afresh."""
+
 
 class Revision(msgspec.Struct, frozen=True, gc=False):
     """A line of the feed. `report_ids` matches `location.reports` one for one.
@@ -66,6 +69,9 @@ class History(Protocol):
 
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         """Return the newest revision of each event whose `time` is in [since_s, until_s), retracted too."""
+
+    def lines_between(self, after: int, last: int) -> list[Revision]:
+        """Return the lines with after < cursor <= last, which are among the newest MOST_LINES_FOLLOWED."""
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""

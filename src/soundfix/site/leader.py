@@ -7,6 +7,7 @@ which say what has been published and which reports are still owed a look.
 import math
 from collections import deque
 from concurrent.futures import Executor
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -34,6 +35,10 @@ _BACKLOG_WAIT_S = 60.0
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 _RETRACT_STEP_S = 30.0  # of sound time, each second
+_TRACKS_A_STEP = 1000  # inherited ones: about 10 ms of work
+
+Tracks = dict[int, tuple[Proposal, Proposal, Epoch]]
+"""Of each recent track, oldest first: its newest proposal, its newest with reports, and their epoch."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -55,12 +60,14 @@ class Checkpoint(msgspec.Struct, frozen=True):
 class Leader:
     """Gathers lines, region states and checkpoints into batches."""
 
-    def __init__(self, roster: Roster, history: History, labels: Labels, executor: Executor) -> None:
+    def __init__(
+        self, roster: Roster, history: History, labels: Labels, executor: Executor, published: Published
+    ) -> None:
         head = history.head()
         self._roster = roster
         self._history = history
         self._checkpoint = Checkpoint.decode(head.checkpoint)
-        self._published = Published(history)
+        self._published = published
         self._pen = Pen(head, roster, labels, self._published)
         self._arbiter = Arbiter(self._published, self._pen, self._refit)
         self.backfill = Backfill(history, self._arbiter, labels, executor, self._checkpoint.debts)
@@ -73,18 +80,17 @@ class Leader:
         self._progress: deque[tuple[float, int]] = deque([(-math.inf, self._checkpoint.done_report_id)])
         self._unresolved = dict(self._checkpoint.unresolved)
         self._degraded_s: dict[str, float] = {}
-        self._inherited: list[tuple[Proposal, Proposal, Epoch]] = []
+        self._inherited: Tracks = {}
+        self._withdrawn: list[Proposal] = []
 
-    def take_over(
-        self, tracks: list[tuple[Proposal, Proposal, Epoch]], epoch: Epoch, next_report_id: int
-    ) -> None:
+    def take_over(self, tracks: Tracks, epoch: Epoch, next_report_id: int) -> None:
         """Inherit a standby's recent tracks, and owe whatever the last leader may not have finished."""
         self._inherited = tracks
         self._epoch = epoch
         self.backfill.owe(range(len(self._roster.arrays)), self._checkpoint.done_report_id, next_report_id)
         self._pen.degraded = {state.region for state in self._regions if state.state == "degraded"}
 
-    def publish(self, proposals: list[tuple[Proposal, Epoch]], epoch: Epoch, now_s: float | None) -> None:
+    def publish(self, proposals: list[Proposal], epoch: Epoch, now_s: float | None) -> None:
         """Write the live locator's proposals, stamped `now_s`, or with their own times if it is None."""
         assert epoch.number >= self._epoch_in_force, "the core was not given the newest calibration"
         if epoch is not self._epoch and len(absorbed := epoch.absorbed_since(self._epoch)):
@@ -95,10 +101,10 @@ class Leader:
         if now_s is not None:
             self._pen.advance(now_s)
         if self._inherited:
-            self._reconcile()
-        for proposal, solved in proposals:
+            self._reconcile(proposals)
+        for proposal in proposals:
             self._pen.advance(now_s or proposal.decided_s)
-            self._follow(proposal, solved)
+            self._follow(proposal, epoch)
 
     def do_chores(
         self,
@@ -145,15 +151,22 @@ class Leader:
         self._regions_changed = self._checkpoint_changed = False
         return batch
 
-    def _reconcile(self) -> None:
-        """Bring the feed up to the tracks that this core followed as a standby."""
-        tracks, self._inherited = self._inherited, []
-        for newest, _, solved in tracks:
+    def _reconcile(self, proposals: list[Proposal]) -> None:
+        """Bring the feed up to some more of the tracks that this core followed as a standby.
+
+        The newest come first, and those that are about to change. A withdrawal waits until all are done,
+        since another track may have taken its event over.
+        """
+        inherited = self._inherited
+        numbers = {*islice(reversed(inherited), _TRACKS_A_STEP), *(new.track for new in proposals)}
+        tracks = [inherited.pop(number) for number in sorted(numbers) if number in inherited]
+        for newest, with_reports, solved in sorted(tracks, key=lambda track: track[0].decided_s):
             if newest.report_ids:
                 self._follow(newest, solved)
-        for newest, with_reports, _ in tracks:
-            if with_reports is not newest:
-                self._arbiter.disown(with_reports)
+            elif with_reports is not newest:
+                self._withdrawn.append(with_reports)
+        while self._withdrawn and not inherited:
+            self._arbiter.disown(self._withdrawn.pop())
 
     def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         stale = proposal.report_ids and solved is not self._epoch

@@ -2,14 +2,15 @@
 
 import bisect
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
+from itertools import islice
 
 import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.site.history import Batch, Head, History, Revision
+from soundfix.site.history import MOST_LINES_FOLLOWED, Batch, Head, History, Revision
 
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
@@ -33,6 +34,7 @@ class MemoryHistory:
         self._head = Head()
         self._events: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
         self._buckets: dict[str, int] = {}
+        self._lines: deque[bytes] = deque(maxlen=MOST_LINES_FOLLOWED)
 
     def receive_until(self, now_s: float) -> Table:
         """Return the further reports received by this time, which are then part of history."""
@@ -48,7 +50,8 @@ class MemoryHistory:
             bucket = math.floor(time_s / _BUCKET_S)
             self._events[self._buckets.get(event, bucket)].pop(event, None)
             self._buckets[event] = bucket
-            self._events[bucket][event] = _encode(revision)
+            self._events[bucket][event] = encoded = _encode(revision)
+            self._lines.append(encoded)
         head = self._head
         self._head = Head(
             cursor=head.cursor + len(batch.revisions),
@@ -84,6 +87,10 @@ class MemoryHistory:
             _decode(stored) for bucket in buckets for stored in self._events.get(bucket, {}).values()
         ]
         return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
+
+    def lines_between(self, after: int, last: int) -> list[Revision]:
+        newest_first = islice(reversed(self._lines), self._head.cursor - last, self._head.cursor - after)
+        return [_decode(line) for line in newest_first][::-1]
 
     def opener(self) -> Callable[[], History]:
         return lambda: self

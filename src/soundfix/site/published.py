@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from soundfix.site.history import History, Revision
+from soundfix.site.history import MOST_LINES_FOLLOWED, History, Revision
 from soundfix.site.incidents import LONGEST_GAP_S, Incidents
 
 # Live reports wait while a bucket is loaded or dropped. At the largest site's peak this is 400 events.
@@ -38,6 +38,7 @@ class Published:
         self._history = history
         self._buckets: dict[int, _Bucket] = {}
         self._age = 0
+        self._followed_cursor = history.head().cursor
         self.events: dict[str, Revision] = {}
         self.owners: dict[int, str] = {}
         """The live event of each report id."""
@@ -69,6 +70,21 @@ class Published:
             self._drop(old)
         assert self.owners.keys().isdisjoint(revision.report_ids), "a report is in two live events"
         self._keep(revision)
+
+    def follow(self) -> None:
+        """Catch up with the lines that another arbiter has committed, so that a standby starts warm.
+
+        A bucket that was loaded meanwhile is ahead of some of them. Taking them all in order puts that right.
+        """
+        after, self._followed_cursor = self._followed_cursor, self._history.head().cursor
+        if not self._buckets or self._followed_cursor - after > MOST_LINES_FOLLOWED:
+            self._buckets, self.events, self.owners = {}, {}, {}
+            return
+        for revision in self._history.lines_between(after, self._followed_cursor):
+            if old := self.events.get(revision.location.event):
+                self._drop(old)
+            if math.floor((revision.location.time or 0.0) / _BUCKET_S) in self._buckets:
+                self._keep(revision)
 
     def between(self, since_s: float, until_s: float) -> list[Revision]:
         """Return the events of this span of sound time, and of up to a second either side."""

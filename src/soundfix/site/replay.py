@@ -19,6 +19,7 @@ from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.history import Batch
 from soundfix.site.memory import MemoryHistory
+from soundfix.site.parts import MOST_PARTS, Parts, Run
 from soundfix.site.recording import Recording
 from soundfix.site.site import Site
 
@@ -98,10 +99,13 @@ def calibrate(
             now_s = max(now_s, cursor.stride_end_s(now_s))
 
 
-def replay(recording: Recording, rounds: Iterator[Adopted]) -> Iterator[Batch | Adopted]:
-    """Yield what a live service would have committed, in order, given what `calibrate` yields."""
+def replay(recording: Recording, rounds: Iterator[Adopted], run: Run = map) -> Iterator[Batch | Adopted]:
+    """Yield what a live service would have committed, in order, given what `calibrate` yields.
+
+    `run` may share a large site's locating among threads, which does not change the output.
+    """
     cursor = _Cursor(recording)
-    site = Site(cursor.roster, cursor.history, Inline(), instant=True)
+    site = Site(cursor.roster, cursor.history, Inline(), Parts(MOST_PARTS, run), instant=True)
     site.lead()
     now_s, pending = cursor.start_s, next(rounds, None)
     while now_s < math.inf:

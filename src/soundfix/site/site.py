@@ -10,15 +10,16 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
-from soundfix.model.report import Roster
+from soundfix.model.report import REPORT, Roster
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels
 from soundfix.site.leader import Checkpoint, Leader
+from soundfix.site.parts import Parts
+from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
 from soundfix.site.regions import Regions
 
@@ -28,15 +29,23 @@ _REREAD_S = 10.0
 _CUT_SHORT_S = 3.0
 _STANDBY_MEMORY_S = 10.0  # far longer than a takeover; anything older is also left to the backfill
 _CHORES_S = 1.0
+_FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
+_NO_REPORTS = np.zeros(0, REPORT)
 
 
 class Site:
     """Call `adopt` first, then `receive` and `decide` as reports and time come."""
 
     def __init__(
-        self, roster: Roster, history: History, executor: Executor, *, instant: bool = False
+        self,
+        roster: Roster,
+        history: History,
+        executor: Executor,
+        parts: Parts | None = None,
+        *,
+        instant: bool = False,
     ) -> None:
-        """`executor` runs the backfill's reading and association.
+        """`executor` runs the backfill's reading and association. By default there is only one part.
 
         With `instant`, deciding takes no time: a line is stamped with the moment its evidence came,
         so that a replay may hand over many reports at once.
@@ -48,18 +57,20 @@ class Site:
         self._instant = instant
         self._epoch = Epoch(0, Calibration())
         self._regions = Regions(self._epoch)
-        self._locator = Locator(self._epoch.calibration)
+        self._parts = Parts() if parts is None else parts
+        self._published = Published(history)
+        self._followed_s = -math.inf
         self._labels = Labels(roster, history)
         self._reachability = Reachability(Checkpoint.decode(head.checkpoint).unreachable)
         self._leader: Leader | None = None
         self._tracks: OrderedDict[int, tuple[Proposal, Proposal, Epoch]] = OrderedDict()
-        """Of each recent track: its newest proposal, its newest with reports, and their epoch."""
-        self._fresh: list[tuple[Proposal, Epoch]] = []
-        self._unread = _recent_past(history, head.next_report_id)
-        self._whole_from_s = self._unread["received_s"][0] + _CUT_SHORT_S if len(self._unread) else -math.inf
+        """`Tracks`, for a takeover."""
+        recent = _recent_past(history, head.next_report_id)
+        self._unread = [recent]
+        self._whole_from_s = float(recent["received_s"][0]) + _CUT_SHORT_S if len(recent) else -math.inf
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
-        self._lag_s: float | None = 0.0
+        self._lag_s = 0.0
         self._chores_s = -math.inf
         self.next_report_id = head.next_report_id
 
@@ -77,67 +88,69 @@ class Site:
         """Locate with this calibration from now on. It comes into force with the next batch."""
         self._epoch = Epoch(epoch, calibration)
         self._regions = Regions(self._epoch)
-        self._locator.recalibrate(calibration)
+        self._parts.recalibrate(self._epoch)
         self._chores_s = -math.inf
 
     def receive(self, reports: Table) -> None:
-        """Take the next `REPORT` rows, which must be durable and in history."""
-        self._catch_up()
+        """Take the next `REPORT` rows, which must be durable and in history. `decide` reads them."""
         if len(reports):
-            self._hear(reports)
+            self._unread.append(reports)
             self.next_report_id = int(reports["id"][-1]) + 1
-            if self._leader:
-                self._leader.backfill.note(reports, self._epoch)
 
     def lead(self) -> None:
         """Continue the feed from where history says it ends."""
-        self._catch_up()
-        self._leader = Leader(self._roster, self._history, self._labels, self._executor)
-        self._leader.take_over(list(self._tracks.values()), self._epoch, self.next_report_id)
-        self._fresh, self._chores_s = [], -math.inf
+        reports = self._hear()
+        for proposals in self._parts.step(reports, self._heard_s):
+            self._track(proposals)
+        self._published.follow()
+        self._leader = Leader(self._roster, self._history, self._labels, self._executor, self._published)
+        self._leader.take_over(dict(self._tracks), self._epoch, self.next_report_id)
+        self._chores_s = -math.inf
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = None
+        self._leader, self._published = None, Published(self._history)
 
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
-        self._catch_up()
-        if self._lag_s is None:
+        reports, leader = self._hear(), self._leader
+        if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
             self._lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
         self._heard_s = max(self._heard_s, now_s - self._lag_s)
-        self._track(self._locator.step(self._unread, self._heard_s))
-        fresh, self._fresh = self._fresh, []
-        leader = self._leader
-        if leader:
-            leader.publish(fresh, self._epoch, None if self._instant else now_s)
+        for proposals in self._parts.step(reports, self._heard_s):
+            whole = self._track(proposals)
+            if leader:
+                leader.publish(whole, self._epoch, None if self._instant else now_s)
+        if leader and len(reports):
+            leader.backfill.note(reports, self._epoch)
+        if not leader and abs(now_s - self._followed_s) >= _FOLLOW_S:
+            self._followed_s = now_s
+            self._published.follow()
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s, self._epoch) if leader else None
 
-    def _catch_up(self) -> None:
-        if len(self._unread):
-            self._hear(self._unread)
-            self._unread = self._unread[:0].copy()
+    def _hear(self) -> Table:
+        """Return the unread reports, which all but the locators have then taken note of."""
+        unread, self._unread = self._unread or [_NO_REPORTS], []
+        reports = unread[0] if len(unread) == 1 else np.concatenate(unread, dtype=REPORT)
+        if len(reports):
+            self._labels.extend(reports)
+            self._reachability.hear(reports)
+            self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
+        return reports
 
-    def _hear(self, reports: Table) -> None:
-        self._labels.extend(reports)
-        self._reachability.hear(reports)
-        self._heard_s, self._lag_s = max(self._heard_s, float(reports["received_s"][-1])), None
-        self._track(self._locator.step(reports, self._heard_s))
-
-    def _track(self, proposals: list[Proposal]) -> None:
-        if not proposals:
-            return
+    def _track(self, proposals: list[Proposal]) -> list[Proposal]:
+        """Return the proposals that are of whole sounds, and remember them for a takeover."""
         epoch, tracks = self._epoch, self._tracks
         self._reachability.witness(proposals, epoch)
-        for proposal in proposals:
-            if proposal.time_s >= self._whole_from_s:
-                earlier = tracks.pop(proposal.track, None)
-                with_reports = earlier[1] if earlier and not proposal.report_ids else proposal
-                tracks[proposal.track] = (proposal, with_reports, epoch)
-                self._fresh.append((proposal, epoch))
+        whole = [proposal for proposal in proposals if proposal.time_s >= self._whole_from_s]
+        for proposal in whole:
+            earlier = tracks.pop(proposal.track, None)
+            with_reports = earlier[1] if earlier and not proposal.report_ids else proposal
+            tracks[proposal.track] = (proposal, with_reports, epoch)
+        return whole
 
     def _do_chores(self, now_s: float) -> None:
         self._chores_s = now_s
@@ -150,13 +163,18 @@ class Site:
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
         states = self._regions.states(reachable, now_s)
         degraded = {state.region for state in states if state.state == "degraded"}
-        self._locator.set_reachable(
+        self._parts.rebalance(self._heard_s)
+        self._parts.set_reachable(
             reachable, np.array([name in degraded for name in self._epoch.region_names], bool)
         )
         if self._leader:
             self._leader.do_chores(
                 self._heard_s, self._epoch, states, np.flatnonzero(~reachable).tolist(), self.next_report_id
             )
+        else:
+            self._published.age()
+            if self._tracks:
+                self._published.recall(self._heard_s)
 
 
 def _recent_past(history: History, stop_id: int) -> Table:

@@ -1,8 +1,9 @@
 """The child process that runs the site's core, as leader or as hot standby."""
 
+import os
 import time
 from collections.abc import Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
 from soundfix.cluster.roles.messages import Begin, Decided, Heard, Lead, Message, Pulse, Status, Warm
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import REPORT, Roster
+from soundfix.site.parts import MOST_PARTS, Parts
 from soundfix.site.site import Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
@@ -28,14 +30,14 @@ _PULSE_S = 0.1
 class CoreHost:
     """Turns the node's messages into calls of the core, and its batches into messages."""
 
-    def __init__(self, begin: Begin, executor: Executor) -> None:
+    def __init__(self, begin: Begin, executor: Executor, parts: Parts | None = None) -> None:
         self._archive = Archive(Path(begin.archive))
         self._roster = Roster()
         extend_roster(self._roster, begin.arrays, begin.kinds)
         self._history = ArchiveHistory(
             Path(begin.archive), self._archive, begin.status.archived_id, begin.masked_id
         )
-        self._site = Site(self._roster, self._history, Held() if begin.holds_backfill else executor)
+        self._site = Site(self._roster, self._history, Held() if begin.holds_backfill else executor, parts)
         self._status = Status(0.0, 0, 0)
         self._update(begin.status)
         self._term: int | None = None
@@ -101,7 +103,8 @@ def _serve(parent: Parent) -> None:
         pass
     begin, *messages = messages
     assert isinstance(begin, Begin)
-    host = CoreHost(begin, BackfillProcess())
+    parts = Parts(len(os.sched_getaffinity(0)), ThreadPoolExecutor(MOST_PARTS, "part").map)
+    host = CoreHost(begin, BackfillProcess(), parts)
     while True:
         for reply in host.step(messages):
             parent.send(reply)

@@ -15,7 +15,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.history import Head, History, Revision
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import revisions_between
+from soundfix.store.archive_events import as_revision, revisions_between
 from soundfix.store.recent import RecentReports
 
 _NICENESS = 10  # after live reports, and before calibration
@@ -45,6 +45,10 @@ class ArchiveHistory:
 
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         return revisions_between(self._archive, since_s, until_s)
+
+    def lines_between(self, after: int, last: int) -> list[Revision]:
+        entries = self._archive.entries(cursors := range(after + 1, last + 1))
+        return [as_revision(entries[cursor]) for cursor in cursors]
 
     def opener(self) -> Callable[[], History]:
         first_id = self.reports.first_id

@@ -1,0 +1,201 @@
+"""Spreads locating over several locators, each of which reads only its own arrays and a margin round them.
+
+A sound near a border is followed on both sides. It is proposed by the part that was home to its first
+report when that report came, so exactly one side speaks for it. If a revision drops that report the other
+side may speak next, and the arbiter knows the event by its reports.
+
+Parts split, merge and move without handing any state over. A new layout is read for a period before it is
+in force, and an old one for a period after, so a part has always heard the whole of a sound that it proposes.
+The output depends on the load and on `most_parts`, and never on how `run` shares out the work.
+"""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from soundfix.locate.locator import Locator
+from soundfix.locate.proposal import Proposal
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import Calibration
+from soundfix.site.epoch import Epoch
+from soundfix.site.layout import divide, nearest_known, spread
+
+MOST_PARTS = 8
+"""Beyond this the one arbiter is the limit."""
+# A part is given about this many reports a second, which is a third of what its thread can carry.
+_PART_LOAD_HZ = 10_000.0
+# Parts merge only when the rest would be this full, and borders move when one has this times its share.
+_MERGED_FULLNESS, _UNEVEN = 0.75, 1.25
+_PEAK_HZ_PER_ARRAY = 0.8  # assumed until the load has been counted
+_PERIOD_S = 10.0  # longer than a track stays open, and than the past that its odds depend on
+# In half ranges: from a sound's first array to the last that may hear it, or whose silence counts.
+_MARGIN = 3.0
+# A longer run of reports is cut into slices, so that the arbiter takes one while the parts take the next.
+_SLICE_REPORTS = 2048
+_HOMES_KEPT = 1 << 22  # report ids: more than come while a track is open
+_TRACKS_A_PART = 1 << 40
+_SPARE_ROOM = 0.5  # of a lone locator's for as many arrays, since a part that gets busy is split
+
+_PAST, _PRESENT, _NEXT = range(3)
+
+Run = Callable[..., Iterator[Any]]
+"""Works like `map`, and may share the calls among threads."""
+
+
+class Parts:
+    """Stands for one locator of the whole site."""
+
+    def __init__(self, most_parts: int = 1, run: Run = map, part_load_hz: float = _PART_LOAD_HZ) -> None:
+        self._most_parts = min(most_parts, MOST_PARTS)
+        self._run = run
+        self._part_load_hz = part_load_hz
+        self._epoch = Epoch(0, Calibration())
+        self._locators = [Locator(self._epoch.calibration)]
+        self._num_made = 1
+        self._layouts = np.zeros((3, 0), np.int64)
+        """The past, present and next layouts, by array."""
+        self._known = np.zeros(0, np.bool_)
+        """By array: whether it was placed when the layouts were last completed."""
+        self._readers = np.zeros(1, np.int64)
+        """By array, a bit for each part that reads it. The last entry stands for all further arrays."""
+        self._homes = np.zeros(_HOMES_KEPT, np.int8)
+        self._counts = np.zeros(1)
+        self._counted_from_s: float | None = None
+        self._reachable = self._degraded = np.zeros(0, np.bool_)
+        self._ignored_by_gone: Counter[str] = Counter()
+
+    def __len__(self) -> int:
+        return len(self._locators)
+
+    def recalibrate(self, epoch: Epoch) -> None:
+        """Go on with a new calibration."""
+        self._epoch = epoch
+        list(self._run(lambda locator: locator.recalibrate(epoch.calibration), self._locators))
+        if self._most_parts > 1:
+            self._complete_layouts()
+            self._find_readers()
+
+    def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
+        """As for a locator. To a part, the arrays that it does not read are unreachable too."""
+        self._reachable, self._degraded = reachable, degraded
+        if len(self) == 1:
+            self._locators[0].set_reachable(reachable, degraded)
+            return
+        readers = self._readers[:-1].copy()
+        readers[np.flatnonzero(~reachable[: len(readers)])] = 0
+        for part, locator in enumerate(self._locators):
+            locator.set_reachable(readers >> part & 1 == 1, degraded)
+
+    def step(self, reports: Table, now_s: float) -> Iterator[list[Proposal]]:
+        """Yield the proposals of a locator's `step`, some at a time. Take them all before any other call."""
+        if self._most_parts > 1 and len(reports):
+            np.add.at(self._counts, np.minimum(reports["array"], len(self._counts) - 1), 1.0)
+        if len(self) == 1:
+            yield self._locators[0].step(reports, now_s)
+            return
+        if len(reports) <= _SLICE_REPORTS:
+            locate = self._job(reports, now_s)
+            others = self._run(locate, range(1, len(self)))
+            yield _in_order([locate(0), *others])
+            return
+        working: Iterable[list[Proposal]] = ()
+        for first in range(0, len(reports), _SLICE_REPORTS):
+            done = list(working)
+            some, last = reports[first : first + _SLICE_REPORTS], first + _SLICE_REPORTS >= len(reports)
+            locate = self._job(some, now_s if last else float(some["received_s"][-1]))
+            working = self._run(locate, range(len(self)))
+            yield _in_order(done)
+        yield _in_order(list(working))
+
+    def rebalance(self, now_s: float) -> None:
+        """Move on to the next layout, if it is time. Call it about once a second."""
+        if self._counted_from_s is None:
+            self._counted_from_s = now_s if self._counts.any() else None
+            self._counts[:] = 0
+        elif now_s - self._counted_from_s >= _PERIOD_S:
+            loads_hz = self._counts[self._epoch.placed] / (now_s - self._counted_from_s)
+            self._counts[:], self._counted_from_s = 0, now_s
+            layouts = np.stack([*self._layouts[1:], self._plan(loads_hz, self._layouts[_NEXT])])
+            if not np.array_equal(layouts, self._layouts):
+                self._layouts = layouts
+                self._find_readers()
+
+    def ignored(self) -> Counter[str]:
+        """Return how many reports were turned away, by cause. One in a margin counts for each reader."""
+        return sum((Counter(locator.ignored()) for locator in self._locators), self._ignored_by_gone)
+
+    def _job(self, reports: Table, now_s: float) -> Callable[[int], list[Proposal]]:
+        """Return what has one part, given by its number, take its share of the reports."""
+        arrays = np.minimum(reports["array"], len(self._readers) - 1)
+        self._homes[reports["id"] % _HOMES_KEPT] = self._layouts[_PRESENT].take(arrays, mode="clip")
+        readers, homes = self._readers[arrays], self._homes.data
+
+        def locate(part: int) -> list[Proposal]:
+            found = self._locators[part].step(reports.compress(readers & 1 << part), now_s)
+            # The arbiter passes over the withdrawal of a track that it has not heard of.
+            return [
+                new for new in found if not new.report_ids or homes[new.report_ids[0] % _HOMES_KEPT] == part
+            ]
+
+        return locate
+
+    def _plan(self, loads_hz: np.ndarray, layout: Ints) -> Ints:
+        """Return the layout for these loads of the placed arrays, which is the given one if that will do."""
+        placed, total_hz = self._epoch.placed, float(loads_hz.sum())
+        num_parts = int(layout.max(initial=0)) + 1
+        fewest, most = (
+            math.ceil(total_hz / self._part_load_hz / fullness) for fullness in (1, _MERGED_FULLNESS)
+        )
+        wanted = max(1, min(max(num_parts, fewest), most, self._most_parts))
+        largest_hz = np.bincount(layout[placed], loads_hz).max(initial=0)
+        if wanted == num_parts and largest_hz <= _UNEVEN * total_hz / num_parts:
+            return layout
+        layout = np.zeros_like(layout)
+        layout[placed] = divide(self._epoch.placed_ground_m, loads_hz, wanted)
+        return layout
+
+    def _complete_layouts(self) -> None:
+        """Find homes for the arrays that an epoch has newly placed."""
+        placed, more = self._epoch.placed, len(self._epoch.calibration.arrays) - len(self._known)
+        if more > 0:
+            self._layouts = np.pad(self._layouts, [(0, 0), (0, more)])
+            self._known, self._counts = (
+                np.pad(self._known, (0, more)),
+                np.pad(self._counts[:-1], (0, more + 1)),
+            )
+        known = self._known[placed]
+        if 2 * known.sum() < len(placed) and len(self) == 1:
+            # Most of the site is new, so there is next to no past for a part to catch up with.
+            self._layouts[:] = self._plan(np.full(len(placed), _PEAK_HZ_PER_ARRAY), self._layouts[_NEXT])
+        elif known.any() and not known.all() and len(self) > 1:
+            nearest = placed[nearest_known(self._epoch.placed_ground_m, known)]
+            self._layouts[:, placed[~known]] = self._layouts[:, nearest]
+        self._known[:] = False
+        self._known[placed] = True
+
+    def _find_readers(self) -> None:
+        epoch, num_parts = self._epoch, int(self._layouts.max(initial=0)) + 1
+        if num_parts == len(self) == 1:
+            return
+        if len(self) == 1:
+            self._homes[:] = 0
+        self._readers = np.zeros(len(self._known) + 1, np.int64)
+        bits = np.bitwise_or.reduce(1 << self._layouts[:, epoch.placed])
+        margin_m = _MARGIN * float(epoch.calibration.noise.half_range_m.max())
+        self._readers[epoch.placed] = spread(epoch.placed_ground_m, bits, margin_m)
+        while len(self) > num_parts:
+            self._ignored_by_gone.update(self._locators.pop().ignored())
+        while len(self) < num_parts:
+            first_track, share = self._num_made * _TRACKS_A_PART, _SPARE_ROOM / num_parts
+            self._locators.append(Locator(epoch.calibration, first_track=first_track, share=share))
+            self._num_made += 1
+        self.set_reachable(self._reachable, self._degraded)
+
+
+def _in_order(proposed: list[list[Proposal]]) -> list[Proposal]:
+    """Merge the parts' proposals. A taker holds the newest report, so it follows the track that gives way."""
+    return list(heapq.merge(*proposed, key=lambda new: (new.decided_s, new.report_ids[-1:])))
