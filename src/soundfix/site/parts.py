@@ -32,8 +32,8 @@ _PART_LOAD_HZ = 10_000.0
 _MERGED_FULLNESS, _UNEVEN = 0.75, 1.25
 _PEAK_HZ_PER_ARRAY = 0.8  # assumed until the load has been counted
 _PERIOD_S = 10.0  # longer than a track stays open, and than the past that its odds depend on
-# In half ranges: from a sound's first array to the last that may hear it, or whose silence counts.
-_MARGIN = 3.0
+# In half ranges: from a sound's first array to nearly all that hear it, or whose silence counts.
+_MARGIN = 2.0
 # A longer run of reports is cut into slices, so that the arbiter takes one while the parts take the next.
 _SLICE_REPORTS = 2048
 _HOMES_KEPT = 1 << 22  # report ids: more than come while a track is open
@@ -66,7 +66,7 @@ class Parts:
         self._counts = np.zeros(1)
         self._counted_from_s: float | None = None
         self._reachable = self._degraded = np.zeros(0, np.bool_)
-        self._ignored_by_gone: Counter[str] = Counter()
+        self._ignored: Counter[str] = Counter()
 
     def __len__(self) -> int:
         return len(self._locators)
@@ -124,9 +124,11 @@ class Parts:
                 self._layouts = layouts
                 self._find_readers()
 
-    def ignored(self) -> Counter[str]:
-        """Return how many reports were turned away, by cause. One in a margin counts for each reader."""
-        return sum((Counter(locator.ignored()) for locator in self._locators), self._ignored_by_gone)
+    def take_ignored(self) -> dict[str, int]:
+        """Return, by cause, the reports turned away since the last call. One in a margin may count twice."""
+        ignored = sum((Counter(locator.ignored()) for locator in self._locators), Counter[str]())
+        new, self._ignored = ignored - self._ignored, ignored
+        return dict(new)
 
     def _job(self, reports: Table, now_s: float) -> Callable[[int], list[Proposal]]:
         """Return what has one part, given by its number, take its share of the reports."""
@@ -188,7 +190,7 @@ class Parts:
         margin_m = _MARGIN * float(epoch.calibration.noise.half_range_m.max())
         self._readers[epoch.placed] = spread(epoch.placed_ground_m, bits, margin_m)
         while len(self) > num_parts:
-            self._ignored_by_gone.update(self._locators.pop().ignored())
+            self._ignored.subtract(self._locators.pop().ignored())
         while len(self) < num_parts:
             first_track, share = self._num_made * _TRACKS_A_PART, _SPARE_ROOM / num_parts
             self._locators.append(Locator(epoch.calibration, first_track=first_track, share=share))

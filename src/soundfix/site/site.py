@@ -99,7 +99,7 @@ class Site:
 
     def lead(self) -> None:
         """Continue the feed from where history says it ends."""
-        reports = self._hear()
+        reports = self._take_unread()
         for proposals in self._parts.step(reports, self._heard_s):
             self._track(proposals)
         self._published.follow()
@@ -113,7 +113,7 @@ class Site:
 
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
-        reports, leader = self._hear(), self._leader
+        reports, leader = self._take_unread(), self._leader
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
             self._lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
@@ -131,15 +131,18 @@ class Site:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s, self._epoch) if leader else None
 
-    def _hear(self) -> Table:
+    def _take_unread(self) -> Table:
         """Return the unread reports, which all but the locators have then taken note of."""
         unread, self._unread = self._unread or [_NO_REPORTS], []
         reports = unread[0] if len(unread) == 1 else np.concatenate(unread, dtype=REPORT)
         if len(reports):
-            self._labels.extend(reports)
-            self._reachability.hear(reports)
-            self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
+            self._hear(reports)
         return reports
+
+    def _hear(self, reports: Table) -> None:
+        self._labels.extend(reports)
+        self._reachability.hear(reports)
+        self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
 
     def _track(self, proposals: list[Proposal]) -> list[Proposal]:
         """Return the proposals that are of whole sounds, and remember them for a takeover."""

@@ -27,6 +27,8 @@ _LONGEST_COMMIT_S = 5.0
 # After this many crashes in a row the cause is taken to be a stored report, and after so many, the backfill.
 _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 _LOOK_EVERY_S = 0.05
+# Nobody waits for a standby, and waking it costs more than a few reports do.
+_STANDBY_GAP_S = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -43,13 +45,14 @@ class CoreRole:
         self._metrics = metrics
         self._start = start
         self._worker: Worker | None = None
-        self._num_arrays = self._num_kinds = self._sent_id = self._read_id = 0
-        self._pulsed_s = -math.inf
+        self._num_arrays = self._num_kinds = self._sent_id = self._read_id = self._num_parts = 0
+        self._pulsed_s = self._sent_s = -math.inf
         self._term: int | None = None
         self._steps: deque[tuple[float, bytes]] = deque()
         self._changed = asyncio.Event()
+        metrics.gauge("core_parts", "Locators that share this node's locating", lambda: self._num_parts)
         replica.observers.append(self._observe)
-        replica.after_entry.append(self._send_reports)
+        replica.after_entry.append(self._offer_reports)
         replica.archiver.on_stored.append(self._send_status)
 
     def able(self) -> bool:
@@ -133,7 +136,9 @@ class CoreRole:
     def _take(self, message: Message) -> None:
         self._pulsed_s, self.has_run = time.monotonic(), True
         if isinstance(message, Pulse):
-            self._read_id = message.next_report_id
+            self._read_id, self._num_parts = message.next_report_id, message.num_parts
+            for cause, count in message.ignored.items():
+                self._metrics.ignored.labels(cause).inc(count)
         elif isinstance(message, Decided) and message.term == self._term:
             self._metrics.locate.observe(message.took_s)
             self._steps += ((self._pulsed_s, step) for step in message.steps)
@@ -145,10 +150,15 @@ class CoreRole:
         elif isinstance(record, Beat) and record.origin == self._replica.origin:
             self._send_status()
 
+    def _offer_reports(self) -> None:
+        if self._term is not None or time.monotonic() - self._sent_s >= _STANDBY_GAP_S:
+            self._send_reports()
+
     def _send_reports(self) -> None:
         stop_id = self._ledger.state.next_report_id
         if self._worker and stop_id > self._sent_id:
             rows, self._sent_id = self._ledger.reports.by_id(self._sent_id, stop_id).tobytes(), stop_id
+            self._sent_s = time.monotonic()
             arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
             self._worker.send(Heard(rows, arrays[self._num_arrays :], kinds[self._num_kinds :]))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
@@ -159,4 +169,5 @@ class CoreRole:
 
     def _send_status(self) -> None:
         if self._worker:
+            self._send_reports()
             self._worker.send(self._status())

@@ -24,6 +24,8 @@ _BUSY_TICK_S = 0.002
 # With no report for this long, no sound is waiting on the clock, and a quiet site can save its CPU.
 _QUIET_S = 10.0
 _QUIET_TICK_S = 0.1
+# Longer than a standby's reports are held back, so that it does not take them for silence.
+_STANDBY_TICK_S = 0.25
 _PULSE_S = 0.1
 
 
@@ -37,7 +39,9 @@ class CoreHost:
         self._history = ArchiveHistory(
             Path(begin.archive), self._archive, begin.status.archived_id, begin.masked_id
         )
-        self._site = Site(self._roster, self._history, Held() if begin.holds_backfill else executor, parts)
+        self._parts = Parts() if parts is None else parts
+        backfill = Held() if begin.holds_backfill else executor
+        self._site = Site(self._roster, self._history, backfill, self._parts)
         self._status = Status(0.0, 0, 0)
         self._update(begin.status)
         self._term: int | None = None
@@ -47,6 +51,8 @@ class CoreHost:
     @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
+        if self._term is None:
+            return _STANDBY_TICK_S
         if self._site.busy:
             return _BUSY_TICK_S
         return _TICK_S if time.monotonic() - self._heard_s < _QUIET_S else _QUIET_TICK_S
@@ -64,7 +70,7 @@ class CoreHost:
             replies.append(Decided(self._term, list(encode_steps(batch)), time.monotonic() - started_s))
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
-            replies.append(Pulse(self._site.next_report_id))
+            replies.append(Pulse(self._site.next_report_id, len(self._parts), self._parts.take_ignored()))
         return replies
 
     def _take(self, message: Message) -> None:

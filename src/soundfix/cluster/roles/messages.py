@@ -59,6 +59,9 @@ class Pulse(_Message):
     """From the core: it is running, and has read the reports below this id."""
 
     next_report_id: int
+    num_parts: int
+    ignored: dict[str, int]
+    """By cause, the reports that the locators have turned away since the last pulse."""
 
 
 class Decided(_Message):

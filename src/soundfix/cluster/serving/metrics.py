@@ -27,6 +27,7 @@ class Metrics:
         )
         self.reports = self._count("reports", "Reports sent to this node", "outcome")
         self.refusals = self._count("refusals", "Requests that were told to come back later", "cause")
+        self.ignored = self._count("ignored_reports", "Reports that live locating passed over", "cause")
         self.lines = self._count("lines", "Lines of the feed", "status")
         self.records = self._count("log_records", "Records applied", "kind", "outcome")
         self.relayed = self._count("relayed_records", "Records passed to the leader", "outcome")
