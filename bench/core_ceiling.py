@@ -36,7 +36,7 @@ CROWD_SHARE, CROWD_AREA = 0.9, 1 / 20
 THREADS = ThreadPoolExecutor(MOST_PARTS)
 HEADING = (
     " arrays parts reports/s cpu_us standby_us arbiter_us ceiling_hz p99_step_ms worst_ms epoch_ms"
-    " takeover_ms  recall  ghosts   twins   lines"
+    " resolve_ms takeover_ms  recall  ghosts   twins   lines"
 )
 
 
@@ -113,11 +113,12 @@ def answers(world, feed):
     )
 
 
-def adopt_moved_clocks(site, calibration, world):
+def epoch_pause_s(site, calibration, world, moved_s):
+    """Return how long the feed waits for an epoch that moves every clock. Another thread prepares it."""
     clocks = calibration.clocks.copy()
-    clocks["offset_s"] += 0.002
-    site.adopt(2, replace(calibration, clocks=clocks))
-    step(site, world.reports[:0], world.header.end)
+    clocks["offset_s"] += moved_s
+    prepared = site.prepare(2, replace(calibration, clocks=clocks))
+    return timed(site.enter, prepared)[0][0] + timed(step, site, world.reports[:0], world.header.end)[0][0]
 
 
 def take_over(site, world):
@@ -130,12 +131,13 @@ def measure(world, most_parts):
     sites, num_parts, steps, feed = play(world, calibration, most_parts, STEP_S, 2)
     counts, wall_s, cpu_s, _, _, standby_s, _ = steps
     takeover_s, _ = timed(take_over, sites.pop(), world)
-    epoch_s, _ = timed(adopt_moved_clocks, sites.pop(), calibration, world)
+    epochs_s = [epoch_pause_s(sites[0], calibration, world, moved_s) for moved_s in (0.0002, 0.005)]
+    del sites
     behind = play(world, calibration, most_parts, BEHIND_STEP_S, 1)[2]
     costs_us = [1e6 * each.sum() / counts.sum() for each in (cpu_s, standby_s, behind[3])]
-    pauses_ms = [1e3 * each for each in (np.quantile(wall_s, 0.99), wall_s.max(), epoch_s[0], takeover_s[0])]
+    pauses_ms = [1e3 * each for each in (np.quantile(wall_s, 0.99), wall_s.max(), *epochs_s, takeover_s[0])]
     print(
-        "{:7} {:5} {:9.0f} {:6.1f} {:10.1f} {:10.1f} {:10.0f} {:11.0f} {:8.0f} {:8.0f} {:11.0f}".format(
+        "{:7} {:5} {:9.0f} {:6.1f} {:10.1f} {:10.1f} {:10.0f} {:11.0f} {:8.0f} {:8.0f} {:10.0f} {:11.0f}".format(
             len(calibration.arrays),
             num_parts,
             counts.mean() / STEP_S,

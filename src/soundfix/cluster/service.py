@@ -37,7 +37,7 @@ from soundfix.site.incidents import Incident
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import find_events, find_incidents, read_incident
 from soundfix.store.archive_writer import create_archive
-from soundfix.store.epochs import Epoch
+from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
@@ -216,7 +216,7 @@ class Service(SettingsDesk):
                 export_reports, start, min(start + _EXPORT_REPORTS, stop_id), self.roster, slow=True
             )
 
-    async def calibration(self, epoch: int | None = None) -> Epoch | None:
+    async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
         """Return an epoch, by default the one in force; None if there is no such epoch."""
         await self._until_archived()
         in_force = self._archiver.stored.epoch

@@ -5,22 +5,35 @@ change. It does not depend on how the stream is cut into calls.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.locate.memory import HORIZON_S, NOBODY, REFUSALS, RETENTION_S, Memory, empty_memory, with_room
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
-from soundfix.locate.scene import lay_out, steady_arrays
+from soundfix.locate.scene import Scene, lay_out, steady_arrays
 from soundfix.locate.stream import advance, read_again
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
-from soundfix.model.report import Names
+from soundfix.model.tables import rows_of
 
 # Room for each array to send a few reports a second, and for a busy camp on a small site.
 _REPORTS_PER_ARRAY = 64
 _REPORT_ROOM = (2**15, 2**19)
 _DEFAULTS = LocatorOptions()
+
+
+class Setting(NamedTuple):
+    """A calibration made ready for locators, which only read it."""
+
+    scene: Scene
+    frames: tuple[str, ...]
+    """Every frame so far. The scene knows each by its place here."""
+    clocks: ClockIndex
+    usable: Mask
+    steady: Mask
+    """By array: whether its reports read as they did in the setting before."""
 
 
 class Locator:
@@ -39,30 +52,46 @@ class Locator:
         """Tracks are numbered from after `first_track`. It has this share of the room for a whole site."""
         self._share = share
         self._options = options
-        self._frames = Names()
         self._memory = empty_memory(streaming=True)
         self._memory.desk["last_number"] = first_track
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
         self._scene = lay_out(Calibration(), [], options)
+        self._frames: tuple[str, ...] = ()
         self.recalibrate(calibration)
 
     def recalibrate(self, calibration: Calibration) -> None:
         """Go on with a new calibration. Open tracks carry on, in a new frame if theirs is gone."""
-        frame_numbers = [self._frames.add(frame.name) for frame in calibration.frames]
-        old_scene, self._scene = self._scene, lay_out(calibration, frame_numbers, self._options)
-        self._clocks = ClockIndex(calibration.clocks)
+        self.enter(self.prepare(calibration))
+
+    def prepare(self, calibration: Calibration) -> Setting:
+        """Do the part of `recalibrate` that changes nothing, so that it may run beside `step`."""
+        frames = tuple(dict.fromkeys([*self._frames, *(frame.name for frame in calibration.frames)]))
+        scene = lay_out(
+            calibration, [frames.index(frame.name) for frame in calibration.frames], self._options
+        )
         num_arrays = count_arrays(calibration)
+        steady = steady_arrays(self._scene, scene, max(num_arrays, len(self._memory.listeners)))
+        return Setting(
+            scene, frames, ClockIndex(calibration.clocks), _usable_arrays(calibration, num_arrays), steady
+        )
+
+    def enter(self, setting: Setting) -> None:
+        """Do the rest. The setting must come from a locator whose calibration was this one's."""
+        self._scene, self._frames, self._clocks = setting.scene, setting.frames, setting.clocks
+        num_arrays = len(setting.usable)
         room = int(np.clip(_REPORTS_PER_ARRAY * num_arrays * self._share, *_REPORT_ROOM))
-        degraded = np.isin(calibration.regions["number"], self._degraded_numbers)
+        degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
         self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
-        memory.listeners["usable"] = _usable_arrays(calibration, len(memory.listeners))
-        steady = steady_arrays(old_scene, self._scene, len(memory.listeners))
-        slots = np.flatnonzero(memory.heard["usable"] & ~steady[memory.heard["array"]])
-        # Reading the whole ring in place is several times quicker than copying most of it out.
-        clock_rows, times_s = self._clocks.read(memory.reports)
-        clock_rows[memory.reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
-        read_again(self._scene, memory, slots, clock_rows[slots], times_s[slots])
+        memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
+        slots = np.flatnonzero(
+            ~_padded(setting.steady, len(memory.listeners), False)[memory.reports["array"]]
+        )
+        slots = slots[memory.heard["usable"][slots]]
+        reports = rows_of(memory.reports, slots)
+        clock_rows, times_s = self._clocks.read(reports)
+        clock_rows[reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
+        read_again(self._scene, memory, slots, clock_rows, times_s)
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""

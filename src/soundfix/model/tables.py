@@ -28,6 +28,11 @@ def joined(*tables: Table) -> Table:
     return np.concatenate([table.view(raw) for table in tables]).view(tables[0].dtype)
 
 
+def rows_of(table: Table, rows: Ints) -> Table:
+    """Return `table[rows]`, as fast as bytes are copied."""
+    return table.view((np.void, table.dtype.itemsize)).take(rows).view(table.dtype)
+
+
 def renumbering(kept: Mask) -> Ints:
     """Return each row's index once only `kept` remain. Dropped rows, and NO_ROW itself, map to NO_ROW."""
     return np.append(np.where(kept, np.cumsum(kept) - 1, NO_ROW), NO_ROW)

@@ -17,10 +17,11 @@ from typing import Any
 
 import numpy as np
 
-from soundfix.locate.locator import Locator
+from soundfix.locate.locator import Locator, Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.tables import rows_of
 from soundfix.site.epoch import Epoch
 from soundfix.site.layout import divide, nearest_known, spread
 
@@ -31,6 +32,9 @@ _PART_LOAD_HZ = 10_000.0
 # Parts merge only when the rest would be this full, and borders move when one has this times its share.
 _MERGED_FULLNESS, _UNEVEN = 0.75, 1.25
 _PEAK_HZ_PER_ARRAY = 0.8  # assumed until the load has been counted
+# Above the first rate an array's sounds overlap, and each of its reports costs more, by up to this factor.
+# What it sends above the last is no sound, and is soon turned away.
+_CROWDED_HZ, _MOST_CROWDING, _FASTEST_HZ = 1.5, 5.0, 10.0
 _PERIOD_S = 10.0  # longer than a track stays open, and than the past that its odds depend on
 # In half ranges: from a sound's first array to nearly all that hear it, or whose silence counts.
 _MARGIN = 2.0
@@ -55,6 +59,7 @@ class Parts:
         self._part_load_hz = part_load_hz
         self._epoch = Epoch(0, Calibration())
         self._locators = [Locator(self._epoch.calibration)]
+        self._setting = self.prepare(self._epoch)
         self._num_made = 1
         self._layouts = np.zeros((3, 0), np.int64)
         """The past, present and next layouts, by array."""
@@ -71,10 +76,14 @@ class Parts:
     def __len__(self) -> int:
         return len(self._locators)
 
-    def recalibrate(self, epoch: Epoch) -> None:
-        """Go on with a new calibration."""
-        self._epoch = epoch
-        list(self._run(lambda locator: locator.recalibrate(epoch.calibration), self._locators))
+    def prepare(self, epoch: Epoch) -> Setting:
+        """Make the next calibration ready. It changes nothing, so it may run beside the other calls."""
+        return self._locators[0].prepare(epoch.calibration)
+
+    def enter(self, epoch: Epoch, setting: Setting) -> None:
+        """Go on with the calibration that was last prepared."""
+        self._epoch, self._setting = epoch, setting
+        list(self._run(lambda locator: locator.enter(setting), self._locators))
         if self._most_parts > 1:
             self._complete_layouts()
             self._find_readers()
@@ -117,7 +126,8 @@ class Parts:
             self._counted_from_s = now_s if self._counts.any() else None
             self._counts[:] = 0
         elif now_s - self._counted_from_s >= _PERIOD_S:
-            loads_hz = self._counts[self._epoch.placed] / (now_s - self._counted_from_s)
+            rates_hz = self._counts[self._epoch.placed] / (now_s - self._counted_from_s)
+            loads_hz = np.minimum(rates_hz, _FASTEST_HZ) * np.clip(rates_hz / _CROWDED_HZ, 1, _MOST_CROWDING)
             self._counts[:], self._counted_from_s = 0, now_s
             layouts = np.stack([*self._layouts[1:], self._plan(loads_hz, self._layouts[_NEXT])])
             if not np.array_equal(layouts, self._layouts):
@@ -137,7 +147,7 @@ class Parts:
         readers, homes = self._readers[arrays], self._homes.data
 
         def locate(part: int) -> list[Proposal]:
-            found = self._locators[part].step(reports.compress(readers & 1 << part), now_s)
+            found = self._locators[part].step(rows_of(reports, np.flatnonzero(readers & 1 << part)), now_s)
             # The arbiter passes over the withdrawal of a track that it has not heard of.
             return [
                 new for new in found if not new.report_ids or homes[new.report_ids[0] % _HOMES_KEPT] == part
@@ -193,7 +203,8 @@ class Parts:
             self._ignored.subtract(self._locators.pop().ignored())
         while len(self) < num_parts:
             first_track, share = self._num_made * _TRACKS_A_PART, _SPARE_ROOM / num_parts
-            self._locators.append(Locator(epoch.calibration, first_track=first_track, share=share))
+            self._locators.append(Locator(Calibration(), first_track=first_track, share=share))
+            self._locators[-1].enter(self._setting)
             self._num_made += 1
         self.set_reachable(self._reachable, self._degraded)
 

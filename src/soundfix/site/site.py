@@ -7,9 +7,11 @@ leader's makes batches. It has no sockets, disks or clocks: a node and a replay 
 import math
 from collections import OrderedDict
 from concurrent.futures import Executor
+from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
@@ -31,6 +33,14 @@ _STANDBY_MEMORY_S = 10.0  # far longer than a takeover; anything older is also l
 _CHORES_S = 1.0
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_REPORTS = np.zeros(0, REPORT)
+
+
+class Prepared(NamedTuple):
+    """An epoch, with all that can be worked out from it beforehand."""
+
+    epoch: Epoch
+    regions: Regions
+    setting: Setting
 
 
 class Site:
@@ -86,9 +96,17 @@ class Site:
 
     def adopt(self, epoch: int, calibration: Calibration) -> None:
         """Locate with this calibration from now on. It comes into force with the next batch."""
-        self._epoch = Epoch(epoch, calibration)
-        self._regions = Regions(self._epoch)
-        self._parts.recalibrate(self._epoch)
+        self.enter(self.prepare(epoch, calibration))
+
+    def prepare(self, number: int, calibration: Calibration) -> Prepared:
+        """Do most of `adopt`. It changes nothing, so another thread may do it while the feed goes on."""
+        epoch = Epoch(number, calibration)
+        return Prepared(epoch, Regions(epoch), self._parts.prepare(epoch))
+
+    def enter(self, prepared: Prepared) -> None:
+        """Do the rest of `adopt`, for the calibration that was last prepared."""
+        self._epoch, self._regions = prepared.epoch, prepared.regions
+        self._parts.enter(prepared.epoch, prepared.setting)
         self._chores_s = -math.inf
 
     def receive(self, reports: Table) -> None:

@@ -22,7 +22,7 @@ from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
 from soundfix.site.repeats import MARK, among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
-from soundfix.store.epochs import Epoch, Tables, unpack_calibration, unpack_tables
+from soundfix.store.epochs import StoredEpoch, Tables, unpack_calibration, unpack_tables
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import Setting, State
 
@@ -209,12 +209,12 @@ class Archive:
             found[cursor] = chunk[cursor]
         return found
 
-    def epoch(self, number: int) -> Epoch | None:
+    def epoch(self, number: int) -> StoredEpoch | None:
         """Return an epoch that has come into force, or was passed over for a later one."""
         if number == 0:
-            return Epoch(0, 0.0, Calibration())
+            return StoredEpoch(0, 0.0, Calibration())
         rows = self.select("SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL", number)
-        return Epoch(number, rows[0][0], self.calibration(number)) if rows else None
+        return StoredEpoch(number, rows[0][0], self.calibration(number)) if rows else None
 
     def calibration(self, epoch: int) -> Calibration:
         """Return a stored calibration. Reading them in order unpacks one block each."""

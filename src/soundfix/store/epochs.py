@@ -25,7 +25,7 @@ _decode_rest = msgspec.msgpack.Decoder(Calibration, dec_hook=lambda _, numbers: 
 
 
 @dataclass(frozen=True, slots=True)
-class Epoch:
+class StoredEpoch:
     """A calibration, in force since `published_s`."""
 
     number: int

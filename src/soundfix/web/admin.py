@@ -11,7 +11,7 @@ from soundfix.formats.ties import parse_ties
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 from soundfix.site.calibration_lines import calibration_lines
-from soundfix.store.epochs import Epoch
+from soundfix.store.epochs import StoredEpoch
 from soundfix.store.settings import Role, Token
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, read_body, read_json, reply
@@ -93,7 +93,7 @@ async def get_calibration(request: web.Request) -> web.Response:
     return web.Response(body=shelf.calibration[1], content_type=_JSON_LINES)
 
 
-def _encode_epoch(epoch: Epoch, roster: Roster) -> bytes:
+def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
     lines = calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster)
     return msgspec.json.Encoder().encode_lines(lines)
 

@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +13,7 @@ from soundfix.cluster.roles.messages import Begin, Decided, Heard, Lead, Message
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import REPORT, Roster
 from soundfix.site.parts import MOST_PARTS, Parts
-from soundfix.site.site import Site
+from soundfix.site.site import Prepared, Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.records import encode_steps
@@ -32,18 +32,22 @@ _PULSE_S = 0.1
 class CoreHost:
     """Turns the node's messages into calls of the core, and its batches into messages."""
 
-    def __init__(self, begin: Begin, executor: Executor, parts: Parts | None = None) -> None:
-        self._archive = Archive(Path(begin.archive))
+    def __init__(self, begin: Begin, executor: Executor, threads: Executor, most_parts: int) -> None:
+        """`executor` runs the backfill. `threads` run the parts, and make each epoch ready."""
+        self._threads = threads
+        self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
         extend_roster(self._roster, begin.arrays, begin.kinds)
         self._history = ArchiveHistory(
-            Path(begin.archive), self._archive, begin.status.archived_id, begin.masked_id
+            Path(begin.archive), Archive(Path(begin.archive)), begin.status.archived_id, begin.masked_id
         )
-        self._parts = Parts() if parts is None else parts
+        self._parts = Parts(most_parts, threads.map)
         backfill = Held() if begin.holds_backfill else executor
         self._site = Site(self._roster, self._history, backfill, self._parts)
-        self._status = Status(0.0, 0, 0)
-        self._update(begin.status)
+        self._status = begin.status
+        self._epoch = 0
+        self._preparing: Future[Prepared] | None = None
+        self._adopt(wait=True)
         self._term: int | None = None
         self._unheard = bytearray()
         self._heard_s = self._pulsed_s = -_QUIET_S
@@ -62,6 +66,7 @@ class CoreHost:
         started_s = time.monotonic()
         for message in messages:
             self._take(message)
+        self._adopt(wait=False)
         self._hear()
         batch = self._site.decide(time.monotonic() + self._status.clock_offset_s)
         replies: list[Message] = []
@@ -80,11 +85,13 @@ class CoreHost:
                 self._history.reports.add(message.rows)
                 self._unheard += message.rows
             case Status():
-                self._update(message)
+                self._history.reports.forget(message.archived_id)
+                self._status = message
             case Lead(term=None):
                 self._term = None
                 self._site.stand_by()
             case Lead():
+                self._adopt(wait=True)
                 self._hear()
                 self._term = message.term
                 self._site.lead()
@@ -94,11 +101,18 @@ class CoreHost:
             rows, self._unheard, self._heard_s = self._unheard, bytearray(), time.monotonic()
             self._site.receive(self._history.mask(np.frombuffer(rows, REPORT)))
 
-    def _update(self, status: Status) -> None:
-        if status.epoch != self._status.epoch:
-            self._site.adopt(status.epoch, self._archive.calibration(status.epoch))
-        self._history.reports.forget(status.archived_id)
-        self._status = status
+    def _adopt(self, wait: bool) -> None:
+        """Go on toward the newest stored epoch, or all the way there."""
+        while self._epoch != self._status.epoch:
+            self._preparing = self._preparing or self._threads.submit(self._prepare, self._status.epoch)
+            if not (wait or self._preparing.done()):
+                return
+            prepared, self._preparing = self._preparing.result(), None
+            self._site.enter(prepared)
+            self._epoch = prepared.epoch.number
+
+    def _prepare(self, epoch: int) -> Prepared:
+        return self._site.prepare(epoch, self._epochs.calibration(epoch))
 
 
 def _serve(parent: Parent) -> None:
@@ -109,8 +123,8 @@ def _serve(parent: Parent) -> None:
         pass
     begin, *messages = messages
     assert isinstance(begin, Begin)
-    parts = Parts(len(os.sched_getaffinity(0)), ThreadPoolExecutor(MOST_PARTS, "part").map)
-    host = CoreHost(begin, BackfillProcess(), parts)
+    threads = ThreadPoolExecutor(MOST_PARTS + 1, "core")
+    host = CoreHost(begin, BackfillProcess(), threads, most_parts=len(os.sched_getaffinity(0)))
     while True:
         for reply in host.step(messages):
             parent.send(reply)
