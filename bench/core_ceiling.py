@@ -34,10 +34,10 @@ STEP_S, BEHIND_STEP_S = 0.01, 0.5
 WARM_S = 10.0
 CROWD_SHARE, CROWD_AREA = 0.9, 1 / 20
 THREADS = ThreadPoolExecutor(MOST_PARTS)
-HEADING = (
-    " arrays parts reports/s cpu_us standby_us arbiter_us ceiling_hz p99_step_ms worst_ms epoch_ms"
-    " resolve_ms takeover_ms  recall  ghosts   twins   lines"
-)
+COLUMNS = [
+    *("arrays", "parts", "reports/s", "cpu_us", "standby_us", "arbiter_us", "ceiling_hz", "p99_step_ms"),
+    *("worst_ms", "epoch_ms", "new_map_ms", "takeover_ms", "  recall", " ghosts", "  twins", "  lines"),
+]
 
 
 class Never(Executor):
@@ -136,19 +136,10 @@ def measure(world, most_parts):
     behind = play(world, calibration, most_parts, BEHIND_STEP_S, 1)[2]
     costs_us = [1e6 * each.sum() / counts.sum() for each in (cpu_s, standby_s, behind[3])]
     pauses_ms = [1e3 * each for each in (np.quantile(wall_s, 0.99), wall_s.max(), *epochs_s, takeover_s[0])]
-    print(
-        "{:7} {:5} {:9.0f} {:6.1f} {:10.1f} {:10.1f} {:10.0f} {:11.0f} {:8.0f} {:8.0f} {:10.0f} {:11.0f}".format(
-            len(calibration.arrays),
-            num_parts,
-            counts.mean() / STEP_S,
-            *costs_us,
-            behind[0].sum() / behind[1].sum(),
-            *pauses_ms,
-        ),
-        *(f"{share:7.3%}" for share in answers(world, feed)),
-        f"{len(feed):7}",
-        flush=True,
-    )
+    sizes = [len(calibration.arrays), num_parts, counts.mean() / STEP_S]
+    figures = [f"{each:.0f}" for each in (*sizes, *costs_us, behind[0].sum() / behind[1].sum(), *pauses_ms)]
+    figures += [*(f"{share:.3%}" for share in answers(world, feed)), str(len(feed))]
+    print(*(figure.rjust(len(name)) for figure, name in zip(figures, COLUMNS, strict=True)), flush=True)
 
 
 def main():
@@ -161,7 +152,7 @@ def main():
     options = parser.parse_args()
     warm_up()
     shorten_pauses()
-    print(HEADING)
+    print(*COLUMNS)
     for num_arrays in options.arrays:
         world = make_park(num_arrays, options)
         for most_parts in options.parts:

@@ -60,7 +60,7 @@ def run(way: str, start: Problem) -> tuple[Floats, str]:
         fitted, rounds = solution.fitted, f", {solution.num_iterations} steps, {solution.num_rounds} rounds"
     costs = f"{time.perf_counter() - began_s:.2f} s, {peak_mb():.0f} MB{rounds}"
     if pool:
-        costs += f", largest worker {max(peak_mb(process.pid) for process in pool.processes):.0f} MB"
+        costs += f", largest worker {max(peak_mb(each.process.pid) for each in pool.helpers):.0f} MB"
         pool.close()
         refine(start, meter := Metered())
         costs += f", traffic {meter.num_bytes / 1e6:.0f} MB"

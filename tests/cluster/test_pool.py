@@ -32,7 +32,7 @@ def test_an_error_reaches_the_caller_and_leaves_the_pool_in_step(pool):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_dead_or_stuck_worker_costs_one_call(pool, fault, monkeypatch):
     pool.host([1, 2])
-    os.kill(pool.processes[0].pid, fault)
+    os.kill(pool.helpers[0].process.pid, fault)
     with monkeypatch.context() as patch, pytest.raises(WorkerLostError):
         patch.setattr(pool, "_patience_s", 0.2)
         pool.call(operator.neg, [()] * 2)

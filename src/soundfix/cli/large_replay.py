@@ -4,21 +4,17 @@ Neither changes the output.
 """
 
 import mmap
-import multiprocessing
-import signal
 import tempfile
-from collections import deque
-from collections.abc import Generator, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import replace
-from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.model.report import REPORT
 from soundfix.model.tie import Tie
@@ -59,40 +55,14 @@ def spooled(recording: Recording) -> Iterator[Spool]:
 
 def calibrate_elsewhere(
     spool: Spool, ties: Sequence[Tie], options: CalibratorOptions, num_workers: int | None
-) -> Generator[Adopted, None, None]:
-    """Yield what `calibrate` does, from a process that works on the next round meanwhile."""
-    context = multiprocessing.get_context("spawn")
-    ours, theirs = context.Pipe(duplex=False)
-    process = context.Process(
-        target=_serve, args=(theirs, spool.path, spool.rest, ties, options, num_workers)
-    )
-    process.start()
-    theirs.close()
-    try:
-        with ours:
-            while (adopted := ours.recv()) is not None:
-                yield adopted
-    except EOFError:
-        raise RuntimeError("the calibrator's process died") from None
-    finally:
-        process.kill()
-        process.join()
+) -> Stream[Adopted]:
+    """Yield what `calibrate` does, from a process that works on the next rounds meanwhile."""
+    return Stream(_ROUNDS_AHEAD, _rounds, spool.path, spool.rest, ties, options, num_workers)
 
 
-def _serve(
-    pipe: Connection,
-    path: Path,
-    rest: Recording,
-    ties: Sequence[Tie],
-    options: CalibratorOptions,
-    num_workers: int | None,
-) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent decides when to stop
+def _rounds(
+    path: Path, rest: Recording, ties: Sequence[Tie], options: CalibratorOptions, num_workers: int | None
+) -> Iterator[Adopted]:
     spool = Spool(path, rest)
-    with closing(SiteWorkers(rest.roster, num_workers)) as workers, ThreadPoolExecutor(1) as sender:
-        sending = deque[Future[None]]()
-        for adopted in spool.paged_out(calibrate(spool.recording, ties, options, workers)):
-            sending.append(sender.submit(pipe.send, adopted))
-            if len(sending) > _ROUNDS_AHEAD:
-                sending.popleft().result()
-    pipe.send(None)
+    with closing(SiteWorkers(rest.roster, num_workers)) as workers:
+        yield from spool.paged_out(calibrate(spool.recording, ties, options, workers))

@@ -6,24 +6,19 @@ waits are counted from then. Another process makes the world, so that its bursts
 
 import asyncio
 import logging
-import multiprocessing
-import os
 import re
-import signal
 import time
 from array import array
-from collections import deque
 from collections.abc import AsyncGenerator, Iterator
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, closing
 from dataclasses import dataclass, field
 from itertools import cycle
 from pathlib import Path
-from threading import Thread
 
 import numpy as np
 
 from soundfix.client import Client, ClientOptions, Refused, Unreachable
+from soundfix.cluster.helpers import Stream
 from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.simulator.folder import report_lines, written_deliveries
@@ -133,41 +128,16 @@ def _figures(sends: Floats) -> Figures:
 
 
 async def _fetch_pieces(stage: Stage, playback: Playback) -> AsyncGenerator[_Piece, None]:
-    """The maker's pieces, fetched ahead of need."""
+    """The maker's pieces, each fetched while the one before is played."""
     loop = asyncio.get_running_loop()
-    context = multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(1, context, _start_maker, (stage, playback.shard, playback.out)) as maker:
-        ahead = deque(loop.run_in_executor(maker, _next_piece) for _ in range(_PIECES_AHEAD))
+    with closing(Stream(_PIECES_AHEAD, _make_pieces, stage, playback.shard, playback.out)) as pieces:
+        fetching = loop.run_in_executor(None, next, pieces, None)
         try:
-            while piece := await ahead.popleft():
-                ahead.append(loop.run_in_executor(maker, _next_piece))
+            while piece := await fetching:
+                fetching = loop.run_in_executor(None, next, pieces, None)
                 yield piece
         finally:
-            for fetch in ahead:
-                fetch.cancel()
-
-
-_pieces: Iterator[_Piece]
-"""What is left of the world, in the maker's process."""
-
-
-def _start_maker(stage: Stage, shard: tuple[int, int], out: Path | None) -> None:
-    global _pieces
-    _pieces = _make_pieces(stage, shard, out)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    Thread(target=_exit_with_player, daemon=True).start()
-
-
-def _exit_with_player() -> None:
-    """A pool's worker would outlive a player that was killed."""
-    player = multiprocessing.parent_process()
-    assert player is not None
-    player.join()
-    os._exit(1)
-
-
-def _next_piece() -> _Piece | None:
-    return next(_pieces, None)
+            fetching.cancel()
 
 
 def _make_pieces(stage: Stage, shard: tuple[int, int], out: Path | None) -> Iterator[_Piece]:

@@ -1,13 +1,12 @@
 """Calibration's `Workers` as a pool of processes, for the calibrator's role and for a large replay."""
 
-import multiprocessing
 import os
-import signal
 from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
 from soundfix.calibrate.workers import InProcess, processes_for
+from soundfix.cluster.helpers import Helper
 from soundfix.model.report import Roster
 
 _Result = TypeVar("_Result")
@@ -24,12 +23,10 @@ class ProcessPool:
         """`patience_s` bounds one call, which may include compiling on a busy machine."""
         self._num_processes = num_processes
         self._patience_s = patience_s
-        self._pipes: list[Connection] = []
-        self.processes: list[multiprocessing.process.BaseProcess] = []
+        self.helpers: list[Helper] = []
 
     def host(self, objects: Sequence[Any]) -> None:
-        if not self.processes:
-            self._start()
+        self.helpers = self.helpers or [Helper(_serve) for _ in range(self._num_processes)]
         self._exchange(None, objects)
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
@@ -40,27 +37,14 @@ class ProcessPool:
 
     def close(self) -> None:
         """End the processes."""
-        for process, pipe in zip(self.processes, self._pipes, strict=True):
-            process.kill()
-            process.join()
-            pipe.close()
-        self.processes, self._pipes = [], []
-
-    def _start(self) -> None:
-        context = multiprocessing.get_context("spawn")
-        for _ in range(self._num_processes):
-            ours, theirs = context.Pipe()
-            process = context.Process(target=_serve, args=(theirs,), daemon=True)
-            process.start()
-            theirs.close()
-            self.processes.append(process)
-            self._pipes.append(ours)
+        while self.helpers:
+            self.helpers.pop().close()
 
     def _exchange(self, method: Callable[..., Any] | None, items: Sequence[Any]) -> list[Any]:
         try:
-            for first, pipe in enumerate(self._pipes):
-                pipe.send((method, items[first :: self._num_processes]))
-            replies = [self._receive(pipe) for pipe in self._pipes]
+            for first, helper in enumerate(self.helpers):
+                helper.pipe.send((method, items[first :: self._num_processes]))
+            replies = [self._receive(helper.pipe) for helper in self.helpers]
         except (EOFError, OSError) as error:
             self.close()
             raise WorkerLostError("a calibration worker died or stopped answering") from error
@@ -100,7 +84,6 @@ class SiteWorkers:
 
 
 def _serve(pipe: Connection) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent decides when to stop
     local = InProcess()
     try:
         while True:

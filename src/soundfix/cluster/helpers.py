@@ -1,0 +1,87 @@
+"""Python functions in processes of their own: the one way to start them. Programs start by `children.spawn`.
+
+A helper is spawned, never forked. It ignores Ctrl-C, as its parent decides when to stop, and it ends with
+its parent, even one that is killed outright.
+"""
+
+import multiprocessing
+import os
+import signal
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from threading import Thread
+from typing import Generic, Self, TypeVar
+
+_Item = TypeVar("_Item")
+
+
+class Helper:
+    """Runs `serve(pipe, *arguments)`, which must be importable by name."""
+
+    def __init__(self, serve: Callable[..., None], *arguments: object) -> None:
+        context = multiprocessing.get_context("spawn")
+        self.pipe, theirs = context.Pipe()
+        self.process = context.Process(target=_live, args=(serve, theirs, *arguments), daemon=True)
+        self.process.start()
+        theirs.close()
+
+    def close(self) -> None:
+        """End the process."""
+        self.process.kill()
+        self.process.join()
+        self.pipe.close()
+
+
+class Stream(Helper, Generic[_Item]):
+    """Yields what `make(*arguments)` does, from a helper that keeps up to `ahead` items ready."""
+
+    def __init__(self, ahead: int, make: Callable[..., Iterable[_Item]], *arguments: object) -> None:
+        super().__init__(_send_items, ahead, make, *arguments)
+        self._ended = False
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> _Item:
+        try:
+            item: _Item | Exception = StopIteration() if self._ended else self.pipe.recv()
+        except EOFError:
+            raise RuntimeError("a helper process died") from None
+        if isinstance(item, Exception):
+            self._ended = True
+            raise item
+        return item
+
+
+def _live(serve: Callable[..., None], *arguments: object) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    multiprocessing.current_process().daemon = False  # so that it may have helpers of its own
+    Thread(target=_end_with_parent, daemon=True).start()
+    serve(*arguments)
+
+
+def _end_with_parent() -> None:
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)
+
+
+def _send_items(
+    pipe: Connection, ahead: int, make: Callable[..., Iterable[object]], *arguments: object
+) -> None:
+    sending = deque[Future[None]]()
+    ending: Exception = StopIteration()
+    with ThreadPoolExecutor(1) as sender:
+        try:
+            for item in make(*arguments):
+                sending.append(sender.submit(pipe.send, item))
+                if len(sending) > ahead:
+                    sending.popleft().result()
+        except Exception as error:  # raised again in the parent, which has no other way to see where
+            error.add_note("".join(traceback.format_tb(error.__traceback__)))
+            ending = error
+    pipe.send(ending)
