@@ -3,6 +3,7 @@
     python -m bench.park usage NODE_PID FILE                     beside each node
     python -m bench.park record cluster.json DIR --start T ...   on the clients' machine
     python -m bench.park calibrate NODE_DIR --start T ...        on a stopped node, to skip the cold start
+    python -m bench.park local DIR ...                           all of it, on this machine
 
 The players are `soundfix simulate park --shard I/N --start T ... --to URL...`, with the same world options.
 """
@@ -12,7 +13,7 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
-from bench.park import calibrated, record, usage, verdict
+from bench.park import calibrated, local, record, usage, verdict
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 
@@ -25,16 +26,24 @@ def parse_arguments():
     world.add_argument("--arrays", type=int, default=20_000)
     world.add_argument("--seed", type=int, default=1)
     world.add_argument("--duration", type=float, default=1200.0)
-    world.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
+    timed = argparse.ArgumentParser(add_help=False, parents=[world])
+    timed.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
+    here = commands.add_parser("local", parents=[world], help="run everything on this machine")
+    here.add_argument("folder", type=Path)
+    here.add_argument("--nodes", type=int, default=8)
+    here.add_argument("--cores", type=int, default=4, help="for each node")
+    here.add_argument("--clients", type=int, default=2000)
+    here.add_argument("--kill-at", type=float, help="seconds until the leader's node is lost for good")
+    here.add_argument("--cache", type=Path, help="start with the true calibration, which is kept here")
     sampling = commands.add_parser("usage", help="note a node's CPU and memory until it ends")
     sampling.add_argument("pid", type=int)
     sampling.add_argument("file", type=Path)
     commands.add_parser("summary", help="sum up such a file").add_argument("file", type=Path)
-    recording = commands.add_parser("record", parents=[world], help="follow the feed, and then judge it")
+    recording = commands.add_parser("record", parents=[timed], help="follow the feed, and then judge it")
     recording.add_argument("site", type=Path, help="the site's cluster.json")
     recording.add_argument("folder", type=Path)
     recording.add_argument("--clients", type=int, default=2000, help="each on a 2 km square")
-    seeding = commands.add_parser("calibrate", parents=[world], help="store the true calibration")
+    seeding = commands.add_parser("calibrate", parents=[timed], help="store the true calibration")
     seeding.add_argument("node_dir", type=Path)
     seeding.add_argument("--cache", type=Path, required=True, help="keeps it for another start")
     return parser.parse_args()
@@ -47,6 +56,8 @@ def main():
     if options.command == "summary":
         return usage.summarise(options.file)
     scenario = replace(SCENARIOS[options.scenario], num_arrays=options.arrays, duration_s=options.duration)
+    if options.command == "local":
+        return local.run(options, scenario)
     if options.command == "calibrate":
         return calibrated.store(options.node_dir, scenario, options.seed, options.start, options.cache)
     described = json.loads(options.site.read_text())

@@ -12,12 +12,16 @@ from soundfix.store.epochs import pack_calibration
 from soundfix.store.state import Changes, State
 
 
-def store(node_dir, scenario, seed, start_s, cache):
+def make(scenario, seed, cache):
     if not cache.exists():
         world = make_world(
             scenario.name, seed, num_arrays=scenario.num_arrays, duration_s=scenario.duration_s
         )
         cache.write_bytes(pickle.dumps((true_calibration(world), world.roster)))
+
+
+def store(node_dir, scenario, seed, start_s, cache):
+    make(scenario, seed, cache)
     calibration, roster = pickle.loads(cache.read_bytes())
     block = pack_calibration(shifted(calibration, start_s - DEFAULT_START_UNIX_S), None)
     state = State(position=1, cursor_base=2**48, cursor=2**48, stored_epoch=1)

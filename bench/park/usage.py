@@ -25,7 +25,7 @@ def sample(pid, path):
     """Write a line now and then: the CPU seconds so far, and the largest process, of each role."""
     node, used_s = psutil.Process(pid), {}
     with path.open("a", buffering=1) as file:
-        while node.is_running():
+        while node.is_running() and node.status() != psutil.STATUS_ZOMBIE:
             cpu_s, memory_mb = Counter(), Counter()
             with contextlib.suppress(psutil.Error):
                 for role, process in processes_of(node, "node"):

@@ -1,0 +1,77 @@
+"""The whole test on one large machine: each node is confined to cores of its own."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from bench.live import SOUNDFIX, Cluster
+from bench.park import calibrated, usage
+from soundfix.client import Client
+
+BENCH = (sys.executable, "-m", "bench.park")
+LEAD_S = 25.0  # for the nodes to start
+NUM_SHARDS = 4
+
+
+def run(options, scenario):
+    folder = options.folder
+    folder.mkdir(parents=True)
+    with contextlib.ExitStack() as laying_out:
+        cluster = Cluster(folder, options.nodes, laying_out)
+    if options.cache:
+        calibrated.make(scenario, options.seed, options.cache)
+    start_s = time.time() + LEAD_S
+    if options.cache:
+        calibrated.store(Path(cluster.nodes[0]["dir"]), scenario, options.seed, start_s, options.cache)
+    world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration")]
+    world.append(f"--start={start_s}")
+    with contextlib.ExitStack() as stack:
+
+        def start(*command, log=None):
+            output = log and stack.enter_context((folder / log).open("ab"))
+            environment = os.environ | {"SOUNDFIX_TOKEN": cluster.tokens["device"]}
+            process = subprocess.Popen(
+                list(map(str, command)), stdout=output, stderr=output, env=environment, start_new_session=True
+            )
+            stack.callback(end, process)
+            return process
+
+        for number, node in enumerate(cluster.nodes):
+            cores = [(number * options.cores + each) % os.cpu_count() for each in range(options.cores)]
+            confined = ["taskset", "--cpu-list", ",".join(map(str, cores)), *node["command"]]
+            node["process"] = start(*confined, log=f"{node['name']}.log")
+            start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
+        for shard in range(NUM_SHARDS):
+            sharing = [f"--shard={shard}/{NUM_SHARDS}", "--to", *cluster.urls]
+            start(*SOUNDFIX, "simulate", scenario.name, *world, *sharing, log="players.log")
+        watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
+        recorder = start(*BENCH, "record", *watching, f"--scenario={scenario.name}", *world)
+        if options.kill_at:
+            time.sleep(start_s + options.kill_at - time.time())
+            leader = next(node for node in cluster.nodes if is_leading(node, cluster.tokens["admin"]))
+            print(f"{time.time() - start_s:.1f} s: killing the leader, {leader['name']}", flush=True)
+            end(leader["process"])
+        recorder.wait()
+    print((folder / "players.log").read_text())
+    for node in cluster.nodes:
+        print(node["name"])
+        usage.summarise(folder / f"{node['name']}.usage")
+
+
+def is_leading(node, token):
+    async def metrics():
+        async with Client([node["url"]], token) as client:
+            return b"".join([piece async for piece in client.download("/metrics")])
+
+    return b"\nsoundfix_leading 1" in asyncio.run(metrics())
+
+
+def end(process):
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
