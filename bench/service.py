@@ -310,6 +310,7 @@ async def measure(site, arguments, requests, due_of, start_s, crowd):
         used_s = {key: sum(child.cpu_times()[:2]) - cpu_s for key, (child, cpu_s) in before.items()}
         for follower in followers:
             follower.cancel()
+        await asyncio.wait(followers)
         print_waits(run, due_of, await run.received(site.nodes[0]), await asyncio.wrap_future(crowd), span_s)
         for node in site.nodes:
             found = await run.metrics(node)
