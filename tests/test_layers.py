@@ -17,6 +17,7 @@ INNER_LAYERS = {
     "cluster": ["roles", "quorum", "serving", "files", "children", "helpers", "tasks", "errors"],
     "calibrate": [
         "publishing",
+        "joining",
         "mending",
         "growing",
         "tracking",

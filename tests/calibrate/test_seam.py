@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.growing.seam import find_seam, shared_places_m
+from soundfix.calibrate.joining.seam import find_seam, shared_places_m
 from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.motion import Motion

@@ -8,11 +8,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from soundfix.calibrate.growing.found import Founder
-from soundfix.calibrate.growing.merge import Merger
 from soundfix.calibrate.growing.recruit import Recruiter
-from soundfix.calibrate.growing.refine import Step
+from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor
 from soundfix.calibrate.growing.upkeep import Upkeep
+from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
@@ -64,12 +64,13 @@ class Calibrator:
         intake = self._intake = Intake(chart)
         self._chart = chart
         self._tracker = Tracker(chart, intake, evidence, workers)
-        self._surveyor = Surveyor(chart, intake, evidence, workers)
+        self._refiner = Refiner(chart, evidence, workers)
+        self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers)
         self._founder = Founder(chart, intake, options, workers)
-        self._merger = Merger(chart, evidence)
+        self._merger = Merger(chart, intake, evidence)
         self._mender = Mender(chart, intake, evidence)
         self._recruiter = Recruiter(chart, intake, evidence)
-        self._upkeep = Upkeep(chart, intake, evidence, workers)
+        self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous)
         self._last_id = -1
 
@@ -88,21 +89,38 @@ class Calibrator:
         num_new, self._last_id = self._intake.last_id - self._last_id, self._intake.last_id
         if self._chart.frames():
             self._tracker.advance(now_s, effort)
-        if not self._surveyor.due:
-            steps += self._founder.link(now_s, effort)
-        if surveying := bool(self._surveyor.due):
-            steps += self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
-        if surveying or (not self._mender.awaits_clocks and self._upkeep.run(now_s, effort)):
+        if self._reshape(now_s, effort, steps):
             self._tracker.skip_to_now()
             self._publisher.geometry_changed()
-        self._merger.merge(effort)
+        if not self._refiner.busy:
+            self._merger.merge(effort)
         self._mender.mend(self._tracker.newest, effort)
         self._recruiter.recruit(self._tracker.newest, effort)
         self._surveyor.welcome_newcomers()
-        return Round(self._publisher.publish(now_s), effort.spent_s, self._pause_s(num_new), tuple(steps))
+        calibration = self._publisher.publish(now_s, self._merger.on_probation(now_s))
+        return Round(calibration, effort.spent_s, self._pause_s(num_new), tuple(steps))
+
+    def _reshape(self, now_s: float, effort: Effort, steps: list[Step]) -> bool:
+        """Do the most pressing piece of work on whole frames. Return whether the map changed."""
+        if self._refiner.busy:
+            frame = self._refiner.collect(now_s)
+        else:
+            if not self._surveyor.due:
+                steps += self._founder.link(now_s, effort)
+            if self._surveyor.due:
+                steps += self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
+                return True
+            if self._mender.awaits_clocks:
+                return False
+            if (frame := self._upkeep.frame_to_refine(now_s)) is None:
+                return self._upkeep.check_clocks(now_s)
+            self._refiner.refine(frame, now_s, effort)
+        if frame is not None and not self._refiner.busy:
+            self._surveyor.follow_up(frame, now_s)
+        return frame is not None
 
     def _pause_s(self, num_new: int) -> float:
-        if self._surveyor.due:
+        if self._surveyor.due and not self._refiner.busy:
             return 0.0
         if self._recruiter.behind or self._mender.behind or self._mender.awaits_clocks:
             return _EAGER_PAUSE_S

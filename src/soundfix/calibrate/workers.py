@@ -4,6 +4,7 @@ Any `Workers` give the same answers in the same order. Functions must be importa
 picklable. One caller at a time: `host` replaces whatever was hosted before.
 """
 
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol, TypeVar
 
@@ -24,6 +25,9 @@ class Workers(Protocol):
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
         """Return `method(objects[i], *arguments[i])` for each hosted object."""
 
+    def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
+        """Begin a long job, apart from what is hosted. Return a function that waits for its result."""
+
 
 class InProcess:
     """Runs everything in the caller."""
@@ -36,6 +40,9 @@ class InProcess:
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
         return [method(hosted, *given) for hosted, given in zip(self._objects, arguments, strict=True)]
+
+    def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
+        return functools.partial(work, argument)
 
 
 def processes_for(num_arrays: int) -> int:

@@ -67,7 +67,7 @@ def test_each_jacobian_matches_finite_differences(unknown):
         system.linearise(advanced(problem, sign * step), weighting, prior)
         return np.append(weights * rows.residual, ground_weight * rows.ground_error / rows.ground_weight)
 
-    predicted = by_shared @ step[system._columns] + by_sound @ sound_step.ravel()
+    predicted = by_shared @ step[system._shares[0].columns] + by_sound @ sound_step.ravel()
     # The speed's share in the wind's turning of a direction is left out: it is a thousandth of the rest.
     tolerance = 5e-3 if unknown == "speed" else 1e-5
     assert np.abs((errors_at(1) - errors_at(-1)) / 2 - predicted).max() < tolerance * np.abs(predicted).max()

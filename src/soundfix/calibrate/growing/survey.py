@@ -5,8 +5,12 @@ heard. The first pass of a linked frame takes the method's three steps. Passes a
 and when many arrays have joined, since those bring sounds that could not be located before.
 """
 
-import numpy as np
+from dataclasses import dataclass
 
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.growing.cracks import find_loose_part
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
@@ -15,24 +19,50 @@ from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.tracker import learn
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
 NEW_FRAME_PASSES = 2
 MIN_FRAME_ARRAYS = 4
 _FOLLOWED_WINDOW_S, _FOLLOWED_WINDOW_REPORTS = 3600.0, 100  # for a frame whose clocks the tracker has bent
+_SEAM_WINDOW_REPORTS = 1000  # few sounds cross a thin strip, so all that are remembered are heard again
+_AREA_HALF_RANGES = 1.5  # an array hears few sounds from further off
+_EARSHOT_HALF_RANGES = 1.0  # arrays further from a sound than this add little to it
 _OUTCAST_SHARE = 0.3  # of the usual share of reports that are matched; below it a link was wrong
-_CHEAP_FRAME_ARRAYS = 150  # a larger frame that has only gained arrays keeps its sigmas until it is refined
+# A larger frame that has only gained arrays keeps its sigmas, unless this share of it waits to be shown.
+_CHEAP_FRAME_ARRAYS, _WAITING_SHARE = 150, 0.02
 _NEWCOMER_SHARE = 0.04
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
+
+
+@dataclass(frozen=True, slots=True)
+class _Area:
+    """The ground round a frame's unsurveyed arrays. Methods take any table with positions."""
+
+    arrays: KDTree
+    half_range_m: float
+
+    def holds(self, sounds: Table) -> Mask:
+        return self._within(sounds, _AREA_HALF_RANGES)
+
+    def hears(self, placements: Table) -> Mask:
+        return self._within(placements, _AREA_HALF_RANGES + _EARSHOT_HALF_RANGES)
+
+    def _within(self, rows: Table, half_ranges: float) -> Mask:
+        limit_m = half_ranges * self.half_range_m
+        return np.asarray(
+            self.arrays.query(rows["position_m"][:, :2], distance_upper_bound=limit_m)[0] < np.inf
+        )
 
 
 class Surveyor:
     """Runs the passes that frames are due."""
 
-    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, workers: Workers) -> None:
-        self._chart, self._intake, self._evidence, self._workers = chart, intake, evidence, workers
-        self._refiner = Refiner(chart, evidence, workers)
+    def __init__(
+        self, chart: Chart, intake: Intake, evidence: Evidence, refiner: Refiner, workers: Workers
+    ) -> None:
+        self._chart, self._intake, self._evidence = chart, intake, evidence
+        self._refiner, self._workers = refiner, workers
 
     @property
     def due(self) -> list[int]:
@@ -52,31 +82,59 @@ class Surveyor:
         for frame in self.due:
             sheet = self._chart.sheets[frame]
             self._chart.regroup(frame)
-            outcasts = self._hear_again(frame, self._window(frame, now_s), settled_s, effort)
+            area = self._area(frame)
+            outcasts = self._hear_again(frame, area, self._window(frame, area, now_s), settled_s, effort)
             self._drop(outcasts, now_s)
             sheet.passes_due, sheet.num_newcomers = sheet.passes_due - 1, 0
-            only_grown = sheet.window_id is None and not sheet.seamed
-            assessed = not sheet.passes_due and not (
-                only_grown and len(self._chart.members(frame)) > _CHEAP_FRAME_ARRAYS
-            )
-            taken = self._refiner.refine(frame, effort, rough=sheet.rough, assessed=assessed)
+            assessed = not sheet.passes_due and self._wants_sigmas(frame)
+            taken = self._refiner.refine(frame, now_s, effort, rough=sheet.rough, assessed=assessed)
             steps += (taken or []) if sheet.rough else []
             sheet.rough = False
-            if taken is None or not sheet.passes_due:
-                self._conclude(frame, now_s)
-            unplaced = self._chart.arrays["placement"] == NO_ROW
-            self._chart.arrays["due_reports"][unplaced] = 0
+            if taken is None:
+                sheet.passes_due = 0
+            if self._refiner.busy:
+                break
+            self.follow_up(frame, now_s)
+            self._chart.arrays["due_reports"][self._chart.arrays["placement"] == NO_ROW] = 0
         return steps
 
-    def _window(self, frame: int, now_s: float) -> Table:
-        chart, intake = self._chart, self._intake
-        members = chart.frame_of_arrays() == frame
-        if (window_id := chart.sheets[frame].window_id) is not None:
-            return intake.of(members, window_id)
-        reports = intake.of(members, intake.first_id_after(now_s - _FOLLOWED_WINDOW_S))
-        return reports[-_FOLLOWED_WINDOW_REPORTS * int(members.sum()) :]
+    def follow_up(self, frame: int, now_s: float) -> None:
+        """After any solve: unless more passes are due, end the frame's survey and see that it is whole."""
+        chart, evidence = self._chart, self._evidence
+        if chart.sheets[frame].passes_due:
+            return
+        self._conclude(frame, now_s)
+        if frame in chart.frames() and len(loose := find_loose_part(frame, chart, evidence)):
+            area = _Area(KDTree(chart.placements["position_m"][loose, :2]), chart.half_range_m)
+            self._drop(loose, now_s)
+            evidence.forget_landmarks(frame, area.holds)
+            members = chart.members(frame)
+            chart.placements["unsurveyed"][members] = area.holds(chart.placements[members])
+            chart.sheets[frame].passes_due = 1
 
-    def _hear_again(self, frame: int, reports: Table, settled_s: float, effort: Effort) -> Ints:
+    def _wants_sigmas(self, frame: int) -> bool:
+        chart, sheet = self._chart, self._chart.sheets[frame]
+        shown = chart.placements["shown"][chart.members(frame)]
+        only_grown = sheet.window_id is None and not sheet.seamed
+        return not only_grown or len(shown) <= _CHEAP_FRAME_ARRAYS or np.mean(~shown) > _WAITING_SHARE
+
+    def _area(self, frame: int) -> _Area:
+        chart = self._chart
+        placements = chart.placements[chart.members(frame)]
+        return _Area(KDTree(placements["position_m"][placements["unsurveyed"], :2]), chart.half_range_m)
+
+    def _window(self, frame: int, area: _Area, now_s: float) -> Table:
+        chart, intake, sheet = self._chart, self._intake, self._chart.sheets[frame]
+        listeners = chart.frame_of_arrays() == frame
+        listeners[listeners] = area.hears(chart.placements[chart.members(frame)])
+        if sheet.window_id is not None:
+            return intake.of(listeners, sheet.window_id)
+        depth = _SEAM_WINDOW_REPORTS if sheet.seamed else _FOLLOWED_WINDOW_REPORTS
+        count = min(depth * int(listeners.sum()), 2 * _FOLLOWED_WINDOW_REPORTS * len(chart.members(frame)))
+        reports = intake.of(listeners, intake.first_id_after(now_s - _FOLLOWED_WINDOW_S))
+        return reports[max(len(reports) - count, 0) :]
+
+    def _hear_again(self, frame: int, area: _Area, reports: Table, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
         chart, evidence = self._chart, self._evidence
         hearing = Hearing.of(reports[-_MAX_PASS_REPORTS:], chart, effort, self._workers)
@@ -84,13 +142,15 @@ class Surveyor:
         trusted = hearing.trusted()
         if not len(trusted.sounds):
             return np.zeros(0, np.int64)
-        if chart.sheets[frame].published is None:
+        # In part of a frame, the sounds from outside would pass for clutter.
+        if chart.sheets[frame].published is None and area.hears(chart.placements[chart.members(frame)]).all():
             learn(hearing, chart, effort)
-        landmarks = trusted.landmarks(chart)
-        evidence.forget_span(frame, float(landmarks["time_s"][0]))
+        inside = trusted.part(area.holds(trusted.sounds)[trusted.matches["sound"]])
+        landmarks = inside.landmarks(chart)
+        evidence.forget_span(frame, float(trusted.sounds["time_s"][0]), area.holds)
         evidence.weigh(landmarks)
         evidence.remember(landmarks, chart)
-        evidence.add(trusted, landmarks, chart, followed=False)
+        evidence.add(inside, landmarks, chart, followed=False)
         members = chart.members(frame)
         members = members[chart.placements["num_observations"][members] == 0]
         matched, sent = (
@@ -106,7 +166,9 @@ class Surveyor:
         chart, sheet = self._chart, self._chart.sheets[frame]
         own = chart.frame_of_placements() == frame
         chart.clocks["fresh"][own[chart.clocks["placement"]]] = False
-        sheet.passes_due, sheet.seamed, sheet.window_id = 0, False, None
+        chart.placements["unsurveyed"][own] = False
+        chart.placements["withheld"][own] &= not sheet.seamed
+        sheet.seamed, sheet.window_id = False, None
         if not chart.placements["shown"][own].any():
             self._drop(np.flatnonzero(own), now_s)
             self._evidence.forget_span(frame, -np.inf)

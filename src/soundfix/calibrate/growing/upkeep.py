@@ -2,14 +2,11 @@
 
 import numpy as np
 
-from soundfix.calibrate.growing.refine import Refiner
 from soundfix.calibrate.growing.site_clock import lag_s
 from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion
-from soundfix.calibrate.workers import Workers
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
@@ -19,34 +16,35 @@ _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_TOLERANCE_S = 600.0, 30, 0.15
 
 
 class Upkeep:
-    """Does at most one refinement a round."""
+    """Owns the schedule of that work."""
 
-    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, workers: Workers) -> None:
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
         self._chart, self._intake, self._evidence = chart, intake, evidence
-        self._refiner = Refiner(chart, evidence, workers)
         self._refined_s: dict[int, float] = {}
         self._clock_checked_s, self._clock_checked_id = -np.inf, 0
 
-    def run(self, now_s: float, effort: Effort) -> bool:
-        """Return whether any geometry or site time changed."""
+    def frame_to_refine(self, now_s: float) -> int | None:
+        """Return a frame that has enough new evidence, tidied for its solve. That renumbers the clocks."""
         chart = self._chart
-        frame_of = chart.frame_of_arrays()
         for frame in chart.frames():
-            sheet, sent = chart.sheets[frame], float(chart.arrays["num_reports"][frame_of == frame].mean())
-            wanted = np.clip(_GROWTH * sheet.refined_reports, *_WAIT_REPORTS)
-            if now_s - self._refined_s.setdefault(frame, now_s) > _LEISURE_S:
-                wanted = _LEISURE_REPORTS
-            elif np.mean(~chart.placements["shown"][chart.members(frame)]) > _WEAK_SHARE:
-                wanted = _WAIT_REPORTS[0]
-            if sent - sheet.refined_reports >= wanted:
+            if chart.mean_reports(frame) - chart.sheets[frame].refined_reports >= self._wanted(frame, now_s):
                 self._refined_s[frame] = now_s
                 chart.drop(np.zeros(len(chart.placements), bool), now_s)
                 chart.regroup(frame)
-                self._refiner.refine(frame, effort)
-                return True
-        return self._check_clocks(now_s)
+                return frame
+        return None
 
-    def _check_clocks(self, now_s: float) -> bool:
+    def _wanted(self, frame: int, now_s: float) -> float:
+        """Return how many new reports an array make a solve worth its cost."""
+        chart = self._chart
+        if now_s - self._refined_s.setdefault(frame, now_s) > _LEISURE_S:
+            return _LEISURE_REPORTS
+        if np.mean(~chart.placements["shown"][chart.members(frame)]) > _WEAK_SHARE:
+            return _WAIT_REPORTS[0]
+        return float(np.clip(_GROWTH * chart.sheets[frame].refined_reports, *_WAIT_REPORTS))
+
+    def check_clocks(self, now_s: float) -> bool:
+        """Put the frames' clocks back on the service's, if that is due. Return whether any was shifted."""
         chart, intake = self._chart, self._intake
         wanted = _CLOCK_CHECK_REPORTS * len(chart.arrays)
         if now_s - self._clock_checked_s < _CLOCK_CHECK_S or intake.last_id - self._clock_checked_id < wanted:

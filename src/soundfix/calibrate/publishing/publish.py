@@ -37,9 +37,6 @@ _STALE_SHARE, _VERY_STALE_SHARE, _ROUTINE_REPORTS = 0.05, 0.3, 20
 # A row is stale when a value is off by this share of its sigma plus a floor, or a sigma by this ratio.
 _SIGMAS, _RATIO = 0.5, 1.3
 _FLOOR_M, _FLOOR_RAD, _FLOOR_S, _FLOOR_MPS = 0.1, 1e-3, 4e-4, 0.15
-# A lesser frame waits this long to be shown. Most are fragments, which would publish their neighbours' sounds
-# a second time, and are merged sooner than their few sounds can prove that.
-_PROBATION_S = 120.0
 _NOISE_RATIO = 0.1
 _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
 
@@ -65,11 +62,13 @@ class Publisher:
         """Have the next round look at every row."""
         self._checked_s = -np.inf
 
-    def publish(self, now_s: float) -> Calibration | None:
+    def publish(self, now_s: float, hidden_frames: Sequence[int]) -> Calibration | None:
         """Return a new calibration, if one is worth its epoch."""
         chart = self._chart
-        shown = chart.placements["shown"] & ~chart.placements["withheld"] & ~self._on_probation(now_s)
-        if not shown.any() or any(chart.sheets[frame].seamed for frame in chart.frames()):
+        shown = chart.placements["shown"] & ~chart.placements["withheld"]
+        shown &= ~np.isin(chart.frame_of_placements(), hidden_frames)
+        sheets = [chart.sheets[frame] for frame in chart.frames()]
+        if not shown.any() or any(sheet.seamed and sheet.published is None for sheet in sheets):
             return None
         timed = shown[chart.clocks["placement"]]
         arrays = self._arrays(shown, timed, now_s)
@@ -104,15 +103,6 @@ class Publisher:
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()
         self._published_s, self._published_id = now_s, self._intake.last_id
         return self._last
-
-    def _on_probation(self, now_s: float) -> Mask:
-        chart = self._chart
-        young = [
-            frame
-            for frame in chart.frames()[1:]
-            if chart.sheets[frame].published is None and now_s < chart.sheets[frame].founded_s + _PROBATION_S
-        ]
-        return np.isin(chart.frame_of_placements(), young)
 
     def _arrays(self, shown: Mask, timed: Mask, now_s: float) -> Table:
         arrays = recast(self._chart.arrays, ARRAY)

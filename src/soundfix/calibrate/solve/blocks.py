@@ -4,9 +4,9 @@ An array's block is its pose with all its clocks. Clocks meet only through the p
 """
 
 import numpy as np
+from scipy import sparse
 
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.jit import compiled
 
 
 class ArrayBlocks:
@@ -20,6 +20,9 @@ class ArrayBlocks:
         information = pose_prior[:, :, None] * np.eye(6)
         np.add.at(information, pose, blocks[:, :6, :6] - blocks[:, :6, 6:] @ self._clock_by_pose)
         self.pose_covariance = _inverse(information)
+        self._poses = _block_rows(self.pose_covariance, np.arange(len(information)), len(information))
+        self._clocks = _block_rows(self._clock_alone, np.arange(len(pose)), len(pose))
+        self._passed_on = _block_rows(self._clock_by_pose, pose, len(information)).T
 
     def clock_covariance(self) -> Floats:
         passed_on = self._clock_by_pose @ self.pose_covariance[self._pose] @ self._clock_by_pose.mT
@@ -28,7 +31,15 @@ class ArrayBlocks:
 
     def solve(self, gradient: Floats) -> Floats:
         """Vectors hold the poses, then the clocks. The answer is zero in any further unknowns."""
-        return _solve(self._pose, self.pose_covariance, self._clock_alone, self._clock_by_pose, gradient)
+        lanes, first_clock = gradient.reshape(len(gradient), -1), 6 * len(self.pose_covariance)
+        stop, step = first_clock + 2 * len(self._pose), np.zeros_like(lanes)
+        by_clock = lanes[first_clock:stop]
+        poses = self._poses @ (lanes[:first_clock] - self._passed_on @ by_clock)
+        step[:first_clock], step[first_clock:stop] = (
+            poses,
+            self._clocks @ by_clock - self._passed_on.T @ poses,
+        )
+        return step.reshape(gradient.shape)
 
 
 def _inverse(matrices: Floats) -> Floats:
@@ -36,22 +47,7 @@ def _inverse(matrices: Floats) -> Floats:
     return (inverse + inverse.mT) / 2
 
 
-@compiled
-def _solve(pose: Ints, covariance: Floats, alone: Floats, by_pose: Floats, gradient: Floats) -> Floats:
-    first_clock = 6 * len(covariance)
-    reduced, step = gradient[:first_clock].copy(), np.zeros(len(gradient))
-    for n in range(len(pose)):
-        for a in range(2):
-            for c in range(6):
-                reduced[6 * pose[n] + c] -= by_pose[n, a, c] * gradient[first_clock + 2 * n + a]
-    for p in range(len(covariance)):
-        for c in range(6):
-            for d in range(6):
-                step[6 * p + c] += covariance[p, c, d] * reduced[6 * p + d]
-    for n in range(len(pose)):
-        for a in range(2):
-            for b in range(2):
-                step[first_clock + 2 * n + a] += alone[n, a, b] * gradient[first_clock + 2 * n + b]
-            for c in range(6):
-                step[first_clock + 2 * n + a] -= by_pose[n, a, c] * step[6 * pose[n] + c]
-    return step
+def _block_rows(blocks: Floats, columns: Ints, num_columns: int) -> sparse.csr_array:
+    """Return the matrix that has one block in each row of blocks."""
+    shape = len(blocks) * blocks.shape[1], num_columns * blocks.shape[2]
+    return sparse.bsr_array((blocks, columns, np.arange(len(blocks) + 1)), shape=shape).tocsr()

@@ -5,14 +5,27 @@ sounds of A'A - A'B inverse(H) B'A. It is applied without being formed, so time 
 observations. A vector holds the region's nodes, then its rows of air, then the lateness.
 """
 
+import math
+
 import numpy as np
 
-from soundfix.calibrate.solve.measurement import AIR_SIZE, DRIFT, HEIGHT, NODE_SIZE, OFFSET, Evidence, Rows
+from soundfix.calibrate.solve.measurement import (
+    AIR_SIZE,
+    DRIFT,
+    HEIGHT,
+    NODE_SIZE,
+    OFFSET,
+    Evidence,
+    Rows,
+    Singles,
+)
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.locate.inverse import invert
+from soundfix.locate.kernel import kernel
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.jit import compiled
 
+_NUM_SHARED = AIR_SIZE + NUM_LATENESS_TERMS
 # Only so that a sound which its rows leave free has an inverse. Stiffer, it would slow the site's bending.
 _SOUND_DAMPING = (1e-8, 1e-8, 1e-8, 1e-3)  # per m², and per s²
 
@@ -45,7 +58,6 @@ def invert_sounds(starts: Ints, rows: Rows, covariance: Floats) -> None:
                 covariance[j, a, b] = matrix[a, b]
 
 
-@compiled
 def eliminate(
     evidence: Evidence, first_air: int, rows: Rows, covariance: Floats, step: Floats, errors: bool
 ) -> tuple[Floats, Floats]:
@@ -53,66 +65,156 @@ def eliminate(
 
     Without the rows' `errors`, that gradient is the reduced matrix times the step.
     The answer (sounds, 4) is to be added to the position and taken from the time.
+    A step may have a last axis of lanes, and then so has each result. Lanes share the reading of the rows.
     """
-    starts, share = evidence.starts, evidence.ground_share
+    lanes = step.shape[1:]
+    gradient, answer = _eliminate(
+        evidence, first_air, rows, covariance, step.ravel(), float(errors), (0,) * math.prod(lanes)
+    )
+    return gradient.reshape(step.shape), answer.reshape(-1, 4, *lanes)
+
+
+@compiled
+def _eliminate(
+    evidence: Evidence,
+    first_air: int,
+    rows: Rows,
+    covariance: Floats,
+    step: Floats,
+    errors: float,
+    lanes: tuple[int, ...],
+) -> tuple[Floats, Floats]:
+    """The lanes' number is a tuple's length and arrays are flat, so the compiler knows every stride."""
+    starts, width = evidence.starts, len(lanes)
     by_node, by_air, by_wind = rows.by_node, rows.by_air, rows.by_wind
-    gradient, answer = np.zeros(len(step)), np.empty((len(starts) - 1, 4))
-    left = np.empty((np.diff(starts).max(), 3))
-    first_term = len(step) - NUM_LATENESS_TERMS
+    gradient, answer = np.zeros(len(step)), np.empty((len(starts) - 1) * 4 * width)
+    left = np.empty(np.diff(starts).max() * 3 * width)
+    # Of the sound in hand: its sums (x, y, z, time, ground), and its air and lateness, in and out.
+    own, shared, pull = np.empty(5 * width), np.empty(_NUM_SHARED * width), np.empty(_NUM_SHARED * width)
+    first_term = len(step) // width - NUM_LATENESS_TERMS
     for j in range(len(starts) - 1):
         air, weight = first_air + AIR_SIZE * evidence.sounds[j]["air"], rows.ground_weight[j]
-        ground = rows.ground_error[j] if errors else 0.0
-        wind_x, wind_y = step[air + 1], step[air + 2]
-        x = y = z = t = 0.0
+        for c in range(_NUM_SHARED):
+            row = air + c if c < AIR_SIZE else first_term + c - AIR_SIZE
+            for k in range(width):
+                shared[c * width + k], pull[c * width + k] = step[_at(row, 0, k, width)], 0.0
+        for k in range(5 * width):
+            own[k] = errors * rows.ground_error[j] if k >= 4 * width else 0.0
         for i in range(starts[j], starts[j + 1]):
-            n = np.uint64(NODE_SIZE * evidence.node[i])
-            u, v, w = (rows.error[i, 0], rows.error[i, 1], rows.error[i, 2]) if errors else (0.0, 0.0, 0.0)
-            u += by_wind[i, 0, 0] * wind_x + by_wind[i, 0, 1] * wind_y
-            v += by_wind[i, 1, 0] * wind_x + by_wind[i, 1, 1] * wind_y
-            for c in range(6):
-                u += by_node[i, 0, c] * step[n + np.uint64(c)]
-                v += by_node[i, 1, c] * step[n + np.uint64(c)]
-            for c in (0, 1, 2, OFFSET, DRIFT):
-                w += by_node[i, 2, c] * step[n + np.uint64(c)]
-            for c in range(AIR_SIZE):
-                w += by_air[i, c] * step[np.uint64(air + c)]
-            for c in range(NUM_LATENESS_TERMS):
-                w += by_air[i, AIR_SIZE + c] * step[np.uint64(first_term + c)]
-            ground -= weight * share[i] * step[n + np.uint64(HEIGHT)]
-            x += by_node[i, 0, 0] * u + by_node[i, 1, 0] * v + by_node[i, 2, 0] * w
-            y += by_node[i, 0, 1] * u + by_node[i, 1, 1] * v + by_node[i, 2, 1] * w
-            z += by_node[i, 0, 2] * u + by_node[i, 1, 2] * v + by_node[i, 2, 2] * w
-            t += by_node[i, 2, OFFSET] * w
-            k = np.uint64(i - starts[j])
-            left[k, 0], left[k, 1], left[k, 2] = u, v, w
-        z -= weight * ground
-        for a in range(4):
-            answer[j, a] = (
-                covariance[j, a, 0] * x
-                + covariance[j, a, 1] * y
-                + covariance[j, a, 2] * z
-                + covariance[j, a, 3] * t
+            n, m, height = (
+                NODE_SIZE * evidence.node[i],
+                3 * (i - starts[j]),
+                weight * evidence.ground_share[i],
             )
-        x, y, z, t = answer[j, 0], answer[j, 1], answer[j, 2], answer[j, 3]
-        ground += weight * z
-        for i in range(starts[j], starts[j + 1]):
-            n, k = np.uint64(NODE_SIZE * evidence.node[i]), np.uint64(i - starts[j])
-            u = left[k, 0] - by_node[i, 0, 0] * x - by_node[i, 0, 1] * y - by_node[i, 0, 2] * z
-            v = left[k, 1] - by_node[i, 1, 0] * x - by_node[i, 1, 1] * y - by_node[i, 1, 2] * z
-            w = left[k, 2] - by_node[i, 2, 0] * x - by_node[i, 2, 1] * y - by_node[i, 2, 2] * z
-            w -= by_node[i, 2, OFFSET] * t
-            for c in range(NODE_SIZE):
-                gradient[n + np.uint64(c)] += (
-                    by_node[i, 0, c] * u + by_node[i, 1, c] * v + by_node[i, 2, c] * w
+            a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
+            wind, slow = _four(by_wind, i), _five(by_air, i)
+            error = errors * rows.error[i, 0], errors * rows.error[i, 1], errors * rows.error[i, 2]
+            for k in range(width):
+                u = error[0] + wind[0] * shared[width + k] + wind[1] * shared[2 * width + k]
+                v = error[1] + wind[2] * shared[width + k] + wind[3] * shared[2 * width + k]
+                w = error[2] + _dot5(slow, shared, k, width)
+                s = _column(step, n, k, width)
+                u += a[0] * s[0] + a[1] * s[1] + a[2] * s[2] + (a[3] * s[3] + a[4] * s[4] + a[5] * s[5])
+                v += b[0] * s[0] + b[1] * s[1] + b[2] * s[2] + (b[3] * s[3] + b[4] * s[4] + b[5] * s[5])
+                w += d[0] * s[0] + d[1] * s[1] + d[2] * s[2] + (d[OFFSET] * s[OFFSET] + d[DRIFT] * s[DRIFT])
+                own[k] += a[0] * u + b[0] * v + d[0] * w
+                own[width + k] += a[1] * u + b[1] * v + d[1] * w
+                own[2 * width + k] += a[2] * u + b[2] * v + d[2] * w
+                own[3 * width + k] += d[OFFSET] * w
+                own[4 * width + k] -= height * s[HEIGHT]
+                left[_at(m, 0, k, width)], left[_at(m, 1, k, width)], left[_at(m, 2, k, width)] = u, v, w
+        for k in range(width):
+            x, y, t = own[k], own[width + k], own[3 * width + k]
+            z = own[2 * width + k] - weight * own[4 * width + k]
+            for c in range(4):
+                own[c * width + k] = answer[_at(4 * j, c, k, width)] = (
+                    covariance[j, c, 0] * x
+                    + covariance[j, c, 1] * y
+                    + covariance[j, c, 2] * z
+                    + covariance[j, c, 3] * t
                 )
-            gradient[n + np.uint64(HEIGHT)] -= weight * share[i] * ground
-            for c in range(AIR_SIZE):
-                gradient[np.uint64(air + c)] += by_air[i, c] * w
-            for c in range(2):
-                gradient[np.uint64(air + 1 + c)] += by_wind[i, 0, c] * u + by_wind[i, 1, c] * v
-            for c in range(NUM_LATENESS_TERMS):
-                gradient[np.uint64(first_term + c)] += by_air[i, AIR_SIZE + c] * w
+            own[4 * width + k] += weight * own[2 * width + k]
+        for i in range(starts[j], starts[j + 1]):
+            n, m, height = (
+                NODE_SIZE * evidence.node[i],
+                3 * (i - starts[j]),
+                weight * evidence.ground_share[i],
+            )
+            a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
+            wind, slow = _four(by_wind, i), _five(by_air, i)
+            for k in range(width):
+                x, y, z, t = own[k], own[width + k], own[2 * width + k], own[3 * width + k]
+                u = left[_at(m, 0, k, width)] - a[0] * x - a[1] * y - a[2] * z
+                v = left[_at(m, 1, k, width)] - b[0] * x - b[1] * y - b[2] * z
+                w = left[_at(m, 2, k, width)] - d[0] * x - d[1] * y - d[2] * z - d[OFFSET] * t
+                gradient[_at(n, 0, k, width)] += a[0] * u + b[0] * v + d[0] * w
+                gradient[_at(n, 1, k, width)] += a[1] * u + b[1] * v + d[1] * w
+                gradient[_at(n, 2, k, width)] += a[2] * u + b[2] * v + d[2] * w - height * own[4 * width + k]
+                gradient[_at(n, 3, k, width)] += a[3] * u + b[3] * v
+                gradient[_at(n, 4, k, width)] += a[4] * u + b[4] * v
+                gradient[_at(n, 5, k, width)] += a[5] * u + b[5] * v
+                gradient[_at(n, OFFSET, k, width)] += d[OFFSET] * w
+                gradient[_at(n, DRIFT, k, width)] += d[DRIFT] * w
+                pull[k] += slow[0] * w
+                pull[width + k] += slow[1] * w + wind[0] * u + wind[2] * v
+                pull[2 * width + k] += slow[2] * w + wind[1] * u + wind[3] * v
+                pull[3 * width + k] += slow[3] * w
+                pull[4 * width + k] += slow[4] * w
+        for c in range(_NUM_SHARED):
+            row = air + c if c < AIR_SIZE else first_term + c - AIR_SIZE
+            for k in range(width):
+                gradient[_at(row, 0, k, width)] += pull[c * width + k]
     return gradient, answer
+
+
+@kernel
+def _at(first: int, row: int, lane: int, width: int) -> np.uint64:
+    """Unsigned, so that no index is checked for counting from the end."""
+    return np.uint64((first + row) * width + lane)
+
+
+@kernel
+def _column(step: Floats, n: int, k: int, width: int) -> tuple[float, ...]:
+    return (
+        step[_at(n, 0, k, width)],
+        step[_at(n, 1, k, width)],
+        step[_at(n, 2, k, width)],
+        step[_at(n, 3, k, width)],
+        step[_at(n, 4, k, width)],
+        step[_at(n, 5, k, width)],
+        step[_at(n, 6, k, width)],
+        step[_at(n, 7, k, width)],
+    )
+
+
+@kernel
+def _dot5(by: tuple[float, ...], values: Floats, k: int, width: int) -> float:
+    air = by[0] * values[k] + by[1] * values[width + k] + by[2] * values[2 * width + k]
+    return float(air + by[3] * values[3 * width + k] + by[4] * values[4 * width + k])
+
+
+@kernel
+def _eight(by: Singles, i: int, k: int) -> tuple[float, ...]:
+    return (
+        by[i, k, 0],
+        by[i, k, 1],
+        by[i, k, 2],
+        by[i, k, 3],
+        by[i, k, 4],
+        by[i, k, 5],
+        by[i, k, 6],
+        by[i, k, 7],
+    )
+
+
+@kernel
+def _five(by: Singles, i: int) -> tuple[float, ...]:
+    return by[i, 0], by[i, 1], by[i, 2], by[i, 3], by[i, 4]
+
+
+@kernel
+def _four(by: Singles, i: int) -> tuple[float, ...]:
+    return by[i, 0, 0], by[i, 0, 1], by[i, 1, 0], by[i, 1, 1]
 
 
 @compiled

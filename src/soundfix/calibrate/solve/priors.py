@@ -18,7 +18,8 @@ _AIR_DAMPING_MPS = 300.0
 # A sigma of 0 counts as this share of the damping's: micrometres and nanoseconds.
 _HELD = 1e-9
 _NUM_BRAKED = 24
-_POSE_BRAKES = {0: 1.0, 1: 1.0, 2: 1.0, 5: 1e-4}  # sigmas of x, y, z and heading; the tops hold the tilt
+# Sigmas of x, y, z, tilt and heading. The tilt's is weak, since the arrays' tops and the wind tell of it.
+_POSE_BRAKES = (1.0, 1.0, 1.0, 1e-2, 1e-2, 1e-4)
 _OFFSET_BRAKE_S = 3e-3
 _CRYSTAL_DRIFT_SIGMA = 20e-6
 # Arrays stand within about 30 degrees of upright. That stops a wide flat site from curling like a dish.
@@ -71,8 +72,8 @@ def _brakes(start: Problem) -> sparse.csr_array:
     weights[np.argsort(distance_m / np.maximum(weights, 1e-12))[_NUM_BRAKED:]] = 0
     rows = np.zeros((len(_POSE_BRAKES) + 1, count_unknowns(start)))
     if not is_anchored(start):
-        for row, (axis, sigma) in enumerate(_POSE_BRAKES.items()):
-            split(start, rows[row])[0][:, axis] = weights / weights.sum() / sigma
+        for axis, sigma in enumerate(_POSE_BRAKES):
+            split(start, rows[axis])[0][:, axis] = weights / weights.sum() / sigma
     if not is_synchronised(start):
         say = timing_counts(start) * weights[start.clocks["pose"]]
         split(start, rows[-1])[1][:, 0] = say / max(say.sum(), 1e-12) / _OFFSET_BRAKE_S

@@ -58,9 +58,10 @@ class Stitch:
 
     def __init__(self, basis: sparse.csr_array, lower: sparse.csr_array) -> None:
         """`basis` takes modes to unknowns, and `lower` is that triangle of the system between modes."""
-        self._basis, self._basis_t = basis, basis.T.tocsr()
         diagonal = lower.diagonal()
         self._scale = 1 / np.sqrt(np.where(diagonal > 0, diagonal, 1.0))
+        self._basis = (basis @ sparse.diags_array(self._scale)).tocsr()
+        self._basis_t = self._basis.T.tocsr()
         below = sparse.tril(lower, -1)
         below.data *= self._scale[below.row] * self._scale[below.col]
         balanced = below + below.T + (1 + _RIDGE) * sparse.eye_array(len(diagonal))
@@ -74,8 +75,7 @@ class Stitch:
         return sigmas
 
     def solve(self, gradient: Floats) -> Floats:
-        modes = self._scale * self._factor.solve(self._scale * (self._basis_t @ gradient))
-        step: Floats = self._basis @ modes
+        step: Floats = self._basis @ self._factor.solve(self._basis_t @ gradient)
         return step
 
 

@@ -23,6 +23,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 # Small patches save rounds, above all at a narrow neck, but the stitch's cost grows faster than their number.
 _ARRAYS_PER_PATCH, _FEW_PATCHES = (16, 28), 150
 _MAX_ROUNDS = 300
+_NEGLIGIBLE_COST = 1e-100
 
 _Vector = TypeVar("_Vector", Floats, Ints)
 
@@ -64,7 +65,10 @@ class System:
         self._node_columns = np.hstack([poses[self._pose], clocks])
         dealt = [self._deal(problem, rows) for rows in _observations_by_region(problem)]
         self._shares = [share for share, _ in dealt]
-        self._columns = np.concatenate([share.columns for share in self._shares])
+        columns = np.concatenate([share.columns for share in self._shares])
+        self._summing = sparse.csc_array(
+            (np.ones(len(columns)), columns, np.arange(len(columns) + 1)), shape=(self._size, len(columns))
+        )
         self._workers.host([region for _, region in dealt])
         self.num_rounds = 0
         self.survey(problem)
@@ -93,23 +97,23 @@ class System:
         self.stitch = self._make_stitch(problem)
 
     def solve(self, gradient: Floats, tolerance: float, floor: float) -> Floats:
-        """Return the step that cancels a gradient.
+        """Return the step that cancels a gradient, or the steps for (unknowns, lanes) of them.
 
         It stops once the cost left to gain is below `tolerance` of that at the start, or below `floor`.
         """
-        step, left = np.zeros(self._size), -gradient
+        step, left = np.zeros(gradient.shape), -gradient
         direction = self.approximate(left)
-        cost = float(left @ direction)
-        goal = max(tolerance * cost, floor)
+        cost = _dots(left, direction)
+        goal = np.maximum(tolerance * cost, floor + _NEGLIGIBLE_COST)
         for _ in range(_MAX_ROUNDS):
-            if cost <= goal:
+            if (cost <= goal).all():
                 break
             change = self.multiply(direction)
-            length = cost / (direction @ change)
+            length = cost / _dots(direction, change)
             step += length * direction
             left -= length * change
             guess = self.approximate(left)
-            cost, before = float(left @ guess), cost
+            cost, before = _dots(left, guess), cost
             direction = guess + cost / before * direction
             self.num_rounds += 1
         return step
@@ -166,10 +170,11 @@ class System:
         return [State(nodes.take(s.clocks), problem.air.take(s.air), problem.lateness) for s in self._shares]
 
     def _scatter(self, vector: Floats) -> list[tuple[Floats]]:
-        return [(vector[share.columns],) for share in self._shares]
+        return [(vector.take(share.columns, axis=0),) for share in self._shares]
 
     def _sum(self, parts: list[Floats]) -> Floats:
-        return np.bincount(self._columns, np.concatenate(parts), self._size).astype(np.float64, copy=False)
+        total: Floats = self._summing @ np.concatenate(parts)
+        return total
 
     def _make_stitch(self, problem: Problem) -> Stitch:
         size = np.clip(len(problem.poses) // _FEW_PATCHES, *_ARRAYS_PER_PATCH)
@@ -204,6 +209,11 @@ class System:
         rows = np.concatenate([self._node_columns[node, part], shared])
         columns = np.concatenate([mode_columns[node, mode], shared + to_mode])
         return sparse.csr_array((values, (rows, columns)), shape=(self._size, self._size + to_mode))
+
+
+def _dots(one: Floats, other: Floats) -> Floats:
+    """By lane, and never zero, since a lane that is solved exactly goes on with the rest."""
+    return np.asarray(np.einsum("i...,i...->...", one, other) + _NEGLIGIBLE_COST)
 
 
 def _observations_by_region(problem: Problem) -> list[Ints]:

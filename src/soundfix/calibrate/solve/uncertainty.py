@@ -45,8 +45,8 @@ def assess(fitted: Problem, seed: int = 0, workers: Workers | None = None) -> Un
     """Return the uncertainty of what `refine` gave."""
     system, rng = System(fitted, workers), np.random.default_rng(seed)
     settle(system)
-    samples = [system.solve(system.draw_gradient(rng), TOLERANCE, 0.0) for _ in range(NUM_SAMPLES)]
-    return summarise(system, np.column_stack(samples))
+    gradients = np.column_stack([system.draw_gradient(rng) for _ in range(NUM_SAMPLES)])
+    return summarise(system, system.solve(gradients, TOLERANCE, 0.0))
 
 
 def summarise(system: System, samples: Floats) -> Uncertainty:

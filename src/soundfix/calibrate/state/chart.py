@@ -30,6 +30,7 @@ PLACED = extended(
     ("id", "i8"),
     ("shown", "?"),  # sharp enough to publish; once set, it stays
     ("withheld", "?"),  # not published for now, since a larger frame locates the sounds that it hears
+    ("unsurveyed", "?"),  # the sounds round it are to be heard again by the frame's next passes
     ("inherited", "?"),  # from before a restart, and not yet outgrown by the evidence heard since
 )
 TRACKED = extended(
@@ -173,6 +174,15 @@ class Chart:
         """Return the present speed of sound over a frame, in its own metres."""
         return float(self.regions["speed_mps"][self.placements["region"][self.members(frame)]].mean())
 
+    def mean_reports(self, frame: int) -> float:
+        """Return how many reports a frame's arrays have sent each."""
+        return float(self.arrays["num_reports"][self.frame_of_arrays() == frame].mean())
+
+    @property
+    def half_range_m(self) -> float:
+        """The range at which half the arrays hear the loudest kind of sound."""
+        return float(self.calibration.noise.half_range_m.max())
+
     def add_frame(self, sheet: Sheet, air: Table) -> int:
         """Start a frame with one region, given as a `WEATHER` row, and return that region's row."""
         self.sheets.append(sheet)
@@ -181,7 +191,7 @@ class Chart:
 
     def place(self, placements: Table) -> None:
         """Make `PLACED` rows their arrays' present placements, as yet without clocks."""
-        placements["id"] = self._new_ids(len(placements))
+        placements["id"], placements["unsurveyed"] = self._new_ids(len(placements)), True
         self.arrays["placement"][placements["array"]] = len(self.placements) + np.arange(len(placements))
         self.arrays["clock"][placements["array"]] = NO_ROW
         self.placements = joined(self.placements, placements)

@@ -13,7 +13,7 @@ class Task(Enum):
     LEARN_REPORT = 5e-6
     LINK_REPORT = 1.7e-4
     SOLVE_OBSERVATION = 3.1e-6  # for each iteration
-    ASSESS_OBSERVATION = 3e-5
+    ASSESS_OBSERVATION = 1.2e-5
     FIT_REPORT = 5e-5
     TWIN_PAIR = 5e-9
     VOTE = 1.2e-8

@@ -4,6 +4,8 @@ Both are bounded in proportion to the site. The reservoir holds site times, read
 moment, and each sound's own air. So sounds from different weeks fit one solve, with one offset an array.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from soundfix.calibrate.resect.case import LANDMARK
@@ -16,6 +18,7 @@ from soundfix.model.tables import find_rows, joined, ranks, recast, renumbering
 
 KEPT_SOUND = np.dtype(
     [
+        ("id", "i8"),  # rising
         ("time_s", "f8"),
         ("position_m", "f8", 3),
         ("speed_mps", "f8"),
@@ -40,6 +43,7 @@ KEPT_REPORT = np.dtype(
     align=True,
 )
 
+MIN_SUPPORT = 3  # fewer reports of a sound cannot check each other
 # Sounds within a square this wide share their paths' biases, so only a few of them count.
 _SPOT_M, _SOUNDS_PER_SPOT = 60.0, 3
 # At the usual twenty reports a sound, these reach back over an array's last few hundred reports.
@@ -59,7 +63,7 @@ class Evidence:
         self.sounds = np.zeros(0, KEPT_SOUND)
         self.reports = np.zeros(0, KEPT_REPORT)
         self._arrivals: list[tuple[Table, Table]] = []
-        self._num_arrived = 0
+        self._num_arrived = self._next_id = 0
         self._rng = np.random.default_rng(0)
 
     def weigh(self, landmarks: Table) -> None:
@@ -82,6 +86,7 @@ class Evidence:
         """
         sounds, reports = recast(landmarks, KEPT_SOUND), recast(hearing.reports, KEPT_REPORT)
         sounds["kind"], sounds["followed"] = hearing.sounds["kind"], followed
+        sounds["id"], self._next_id = self._next_id + np.arange(len(sounds)), self._next_id + len(sounds)
         worth = hearing.sounds["support"] / (landmarks["sigma_m"] ** 2 + _SHARP_M**2)
         # With Gumbel noise, keeping the highest is a random draw in proportion to worth.
         sounds["merit"] = np.log(worth) + self._rng.gumbel(size=len(sounds)) + sounds["time_s"] / _FADING_S
@@ -99,7 +104,7 @@ class Evidence:
         self._keep(find_rows(chart.placements["id"], self.reports["placement_id"]) != NO_ROW)
         by_merit = np.argsort(-self.sounds["merit"], kind="stable")
         spread = np.zeros(len(self.sounds), bool)
-        spread[by_merit] = ranks(_spots(self.sounds)[by_merit]) < _SOUNDS_PER_SPOT
+        spread[by_merit] = ranks(spots(self.sounds)[by_merit]) < _SOUNDS_PER_SPOT
         rows = np.flatnonzero(spread[self.reports["sound"]])
         rows = rows[np.argsort(-self.sounds["merit"][self.reports["sound"][rows]], kind="stable")]
         quota = min(_BEST_PER_ARRAY, _BEST_PER_SITE // max(len(chart.placements), 1))
@@ -107,15 +112,20 @@ class Evidence:
         wanted[self.reports["sound"][rows[ranks(self.reports["placement_id"][rows]) < quota]]] = True
         self._keep(wanted[self.reports["sound"]])
 
-    def forget_span(self, frame: int, from_s: float) -> None:
-        """Forget a frame's sounds from this time on, which are about to be heard again."""
+    def forget_span(self, frame: int, from_s: float, within: Callable[[Table], Mask] | None = None) -> None:
+        """Forget a frame's sounds from this time on, perhaps only `within` an area, to hear them again."""
+
+        def kept(sounds: Table) -> Mask:
+            gone = (sounds["frame"] == frame) & (sounds["time_s"] >= from_s)
+            return np.asarray(~(gone & within(sounds) if within else gone))
+
         self._gather()
-        self.landmarks = self.landmarks[
-            (self.landmarks["frame"] != frame) | (self.landmarks["time_s"] < from_s)
-        ]
-        self._keep(
-            ((self.sounds["frame"] != frame) | (self.sounds["time_s"] < from_s))[self.reports["sound"]]
-        )
+        self.landmarks = self.landmarks.compress(kept(self.landmarks))
+        self._keep(kept(self.sounds)[self.reports["sound"]])
+
+    def forget_landmarks(self, frame: int, within: Callable[[Table], Mask]) -> None:
+        """Forget a frame's landmarks in an area where they may be wrong."""
+        self.landmarks = self.landmarks.compress((self.landmarks["frame"] != frame) | ~within(self.landmarks))
 
     def forget_reports(self, placement_id: int, from_s: float) -> None:
         """Forget what an array reported after it changed."""
@@ -139,13 +149,20 @@ class Evidence:
             table["frame"][rows] = frame if into is None else into
         self.landmarks = merged_landmarks(self.landmarks)
 
-    def warp_landmarks(self, frame: int, warp: Warp) -> None:
-        """Let a frame's landmarks follow its arrays."""
-        rows = np.flatnonzero(self.landmarks["frame"] == frame)
-        moved_m, earlier_s = warp.at(self.landmarks["position_m"][rows])
-        self.landmarks["position_m"][rows] += moved_m
-        self.landmarks["time_s"][rows] -= earlier_s
+    def warp(self, frame: int, warp: Warp) -> None:
+        """Let a frame's sounds follow its arrays."""
+        self._gather()
+        for table in (self.landmarks, self.sounds):
+            rows = np.flatnonzero(table["frame"] == frame)
+            moved_m, earlier_s = warp.at(table["position_m"][rows])
+            table["position_m"][rows] += moved_m
+            table["time_s"][rows] -= earlier_s
         self.landmarks = merged_landmarks(self.landmarks)
+
+    def restate(self, sounds: Table) -> None:
+        """Replace `KEPT_SOUND` rows, if they are still kept."""
+        rows = find_rows(self.sounds["id"], sounds["id"])
+        self.sounds[rows[rows != NO_ROW]] = sounds[rows != NO_ROW]
 
     def _gather(self) -> None:
         if not self._arrivals:
@@ -160,7 +177,7 @@ class Evidence:
 
     def _keep(self, reports: Mask) -> None:
         """Keep these reports, but no sound that is left with too few to check each other."""
-        supported = np.bincount(self.reports["sound"][reports], minlength=len(self.sounds)) >= 3
+        supported = np.bincount(self.reports["sound"][reports], minlength=len(self.sounds)) >= MIN_SUPPORT
         self.sounds, self.reports = (
             self.sounds[supported],
             self.reports[reports & supported[self.reports["sound"]]],
@@ -174,13 +191,25 @@ def merged_landmarks(*tables: Table) -> Table:
     return landmarks.take(np.argsort(landmarks["time_s"], kind="stable"))
 
 
+def coincidences(guest: Table, host: Table, max_lag_s: float, most: float = np.inf) -> tuple[Ints, Ints]:
+    """Return the rows of each pair of sounds close in time; if too many, of the guest's outer sounds."""
+    first, stop = np.searchsorted(host["time_s"], [guest["time_s"] - max_lag_s, guest["time_s"] + max_lag_s])
+    rows = np.argsort(-guest["sigma_m"] * guest["weight"], kind="stable")
+    rows = rows[np.cumsum((stop - first)[rows]) <= most]
+    counts = (stop - first)[rows]
+    return np.repeat(rows, counts), np.arange(counts.sum()) + np.repeat(
+        stop[rows] - np.cumsum(counts), counts
+    )
+
+
 def spot_weights(landmarks: Table, *crowds: Table, per_spot: int = _SOUNDS_PER_SPOT) -> Floats:
     """Return each landmark's weight, by how many sounds of the crowds, which include it, are on its spot."""
-    spots, crowd = _spots(landmarks), np.sort(np.concatenate([_spots(table) for table in crowds]))
-    count = np.searchsorted(crowd, spots, "right") - np.searchsorted(crowd, spots)
+    own, crowd = spots(landmarks), np.sort(np.concatenate([spots(table) for table in crowds]))
+    count = np.searchsorted(crowd, own, "right") - np.searchsorted(crowd, own)
     return np.asarray(np.minimum(1.0, per_spot / count))
 
 
-def _spots(sounds: Table) -> Ints:
+def spots(sounds: Table) -> Ints:
+    """Return a number for the small square that each sound is in."""
     column, row = (np.floor(sounds["position_m"][:, axis] / _SPOT_M).astype(np.int64) for axis in (0, 1))
     return np.asarray((sounds["frame"].astype(np.int64) << 40) + (column << 20) + row)

@@ -19,6 +19,9 @@ class Motion(Similarity):
     rotation: Floats = field(default_factory=lambda: np.eye(3))
     shift_m: Floats = field(default_factory=lambda: np.zeros(3))
 
+    def inverse(self) -> "Motion":
+        return Motion(1 / self.scale, self.rotation.T, -self.shift_m @ self.rotation / self.scale)
+
     def placements(self, placements: Table) -> Table:
         moved, flat = placements.copy(), self.scale * self.rotation[:2, :2]
         moved["position_m"] = self.apply(placements["position_m"])

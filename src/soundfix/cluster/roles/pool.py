@@ -1,7 +1,8 @@
 """Calibration's `Workers` as a pool of processes, for the calibrator's role and for a large replay."""
 
+import contextlib
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
@@ -10,6 +11,8 @@ from soundfix.cluster.helpers import Helper
 from soundfix.model.report import Roster
 
 _Result = TypeVar("_Result")
+
+_ASIDE_PATIENCE_S = 900.0  # beyond the time at which a long job was due
 
 
 class WorkerLostError(RuntimeError):
@@ -23,6 +26,7 @@ class ProcessPool:
         """`patience_s` bounds one call, which may include compiling on a busy machine."""
         self._num_processes = num_processes
         self._patience_s = patience_s
+        self._aside: ProcessPool | None = None
         self.helpers: list[Helper] = []
 
     def host(self, objects: Sequence[Any]) -> None:
@@ -35,19 +39,46 @@ class ProcessPool:
             results[first :: self._num_processes] = share
         return results
 
+    def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
+        """The job has a process of its own, whose memory goes back to the machine when it is done."""
+        aside = self._aside = ProcessPool(1, _ASIDE_PATIENCE_S)
+        aside.host([argument])
+        aside._send(work, [()])
+
+        def wait() -> _Result:
+            with contextlib.closing(aside):
+                result: _Result = aside._replies()[0][0]
+                return result
+
+        return wait
+
     def close(self) -> None:
         """End the processes."""
+        if self._aside is not None:
+            self._aside.close()
         while self.helpers:
             self.helpers.pop().close()
 
     def _exchange(self, method: Callable[..., Any] | None, items: Sequence[Any]) -> list[Any]:
-        try:
+        self._send(method, items)
+        return self._replies()
+
+    def _send(self, method: Callable[..., Any] | None, items: Sequence[Any]) -> None:
+        with self._watching():
             for first, helper in enumerate(self.helpers):
                 helper.pipe.send((method, items[first :: self._num_processes]))
-            replies = [self._receive(helper.pipe) for helper in self.helpers]
+
+    @contextlib.contextmanager
+    def _watching(self) -> Iterator[None]:
+        try:
+            yield
         except (EOFError, OSError) as error:
             self.close()
             raise WorkerLostError("a calibration worker died or stopped answering") from error
+
+    def _replies(self) -> list[Any]:
+        with self._watching():
+            replies = [self._receive(helper.pipe) for helper in self.helpers]
         for reply in replies:
             if isinstance(reply, Exception):
                 raise reply
@@ -76,6 +107,10 @@ class SiteWorkers:
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
         return self._workers.call(method, arguments)
+
+    def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
+        self.host([])
+        return self._workers.start(work, argument)
 
     def close(self) -> None:
         """End the processes."""

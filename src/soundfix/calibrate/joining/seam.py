@@ -12,7 +12,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.evidence import spot_weights
+from soundfix.calibrate.state.evidence import coincidences, spot_weights
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
@@ -31,7 +31,9 @@ _MIN_SPREAD_M = 120.0
 MAX_LAGS_S = (0.4, 3.5)
 _SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500
 _MIN_SHARED, _SHARED_SURPRISE = 4, 14.0  # in one pair of squares at one lag; in nats
+_CHANCE_LAGS = 10  # chance is counted over lags this many times those of twins
 _SHARED_SHARE = 0.03  # with fewer twins than this, setting arrays aside would lose more sounds than it saves
+_SEAM_SIGMA_M = 3.0  # of a seam of twins; and of one twin, however sharp its sounds claim to be
 _LEVEL_LEVER_M = 150.0  # the frames' two verticals weigh as much as a twin this far from the middle
 
 _TWIN = np.dtype(
@@ -45,13 +47,15 @@ class Seam(NamedTuple):
 
     motion: Motion
     shift_s: float
+    sigma_m: float = _SEAM_SIGMA_M
+    """How badly the two maps may then fit each other, where they meet."""
 
 
 def find_seam(guest: Table, host: Table, scale: float, max_lag_s: float, effort: Effort) -> Seam | None:
     """Match two frames' `LANDMARK` rows. `scale` is the host's metres for each of the guest's."""
     guest, host = (rows[rows["sigma_m"] < _MAX_SIGMA_M] for rows in (Motion(scale).sounds(guest), host))
     guest["weight"] = spot_weights(guest, guest, per_spot=1)
-    in_guest, in_host = _coincidences(guest, host, max_lag_s, _MAX_CANDIDATES)
+    in_guest, in_host = coincidences(guest, host, max_lag_s, _MAX_CANDIDATES)
     if len(in_guest) < _MIN_SPOTS:
         return None
     twins = _twins(guest[in_guest], host[in_host])
@@ -79,7 +83,7 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
 
     This needs no seam. It counts near coincidences by the square that each frame puts the sound in.
     """
-    in_guest, in_host = _coincidences(
+    in_guest, in_host = coincidences(
         guest := guest[-_MAX_SHARED_SOUNDS:], host, MAX_LAGS_S[-1], 10 * _MAX_CANDIDATES
     )
     squares = (
@@ -93,22 +97,24 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
         _, of_pair, counts = np.unique(bins, return_inverse=True, return_counts=True)
         count = counts[of_pair]
         chance = (np.bincount(pair)[pair] - count + 1) / num_bins
-        twinned |= (count >= _MIN_SHARED) & (
-            count * np.log(count / chance) - count + chance > _SHARED_SURPRISE
-        )
+        twinned |= (count >= _MIN_SHARED) & (_surprise(count, chance) > _SHARED_SURPRISE)
     rows = np.unique(in_guest[twinned])
     return np.asarray(guest["position_m"][rows if len(rows) > _SHARED_SHARE * len(guest) else [], :2])
 
 
-def _coincidences(guest: Table, host: Table, max_lag_s: float, most: float = math.inf) -> tuple[Ints, Ints]:
-    """Return the rows of each pair of sounds close in time; if too many, of the guest's outer sounds."""
-    first, stop = np.searchsorted(host["time_s"], [guest["time_s"] - max_lag_s, guest["time_s"] + max_lag_s])
-    rows = np.argsort(-guest["sigma_m"] * guest["weight"], kind="stable")
-    rows = rows[np.cumsum((stop - first)[rows]) <= most]
-    counts = (stop - first)[rows]
-    return np.repeat(rows, counts), np.arange(counts.sum()) + np.repeat(
-        stop[rows] - np.cumsum(counts), counts
+def coincide_often(guest_s: Floats, host_s: Floats) -> bool:
+    """Whether two rising series of times meet far more often than they do when one is shifted."""
+    lags_s = np.array(
+        [[-_CHANCE_LAGS * MAX_LAGS_S[0]], [-MAX_LAGS_S[0]], [MAX_LAGS_S[0]], [_CHANCE_LAGS * MAX_LAGS_S[0]]]
     )
+    before, count, after = np.diff(np.searchsorted(host_s, guest_s + lags_s).sum(axis=1))
+    chance = (before + after + 1) / (_CHANCE_LAGS - 1)
+    return bool(count > chance and _surprise(count, chance) > _SHARED_SURPRISE)
+
+
+def _surprise(count: Ints, chance: Floats) -> Floats:
+    """In nats, of a Poisson count."""
+    return np.asarray(count * np.log(count / chance) - count + chance)
 
 
 def _twins(guest: Table, host: Table) -> Table:
@@ -127,7 +133,7 @@ def _agreeing(guest: Table, host: Table, seam: Seam, anchor_m: Floats, slack: fl
     """Return the twins that a seam bears out, as rows of the guest and of the host."""
     shifted = guest.copy()
     shifted["time_s"] += seam.shift_s
-    in_guest, in_host = _coincidences(shifted, host, _SAME_LAG_S)
+    in_guest, in_host = coincidences(shifted, host, _SAME_LAG_S)
     here, there = guest[in_guest], host[in_host]
     off_m = np.linalg.norm((seam.motion.apply(here["position_m"]) - there["position_m"])[:, :2], axis=1)
     agree = off_m < _slack_m(here, there) + slack * np.linalg.norm(
@@ -137,7 +143,7 @@ def _agreeing(guest: Table, host: Table, seam: Seam, anchor_m: Floats, slack: fl
 
 
 def _fit(here: Table, there: Table) -> Seam:
-    weights = here["weight"] / (here["sigma_m"] ** 2 + there["sigma_m"] ** 2 + 3.0**2)
+    weights = here["weight"] / (here["sigma_m"] ** 2 + there["sigma_m"] ** 2 + _SEAM_SIGMA_M**2)
     here_m, there_m = (weights @ rows["position_m"] / weights.sum() for rows in (here, there))
     up_m = [0, 0, _LEVEL_LEVER_M]
     rotation = Rotation.align_vectors(

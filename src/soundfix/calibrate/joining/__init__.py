@@ -1,0 +1,1 @@
+"""Joins frames that have come to share sounds."""

@@ -1,0 +1,150 @@
+"""Joins frames that have come to share sounds. Survey passes then close the seam.
+
+Until it can be joined, a smaller frame would publish those sounds a second time, in other axes. So its
+arrays that hear them are withheld.
+"""
+
+import bisect
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
+from soundfix.calibrate.joining.bridge import Bridger
+from soundfix.calibrate.joining.seam import MAX_LAGS_S, Seam, coincide_often, find_seam, shared_places_m
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.evidence import Evidence
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.arrays import Table
+
+# A frame is tried again once its arrays have sent this many more reports each, and ever more rarely.
+_WAIT_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 10.0, 1.3, 100.0
+_WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
+_SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
+_SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
+# A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
+# are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
+_PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
+
+
+class _Try(NamedTuple):
+    """When a frame was last tried: its arrays' mean number of reports, and the newest sound's time."""
+
+    reports: float
+    wait_reports: float
+    newest_s: float
+
+
+class Merger:
+    """Looks for seams between the frames of one chart."""
+
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
+        self._chart, self._evidence = chart, evidence
+        self._bridger = Bridger(chart, intake)
+        self._tried: dict[int, _Try] = {}
+
+    def merge(self, effort: Effort) -> None:
+        """Merge each frame that is due into a larger one, if they share sounds."""
+        for largest in self._chart.frames()[:1]:
+            if not self._chart.sheets[largest].seamed:
+                self._chart.placements["withheld"][self._chart.frame_of_placements() == largest] = False
+        waiting = [frame for frame in self._chart.frames()[1:] if self._is_due(frame)]
+        # A frame that has grown may now touch one that it did not before.
+        while merged := [frame for frame in waiting if self._try(frame, effort)]:
+            waiting = [frame for frame in waiting if frame not in merged]
+        for frame in waiting:
+            self._withhold(frame)
+
+    def on_probation(self, now_s: float) -> list[int]:
+        """Return the frames that are not to be published yet."""
+        chart = self._chart
+        return [
+            frame
+            for frame in chart.frames()[1:]
+            if chart.sheets[frame].published is None
+            and now_s < chart.sheets[frame].founded_s + _PROBATION_S
+            and len(chart.members(frame)) < _FRAGMENT_ARRAYS
+        ]
+
+    def _is_due(self, frame: int) -> bool:
+        sent, last = self._chart.mean_reports(frame), self._tried.get(frame, _Try(0.0, 0.0, -np.inf))
+        early = sent - last.reports < last.wait_reports and not self._chart.sheets[frame].passes_due
+        if early and not self._in_step(frame, last.newest_s):
+            return False
+        wait = float(np.clip(_PATIENCE * last.wait_reports, _WAIT_REPORTS, _MAX_WAIT_REPORTS))
+        self._tried[frame] = _Try(sent, wait, self._evidence.landmarks["time_s"].max(initial=-np.inf))
+        return True
+
+    def _in_step(self, frame: int, since_s: float) -> bool:
+        """Whether a frame's new sounds coincide with others' far more than by chance, as at a quiet site."""
+        landmarks = self._evidence.landmarks
+        landmarks = landmarks[bisect.bisect(landmarks["time_s"], since_s) :]
+        own = landmarks["frame"] == frame
+        return coincide_often(landmarks["time_s"][own], landmarks["time_s"][~own])
+
+    def _try(self, frame: int, effort: Effort) -> bool:
+        for host in self._larger(frame):
+            if seam := self._find_seam(frame, host, effort):
+                self._absorb(frame, host, seam)
+                return True
+        return False
+
+    def _find_seam(self, frame: int, host: int, effort: Effort) -> Seam | None:
+        scale = self._scale(frame, host)
+        for max_lag_s in MAX_LAGS_S:
+            if seam := find_seam(self._sounds(frame), self._sounds(host), scale, max_lag_s, effort):
+                return seam
+        if self._chart.sheets[frame].rough or self._chart.sheets[host].rough:
+            return None
+        return self._bridger.find(frame, host, scale, self._evidence.landmarks, effort)
+
+    def _scale(self, frame: int, host: int) -> float:
+        """Return the host's metres for each of the frame's: by the air, unless both know their own better."""
+        chart = self._chart
+        own = chart.sheets[frame].scale_sigma ** 2 + chart.sheets[host].scale_sigma ** 2
+        return float((chart.speed_mps(host) / chart.speed_mps(frame)) ** (own / (own + _SAME_AIR_SIGMA**2)))
+
+    def _withhold(self, frame: int) -> None:
+        chart, guest = self._chart, self._sounds(frame)
+        shared = (shared_places_m(guest, self._sounds(host)) for host in self._larger(frame))
+        shared_m = np.concatenate([np.zeros((0, 2)), *shared])
+        rows = np.flatnonzero(chart.frame_of_placements() == frame)
+        away_m = KDTree(shared_m).query(chart.placements["position_m"][rows, :2])[0]
+        near = away_m < _WITHHELD_HALF_RANGES * guest["half_range_m"].max(initial=0)
+        chart.placements["withheld"][rows] = near if (~near).sum() >= MIN_FRAME_ARRAYS else True
+
+    def _larger(self, frame: int) -> list[int]:
+        frames = self._chart.frames()
+        return frames[: frames.index(frame)]
+
+    def _sounds(self, frame: int) -> Table:
+        return self._evidence.landmarks.compress(self._evidence.landmarks["frame"] == frame)
+
+    def _absorb(self, frame: int, host: int, seam: Seam) -> None:
+        chart, guest, sheet = self._chart, self._chart.sheets[frame], self._chart.sheets[host]
+        chart.transform(frame, seam.motion)
+        chart.shift_time(frame, seam.shift_s)
+        self._evidence.transform(frame, seam.motion, seam.shift_s, into=host)
+        self._open_seam(frame, host, seam.sigma_m)
+        placements = chart.frame_of_placements() == frame
+        chart.placements["inherited"][placements], chart.placements["withheld"][placements] = False, True
+        chart.regions["frame"][chart.regions["frame"] == frame] = host
+        if guest.published is not None:
+            sheet.published = None
+        if not chart.placements["shown"][chart.frame_of_placements() == host].any():
+            chart.regroup(host, anew=True)
+        sheet.passes_due, sheet.seamed = NEW_FRAME_PASSES, True
+
+    def _open_seam(self, frame: int, host: int, sigma_m: float) -> None:
+        """Loosen the guest's arrays beside the host, so that a pass matches sounds across the misfit."""
+        chart, rows = self._chart, self._chart.members(frame)
+        xy_m = chart.placements["position_m"][:, :2]
+        away_m = KDTree(xy_m[chart.members(host)]).query(xy_m[rows])[0]
+        rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * chart.half_range_m]
+        chart.placements["unsurveyed"][rows] = True
+        chart.placements["position_sigma_m"][rows] += sigma_m
+        chart.clocks["offset_sigma_s"][np.isin(chart.clocks["placement"], rows)] += (
+            sigma_m / chart.speed_mps(host) / 2
+        )
