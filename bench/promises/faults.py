@@ -29,7 +29,13 @@ _LAG_S = 4.0
 _DEAD_S = 1.0  # a killed node has let go of its files
 _DAMAGE_BYTES = 1 << 16
 # What is done to a killed node's disk.
-_DISK_ACTIONS = {"kill": [], "empty": ["wipe"], "old": ["put_back"], "damaged": ["damage"]}
+_DISK_ACTIONS = {
+    "kill": [],
+    "power": ["lose_unsynced"],
+    "empty": ["wipe"],
+    "old": ["put_back"],
+    "damaged": ["damage"],
+}
 _MINORITIES = ("alone", "cut", "mute", "deaf")
 _UNDONE_BY = {
     "pause": ("pause", "resume", DOWN_S),
@@ -165,6 +171,12 @@ def _crash(names: list[str], kind: str, at_s: float, back_s: float) -> list[Step
     return [Step(time_s, name, action) for name in names for time_s, action in actions]
 
 
+def can_cause(fault: str, site: Site, machine: Machine) -> bool:
+    return all(
+        hasattr(machine, step.action) for step in script(fault.partition(":")[0], site.names[:1], site)
+    )
+
+
 def cause(fault: str, site: Site, machines: dict[str, Machine], folder: Path | None) -> None:
     """Do the part of these machines, and note the whole in the record's folder."""
     kind, _, aim = fault.partition(":")
@@ -199,6 +211,8 @@ def main() -> None:
     is_shared = len({table["host"] for table in site.settings.values()}) < len(site.names)
     kind = Machine if is_shared else OwnMachine
     machines = {name: kind(site, name, [*command, "--name", name]) for name in args.node}
+    if not all(can_cause(args.fault, site, machine) for machine in machines.values()):
+        sys.exit(f"the fault `{args.fault}` cannot be caused on this machine")
     cause(args.fault, site, machines, args.record)
 
 

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import random
 import signal
 import socket
@@ -22,7 +23,7 @@ from pathlib import Path
 
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
-from bench.promises.faults import Machine, cause, script
+from bench.promises.faults import Machine, can_cause, cause
 from bench.promises.rack import rack_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.site import Site
@@ -37,12 +38,15 @@ _PORTS = range(20_000, 30_000)  # below those of outgoing connections, which cou
 
 @contextlib.contextmanager
 def site_running(
-    folder: Path, num_nodes: int = 3, broken: str | None = None
+    folder: Path, num_nodes: int = 3, broken: str | None = None, old_code: Path | None = None
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
-    folder.mkdir(parents=True)
-    options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={_free_ports(num_nodes)}"]
+    """With `old_code`, the nodes begin on that, and each is upgraded when it is first restarted."""
+    folder.mkdir(parents=True, exist_ok=True)
+    environment = os.environ | ({"PYTHONPATH": str(old_code)} if old_code else {})
+    options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={free_ports(num_nodes)}"]
     with (folder.parent / "up.log").open("wb") as log:
-        up = subprocess.Popen([sys.executable, "-m", "soundfix", "up", *options], stdout=log, stderr=log)
+        command = [sys.executable, "-m", "soundfix", "up", *options]
+        up = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
     machines: dict[str, Machine] = {}
     try:
         deadline_s = time.monotonic() + _START_TIMEOUT_S
@@ -69,7 +73,7 @@ def site_running(
             process.wait()
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     while True:
         first = random.choice(_PORTS)
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
@@ -83,9 +87,9 @@ def record_locally(
 ) -> None:
     """`plan` has each fault, after its time from the world's start. `running` starts the site."""
     with running as (site, machines):
-        for kind in {fault.partition(":")[0] for _, fault in plan}:
-            if not all(hasattr(machines[s.node], s.action) for s in script(kind, site.names[:1], site)):
-                sys.exit(f"the fault `{kind}` needs --apart")
+        for _, fault in plan:
+            if not can_cause(fault, site, machines[site.names[0]]):
+                sys.exit(f"the fault `{fault}` needs --apart")
         start_s, stopping = load.write_world(folder), threading.Event()
 
         def cause_faults() -> None:
@@ -112,13 +116,17 @@ def main() -> None:
     either = parser.add_mutually_exclusive_group()
     either.add_argument("--broken", choices=BREAKAGES, help="put a bug into the nodes")
     either.add_argument("--apart", action="store_true", help="give each node a network, a disk and a clock")
+    either.add_argument(
+        "--upgrade-from", type=Path, help="an earlier release's src/, for the nodes' first start"
+    )
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    running = rack_running(site, args.nodes) if args.apart else site_running(site, args.nodes, args.broken)
+    together = site_running(site, args.nodes, args.broken, args.upgrade_from)
+    running = rack_running(site, args.nodes) if args.apart else together
     record_locally(site.parent, load, plan, running)
     sys.exit(check.report(args.record, site))
 

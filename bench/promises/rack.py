@@ -1,4 +1,4 @@
-"""Stand-ins for separate machines on one: a network namespace, a small disk and a clock for each node.
+"""Stand-ins for separate machines on one: a network namespace, a small disk, a clock and two cores for each node.
 
 All traffic goes through a router, which drops packets in silence to make a partition. It must run as root
 under `unshare --net --mount`, so that none of it touches the real machine. The disks are in memory.
@@ -19,14 +19,42 @@ from bench.promises.faults import Machine, fill_disk
 from bench.promises.site import Site
 
 _DISK_MB = 1500
+_CORES = 2  # for each node; the recorder has those that are left, and as many at least
 
 
 def _run(command: str) -> None:
     subprocess.run(command.split(), check=True)
 
 
+class Disk:
+    """A file system in an image, which holds only what a real disk would have been sent."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, platter = folder, folder.with_suffix(".platter")
+        self._image = platter / "image"
+        folder.mkdir()
+        platter.mkdir()
+        _run(f"mount -t tmpfs -o size={2 * _DISK_MB}m tmpfs {platter}")
+        _run(f"truncate --size {_DISK_MB}M {self._image}")
+        _run(f"mkfs.ext4 -q -m 0 -E lazy_itable_init=0 {self._image}")
+        self._mount()
+
+    def lose_unsynced(self) -> None:
+        """Unmounting writes everything out, so the image is put back as it was before."""
+        before = self._image.with_suffix(".before")
+        _run(f"cp --sparse=always {self._image} {before}")
+        _run(f"umount --lazy {self._folder}")
+        before.replace(self._image)
+        self._mount()
+
+    def _mount(self) -> None:
+        # With no commit by the clock, only a sync saves a file's name or size.
+        _run(f"mount -o loop,commit=600 {self._image} {self._folder}")
+
+
 class RackMachine(Machine):
     def __init__(self, site: Site, name: str, entering: str) -> None:
+        self.lose_unsynced = Disk(site.folder / name).lose_unsynced
         settings = ["--settings", str(site.folder / "soundfix.toml"), "--name", name]
         node = [sys.executable, "-m", "bench.promises.wrong_clock", "node", *settings]
         super().__init__(site, name, [*entering.split(), *node])
@@ -70,6 +98,9 @@ class RackMachine(Machine):
 def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str, Machine]]]:
     if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("--apart needs namespaces of its own: run it under `unshare --net --mount`")
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < _CORES * (num_nodes + 1):
+        sys.exit(f"--apart needs {_CORES} cores for each node, and {_CORES} for the recorder")
     hosts = [f"10.1.{number}.2" for number in range(num_nodes)]
     command = [sys.executable, "-m", "soundfix", "init", folder, *hosts, "--listen=0.0.0.0", "--data=disk"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
@@ -79,11 +110,13 @@ def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str,
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     with contextlib.ExitStack() as stack:
         for name, host in zip(site.names, hosts, strict=True):
-            (folder / name).mkdir()
-            _run(f"mount -t tmpfs -o size={_DISK_MB}m tmpfs {folder / name}")
-            machines[name] = RackMachine(site, name, stack.enter_context(_wired(name, host)))
+            pinned = f"taskset --cpu-list {','.join(str(cores.pop()) for _ in range(_CORES))}"
+            machines[name] = RackMachine(site, name, f"{pinned} {stack.enter_context(_wired(name, host))}")
             machines[name].start()
             stack.callback(machines[name].kill)
+            usage = [sys.executable, "-m", "bench.promises.usage", folder, name, folder.parent]
+            stack.callback(subprocess.Popen([*pinned.split(), *usage]).terminate)
+        os.sched_setaffinity(0, cores)
         yield site, machines
 
 

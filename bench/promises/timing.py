@@ -91,7 +91,9 @@ class Timing:
         roles = sorted(role for role, node in (before[-1] if before else {}).items() if node in fault.nodes)
         stalls_s = [_longest_gap_s(got["seen_s"], since_s, until_s) for got in self._watchers]
         waits_s = self._wait_s[(self._third_s >= since_s) & (self._third_s < until_s)]
-        ready_s = max(self._ready_again_s(node, fault.end_s) for node in fault.nodes) - fault.end_s
+        ready_s = max(
+            (self._ready_again_s(node, fault.end_s) - fault.end_s for node in fault.nodes), default=0
+        )
         num_late = int((waits_s > PROMPT_S).sum())
         return Cost(fault, roles, max(stalls_s), float(np.median(stalls_s)), ready_s, len(waits_s), num_late)
 

@@ -5,9 +5,11 @@ python -m bench.promises.usage SITE NAME RECORD    on each server, until it is e
 
 import argparse
 import contextlib
+import os
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from bench.promises import record
@@ -33,11 +35,13 @@ def _size_mb(folder: Path) -> float:
 
 def watch(site: Site, name: str, folder: Path) -> None:
     spent_s: dict[psutil.Process, float] = {}
-    psutil.cpu_percent()
+    own_cores = sorted(os.sched_getaffinity(0))
+    psutil.cpu_percent(percpu=True)
     while True:
         time.sleep(_EVERY_S)
         log_mb = _size_mb(site.folder / site.settings[name]["dir"] / "etcd")
-        usage = record.Usage(name, time.time(), psutil.cpu_percent() / 100, log_mb, cores={}, largest_mb=0.0)
+        busy = np.take(psutil.cpu_percent(percpu=True), own_cores).mean() / 100
+        usage = record.Usage(name, time.time(), float(busy), log_mb, cores={}, largest_mb=0.0)
         before_s, spent_s = spent_s, {}
         for place, process in enumerate(_processes(site.folder / f"{name}.pid")):
             with contextlib.suppress(psutil.Error):
