@@ -1,4 +1,4 @@
-"""Stand-ins for separate machines on one: a network namespace, a small disk, a clock and two cores for each node.
+"""Stand-ins for separate machines on one: each node has a network, a small disk, a clock and two cores.
 
 All traffic goes through a router, which drops packets in silence to make a partition. It must run as root
 under `unshare --net --mount`, so that none of it touches the real machine. The disks are in memory.
