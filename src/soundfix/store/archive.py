@@ -36,6 +36,8 @@ BUCKET_S = 16
 _CACHED_CHUNKS = 32  # 10 MB of reports: a few minutes of an 800-array site at its peak
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
+_NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
+
 _Value = TypeVar("_Value")
 
 
@@ -74,6 +76,7 @@ class Archive:
         self._reports: LRUCache[int, Table] = LRUCache(_CACHED_CHUNKS)
         self._lines: LRUCache[int, dict[int, Entry]] = LRUCache(_CACHED_CHUNKS)
         self._unpacked: tuple[int, Tables] = (0, {})
+        self._last_epoch = _NO_EPOCH
         try:
             self._check_format()
         except BaseException:
@@ -210,11 +213,16 @@ class Archive:
         return found
 
     def epoch(self, number: int) -> StoredEpoch | None:
-        """Return an epoch that has come into force, or was passed over for a later one."""
+        """Return an epoch that has come into force, or was passed over. The caller must not change it."""
         if number == 0:
-            return StoredEpoch(0, 0.0, Calibration())
-        rows = self.select("SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL", number)
-        return StoredEpoch(number, rows[0][0], self.calibration(number)) if rows else None
+            return _NO_EPOCH
+        if number != self._last_epoch.number:
+            sql = "SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL"
+            if not (rows := self.select(sql, number)):
+                return None
+            # Every open map asks for the epoch in force again and again.
+            self._last_epoch = StoredEpoch(number, rows[0][0], self.calibration(number))
+        return self._last_epoch
 
     def calibration(self, epoch: int) -> Calibration:
         """Return a stored calibration. Reading them in order unpacks one block each."""

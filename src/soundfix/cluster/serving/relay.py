@@ -52,10 +52,13 @@ class Relay:
             self._link.cancel()
         self._target = self._link = self._waiting = None
 
-    async def answer(self, request: web.Request) -> web.WebSocketResponse:
+    async def answer(self, request: web.Request) -> web.StreamResponse:
         """Serve RELAY_PATH."""
         socket = web.WebSocketResponse(compress=False)
-        await socket.prepare(request)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:
+            return web.Response()  # The sender has turned to a new leader meanwhile.
         async for message in socket:
             if message.type == aiohttp.WSMsgType.BINARY and self.deliver is not None:
                 self.deliver(message.data)
