@@ -67,7 +67,7 @@ def test_a_boot_counter_that_is_reset_is_followed():
     assert last.arrays[["state", "boot"]][array].item() == (State.CALIBRATED, 0)
 
 
-@pytest.mark.parametrize(("count", "within_s"), [(25, 30), (60, 100)])
+@pytest.mark.parametrize(("count", "within_s"), [(25, 30), (60, 30)])
 def test_a_district_or_the_whole_site_reboots_together(count, within_s):
     arrays = central(grove(), count)
     reports = reboot(arrays, np.random.default_rng(0).uniform(-3, 3, count))
@@ -81,7 +81,7 @@ def test_a_district_or_the_whole_site_reboots_together(count, within_s):
 
 
 @pytest.mark.parametrize(
-    ("step_s", "within_s"), [(0.3, 40), (-0.3, 40), (-3600.0, 100), (0.04, 120), (0.02, 120)]
+    ("step_s", "within_s"), [(0.3, 40), (-0.3, 40), (-3600.0, 100), (0.04, 60), (0.02, 120)]
 )
 def test_a_clock_step_is_relearned_and_never_averaged_across(step_s, within_s):
     array, reports = central(grove(), 1), grove().reports.copy()

@@ -46,7 +46,7 @@ def audit(array: int, chart: Chart, book: Casebook, amender: Amender, effort: Ef
     changes = trial.large_changes() if ailing else []
     leans = leaning(chart.arrays[[array]])[0]
     in_time, in_direction = leans[TIME_SYMPTOMS].any(), leans[DIRECTION_SYMPTOMS].any()
-    kinds = [kind for kind, shows in ((STEP, in_time), (MOVE, in_time), (TURNING, in_direction)) if shows]
+    kinds = [kind for kind, shows in ((MOVE, in_time), (TURNING, in_direction)) if shows]
     effort.spend(Task.FIT_REPORT, len(kinds) * _LEANING_REPORTS)
     changes += trial.slight_changes(kinds)
     if changes:
@@ -91,10 +91,7 @@ class _Trial:
 
     def slight_changes(self, kinds: list[Kind]) -> list[Change]:
         first = max(len(self._case.heard) - _LEANING_REPORTS, 0)
-        diagnosis = self._diagnosis
-        if STEP in kinds and first >= _LEANING_REPORTS:
-            diagnosis = diagnosis.from_before(first)
-        changes = [diagnosis.slight_change(kind, first) for kind in kinds]
+        changes = [self._diagnosis.slight_change(kind, first) for kind in kinds]
         return [change for change in changes if change is not None]
 
     def last_match(self) -> int:

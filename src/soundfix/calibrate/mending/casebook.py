@@ -103,7 +103,8 @@ class Casebook:
             *(part[np.argsort(part["array_time_s"])] for part in (reports[:start], reports[start:]))
         )
         self._effort.spend(Task.FIT_REPORT, len(reports) / 4)
-        return Dossier(array, reports, start, tabulate_heard(reports, self._chart.calibration.noise, WANDER))
+        wander = WANDER if clock == NO_ROW else float(self._chart.clocks["wander"][clock])
+        return Dossier(array, reports, start, tabulate_heard(reports, self._chart.calibration.noise, wander))
 
     def case(self, dossier: Dossier, frame: int, position_m: Floats | None, reach_m: float = 0.0) -> Case:
         """Return the case for an array within reach of a position, or anywhere in the frame."""

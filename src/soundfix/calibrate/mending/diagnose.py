@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from soundfix.calibrate.resect.case import DRIFT, OFFSET, POSITION, TURN, Case, Guess, sigmas
+from soundfix.calibrate.resect.case import OFFSET, POSITION, TURN, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit, judge
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, FREE_PLACEMENT
 from soundfix.model.arrays import Floats
@@ -68,12 +68,6 @@ class Diagnosis:
     def slight_change(self, kind: Kind, first: int) -> Change | None:
         """Try a small change, at about this report."""
         return self._weigh(kind, self._held, kind.slight, first)
-
-    def from_before(self, first: int) -> "Diagnosis":
-        """Return it with the clock of the reports before this one, as the tracker's follows a small step."""
-        prior = sigmas(offset_s=STEP.slight[OFFSET], drift=self._blur[DRIFT])
-        before = fit(self._case.part(slice(first)), self._held, prior, prior / 2, self._blur)
-        return Diagnosis(self._case, before.guess, np.where(prior > 0, before.sigmas, self._blur))
 
     def found_change(self, kinds: tuple[Kind, ...], found: Fit, first: int) -> list[Change]:
         """Try a large change that a search has found, as each kind that could give the same."""

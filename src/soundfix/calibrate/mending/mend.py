@@ -9,10 +9,10 @@ import numpy as np
 from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit
 from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, guess_of
+from soundfix.calibrate.mending.district import district_landmarks, has_interior
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
-from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -23,7 +23,7 @@ _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, a
 _PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
 _DEPTH_REPORTS, _POLISH_REPORTS = 250, 160
 _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
-_DISTRICT, _DISTRICT_REACH_M, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 1500.0, 4, 60
+_DISTRICT, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 4, 60
 
 
 class Mender:
@@ -61,8 +61,8 @@ class Mender:
         book = Casebook(
             wanted, chart, self._intake, merged_landmarks(self._evidence.landmarks, newest), effort, depth
         )
-        if self._retime(np.flatnonzero(lost & self._clockless()), book):
-            self._retime_district(effort)
+        retimed = self._retime(np.flatnonzero(lost & self._clockless()), book)
+        self._retime_district(retimed, effort)
         stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
         num_placements = len(chart.placements)
         overdue = arrays["num_reports"] - arrays["due_reports"]
@@ -96,18 +96,16 @@ class Mender:
                     self._amender.retime(array, found)
         return bool((chart.arrays["clock"][arrays] != NO_ROW).any())
 
-    def _retime_district(self, effort: Effort) -> None:
+    def _retime_district(self, begun: bool, effort: Effort) -> None:
         """Inside a district that rebooted together no sound was located. Each ring locates the next one's."""
         chart, sent = self._chart, self._sent()
         for _ in range(_DISTRICT_RINGS):
             waiting = np.flatnonzero(
                 self._clockless() & (sent >= _CLOCK_REPORTS) & (sent < _DISTRICT_REPORTS)
             )
-            if len(waiting) < _DISTRICT:
+            if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, chart)):
                 return
-            first_id = int(np.quantile(chart.arrays["since_id"][waiting], 0.25)) - 2 * len(chart.arrays)
-            reports = self._intake.of(chart.arrays_near(waiting, _DISTRICT_REACH_M), first_id)
-            landmarks = Hearing.of(reports, chart, effort).landmarks(chart)
+            landmarks = district_landmarks(waiting, chart, self._intake, effort)
             if not self._retime(
                 waiting, Casebook(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
             ):

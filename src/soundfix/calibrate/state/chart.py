@@ -21,9 +21,11 @@ from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, 
 from soundfix.model.tables import extended, joined, recast, renumbering
 
 # A crystal's rate follows its temperature, by about a part in a million over an hour or so.
+# This is the least that is allowed for; the tracker learns whether there is more.
 WANDER = 2e-8
 # A backlog is not expected to be older than this, so clocks that ended before it are forgotten.
 _CLOCK_MEMORY_S = 30 * 86_400.0
+_FRAMES_APART_M = 1e7  # wider than any site
 
 PLACED = extended(
     PLACEMENT,
@@ -48,7 +50,7 @@ WEATHER = extended(
     ("swing", "f8", 3),  # how far the estimate has moved within the life of an epoch
     ("swing_variance", "f8", 3),
 )
-NUM_SYMPTOMS = 6  # a shift along x or y, a clock step, and a turn about each axis
+NUM_SYMPTOMS = 5  # a shift along x or y, and a turn about each axis
 WATCHED = extended(
     ARRAY,
     ("num_reports", "i8"),  # without heartbeats
@@ -268,6 +270,13 @@ class Chart:
                 tree.query(xy_m[frames == frame], distance_upper_bound=range_m)[0] < np.inf
             )
         return near
+
+    def nearest(self, arrays: Ints, among: Ints, count: int) -> Ints:
+        """Return (arrays, up to `count`): the nearest of some placed arrays, those of its own frame first."""
+        xy_m = self.placements["position_m"][self.arrays["placement"], :2]
+        points_m = np.column_stack([xy_m, _FRAMES_APART_M * self.frame_of_arrays()])
+        ranks = range(1, min(count, len(among)) + 1)
+        return np.asarray(among[KDTree(points_m[among]).query(points_m[arrays], ranks)[1]])
 
     def _add_region(self, air: Table) -> int:
         air["number"] = self.regions["number"].max(initial=0) + 1

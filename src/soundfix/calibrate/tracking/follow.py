@@ -30,6 +30,9 @@ FOLLOWED = np.dtype(
         ("surprise", "f8", 2),  # the errors of time and bearing, in sigmas
         ("precision", "f8", 2),
         ("toward", "f8", 2),
+        ("offset_s", "f8"),  # its clock's, as this report alone has it
+        ("offset_variance", "f8"),
+        ("weight", "f8"),  # its sound's
     ],
     align=True,
 )
@@ -39,6 +42,9 @@ _SIZE, _TIME, _AIR = 7, 3, 4
 _PLACE_PRECISION = (100.0**-2, 100.0**-2, 8.0**-2, 1.0)  # about the associator's answer; metres and seconds
 _DOF = 4.0
 _REWEIGHTINGS = 3
+# Clocks that are all vague, as after a silent day, agree with their neighbours long before the error that
+# they share has spread out. So one sound leaves each at least this share of the usual variance among them.
+_SHARED_KEPT = 0.6
 # The air takes a random walk, in (m/s)² a second, that lets it follow a front within a minute or two.
 _AIR_WALK = (4e-4, 1e-3, 1e-3)
 _MAX_AIR_VARIANCE = (6.0**2, 3.0**2, 3.0**2)
@@ -80,11 +86,14 @@ def _follow_sounds(
         landmark["wind_mps"][0], landmark["wind_mps"][1] = air["wind_mps"][0], air["wind_mps"][1]
         system = _linearise_sound(landmark, members, rows, clocks)
         step, covariance, precisions = _solve_sound(system, air)
+        least_s2 = _SHARED_KEPT ** landmark["weight"] * _usual_variance(members, rows, clocks)
         for k in range(len(members)):
             row = rows[members[k]]
             pull, information = _judge_report(system[k], precisions[k], step, covariance, row)
-            weight = landmark["weight"]
-            _update_clock(clocks[row["clock"]], row["array_time_s"], weight * pull, weight * information)
+            weight = row["weight"] = landmark["weight"]
+            _measure_clock(clocks[row["clock"]], row)
+            clock, time_s = clocks[row["clock"]], row["array_time_s"]
+            _update_clock(clock, time_s, weight * pull, weight * information, least_s2)
         _update_air(air, step, covariance, landmark["weight"])
         for axis in range(3):
             landmark["position_m"][axis] += step[axis]
@@ -109,7 +118,7 @@ def _linearise_sound(landmark: Table, members: Ints, rows: Table, clocks: Table)
             for axis in range(3):
                 system[k, part, axis] = -by_array[part, axis]
             system[k, part, _SIZE], system[k, part, _SIZE + 1] = by_array[part, -1], row["variance"][part]
-        system[k, 0, _SIZE + 1] += _clock_covariance(clock, row["array_time_s"])[0]
+        system[k, 0, _SIZE + 1] += clock_covariance(clock, row["array_time_s"])[0]
         flight_s = range_m / landmark["speed_mps"]
         system[k, 0, _TIME], system[k, 0, _AIR] = 1.0, -flight_s / landmark["speed_mps"]
         for axis in range(2):
@@ -177,7 +186,14 @@ def _left_over(line: Floats, step: Floats) -> float:
 
 
 @kernel
-def _clock_covariance(clock: Table, array_time_s: float) -> tuple[float, float, float]:
+def _measure_clock(clock: Table, row: Table) -> None:
+    variance, since_s = 1 / row["precision"][0], row["array_time_s"] - clock["reference_array_time_s"]
+    row["offset_s"] = clock["offset_s"] + clock["drift"] * since_s + row["surprise"][0] * math.sqrt(variance)
+    row["offset_variance"] = variance - clock_covariance(clock, float(row["array_time_s"]))[0]
+
+
+@kernel
+def clock_covariance(clock: Table, array_time_s: float) -> tuple[float, float, float]:
     """Return the variance of the offset at this time, its covariance with the drift, and the drift's."""
     since_s = array_time_s - clock["reference_array_time_s"]
     unheard_s, walk = max(array_time_s - clock["updated_array_time_s"], 0.0), clock["wander"] ** 2
@@ -190,15 +206,27 @@ def _clock_covariance(clock: Table, array_time_s: float) -> tuple[float, float, 
 
 
 @kernel
-def _update_clock(clock: Table, array_time_s: float, pull: float, information: float) -> None:
+def _usual_variance(members: Ints, rows: Table, clocks: Table) -> float:
+    """Return the harmonic mean of the variances of a sound's clocks."""
+    precision = 0.0
+    for member in members:
+        precision += 1 / clock_covariance(clocks[rows[member]["clock"]], rows[member]["array_time_s"])[0]
+    return len(members) / precision
+
+
+@kernel
+def _update_clock(
+    clock: Table, array_time_s: float, pull: float, information: float, least_variance: float
+) -> None:
     """The reference moves to the moment at which the errors of offset and drift are independent."""
-    offset, both, drift = _clock_covariance(clock, array_time_s)
+    offset, both, drift = clock_covariance(clock, array_time_s)
     # A robust weight can exceed 1, and no report may take away more variance than there is.
     shrink = min(1.0, 0.98 / (offset * information + 1e-30))
     pull, information = shrink * pull, shrink * information
     offset_s = clock["offset_s"] + clock["drift"] * (array_time_s - clock["reference_array_time_s"])
     offset_s += offset * pull
     clock["drift"] += both * pull
+    information = min(information, max(1 - least_variance / offset, 0.0) / offset)
     left = 1 - offset * information
     offset, both, drift = offset * left, both * left, drift - both * both * information
     back_s = both / drift

@@ -16,6 +16,7 @@ from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
+from soundfix.calibrate.tracking.rivals import Rivals
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
@@ -36,6 +37,7 @@ class Tracker:
 
     def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, workers: Workers) -> None:
         self._chart, self._intake, self._evidence, self._workers = chart, intake, evidence, workers
+        self._rivals = Rivals(chart)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
         self._radio_s = 1.0
@@ -75,8 +77,11 @@ class Tracker:
         landmarks = trusted.landmarks(chart)
         evidence.weigh(landmarks)
         evidence.add(trusted, landmarks, chart, followed=True)
+        self._rivals.align()
         rows = follow(trusted, landmarks, chart)
-        watch(settled, trusted, rows, landmarks["weight"], late, chart)
+        watch(settled, trusted, rows, late, chart)
+        for array, step_s in self._rivals.race(rows):
+            evidence.forget_reports(chart.placements["id"][chart.arrays["placement"][array]], step_s)
         evidence.remember(landmarks, chart)
         self._learn(settled, effort)
 

@@ -1,7 +1,8 @@
 """Cheap running tests that pick the arrays worth examining. They cry wolf freely; `mend` decides.
 
 A large change makes an array's reports stop matching sounds, which a cumulative sum notices. A small one
-leaves them matched but leaning one way, which fading sums of residuals notice.
+leaves them matched but leaning one way, which fading sums of residuals notice. A small step of a clock is
+left to `rivals`.
 """
 
 import math
@@ -21,15 +22,13 @@ _STRAY_SHARE, _STRAY_MEMORY = (0.25, 0.8), 200.0  # the bounds on an array's usu
 _SYMPTOM_FADING = 0.975  # for each matched report
 _MAX_SURPRISE = 3.5  # in sigmas; one wild report is no symptom
 _LATE_WEIGHT = 0.15  # a late report is a stray only if the clock has jumped far back
-_SYMPTOM_PARTS = [0, 0, 0, 1, 2, 2]  # which of time, bearing and elevation shows each
-TIME_SYMPTOMS, DIRECTION_SYMPTOMS = slice(3), slice(3, None)
+_SYMPTOM_PARTS = [0, 0, 1, 2, 2]  # which of time, bearing and elevation shows each
+TIME_SYMPTOMS, DIRECTION_SYMPTOMS = slice(2), slice(2, None)
 _STRAY, _MATCHED, _UNSURE, _LATE = range(4)
 
 
-def watch(
-    settled: Hearing, trusted: Hearing, followed: Table, weights: Floats, late: Table, chart: Chart
-) -> None:
-    """Note what became of reports. `followed` goes with `trusted`'s, and `weights` with its sounds."""
+def watch(settled: Hearing, trusted: Hearing, followed: Table, late: Table, chart: Chart) -> None:
+    """Note what became of reports. `followed` goes with `trusted`'s."""
     # Elevation hardly moves a sound, so the tracker leaves it out and the associator's word is taken.
     upward, upward_sigma = trusted.matches["residual"][:, 2], trusted.matches["sigma"][:, 2]
     aimed = trusted.reports["reliability"] > 0
@@ -44,8 +43,8 @@ def watch(
     _count_strays(settled.reports[present], outcome[present], chart.arrays)
     _count_strays(late, np.full(len(late), _LATE), chart.arrays)
 
-    slopes = np.column_stack([followed["toward"], np.ones((len(followed), 2)), followed["toward"]])
-    slopes *= roots[:, _SYMPTOM_PARTS] * weights[trusted.matches["sound"], None]
+    slopes = np.column_stack([followed["toward"], np.ones(len(followed)), followed["toward"]])
+    slopes *= roots[:, _SYMPTOM_PARTS] * followed["weight"][:, None]
     surprise = surprise[:, _SYMPTOM_PARTS].clip(-_MAX_SURPRISE, _MAX_SURPRISE)
     present = followed["clock"] == chart.arrays["clock"][trusted.reports["array"]]
     arrays = trusted.reports["array"][present].astype(np.int64)
