@@ -25,13 +25,16 @@ from soundfix.model.calibration import NO_ROW
 NEW_FRAME_PASSES = 2
 MIN_FRAME_ARRAYS = 4
 _FOLLOWED_WINDOW_S, _FOLLOWED_WINDOW_REPORTS = 3600.0, 100  # for a frame whose clocks the tracker has bent
-_SEAM_WINDOW_REPORTS = 1000  # few sounds cross a thin strip, so all that are remembered are heard again
+_CHEAP_PASS_REPORTS = 80_000  # a second of work; few sounds cross a thin strip, or come from beside a camp
 _AREA_HALF_RANGES = 1.5  # an array hears few sounds from further off
 _EARSHOT_HALF_RANGES = 1.0  # arrays further from a sound than this add little to it
 _OUTCAST_SHARE = 0.3  # of the usual share of reports that are matched; below it a link was wrong
 # A larger frame that has only gained arrays keeps its sigmas, unless this share of it waits to be shown.
 _CHEAP_FRAME_ARRAYS, _WAITING_SHARE = 150, 0.02
-_NEWCOMER_SHARE = 0.04
+_NEWCOMER_SHARE = 0.04  # of a frame; fewer newcomers seldom reach sounds that it could not locate
+# While this share of a frame is too rough to publish, it has a pass each time that its reports have grown
+# by a share, within bounds for each array.
+_WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (20, 300)
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -70,11 +73,16 @@ class Surveyor:
         return [frame for frame in self._chart.frames() if self._chart.sheets[frame].passes_due]
 
     def welcome_newcomers(self) -> None:
-        """Call for a pass in each frame that has grown much."""
-        for frame in self._chart.frames():
-            sheet = self._chart.sheets[frame]
-            if sheet.num_newcomers > max(1, _NEWCOMER_SHARE * len(self._chart.members(frame))):
-                sheet.passes_due = max(sheet.passes_due, 1)
+        """Call for a pass in each frame that has grown much, or where many arrays wait to be shown."""
+        chart = self._chart
+        for frame in chart.frames():
+            sheet, members = chart.sheets[frame], chart.members(frame)
+            waiting = members[~chart.placements["shown"][members]]
+            wait = np.clip(_WAIT_SHARE * sheet.refined_reports, *_WAIT_REPORTS)
+            overdue = chart.mean_reports(frame) > sheet.refined_reports + wait
+            grown = sheet.num_newcomers > max(1, _NEWCOMER_SHARE * len(members))
+            if not sheet.passes_due and (grown or (overdue and len(waiting) > _WEAK_SHARE * len(members))):
+                sheet.passes_due, chart.placements["unsurveyed"][waiting] = 1, True
 
     def run_passes(self, now_s: float, settled_s: float, effort: Effort) -> list[Step]:
         """Run one pass of each frame that is due, on the sounds first received before `settled_s`."""
@@ -129,10 +137,9 @@ class Surveyor:
         listeners[listeners] = area.hears(chart.placements[chart.members(frame)])
         if sheet.window_id is not None:
             return intake.of(listeners, sheet.window_id)
-        depth = _SEAM_WINDOW_REPORTS if sheet.seamed else _FOLLOWED_WINDOW_REPORTS
-        count = min(depth * int(listeners.sum()), 2 * _FOLLOWED_WINDOW_REPORTS * len(chart.members(frame)))
+        count = max(_FOLLOWED_WINDOW_REPORTS * len(chart.members(frame)), _CHEAP_PASS_REPORTS)
         reports = intake.of(listeners, intake.first_id_after(now_s - _FOLLOWED_WINDOW_S))
-        return reports[max(len(reports) - count, 0) :]
+        return reports[-count:]
 
     def _hear_again(self, frame: int, area: _Area, reports: Table, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""

@@ -10,7 +10,6 @@ from soundfix.calibrate.state.motion import Motion
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
-_WEAK_SHARE = 0.03  # with so many arrays too rough to publish, it waits only for the lower bound
 _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothing, so less will do
 _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_TOLERANCE_S = 600.0, 30, 0.15
 
@@ -39,8 +38,6 @@ class Upkeep:
         chart = self._chart
         if now_s - self._refined_s.setdefault(frame, now_s) > _LEISURE_S:
             return _LEISURE_REPORTS
-        if np.mean(~chart.placements["shown"][chart.members(frame)]) > _WEAK_SHARE:
-            return _WAIT_REPORTS[0]
         return float(np.clip(_GROWTH * chart.sheets[frame].refined_reports, *_WAIT_REPORTS))
 
     def check_clocks(self, now_s: float) -> bool:
