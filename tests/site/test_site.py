@@ -6,11 +6,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from soundfix.calibrate.state import slices
 from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import second_look
 from soundfix.site.epoch import Epoch
 from soundfix.site.memory import MemoryHistory
 from soundfix.site.outages import Outages
@@ -159,7 +159,7 @@ def test_reports_that_make_the_backfill_fail_are_left_out_and_the_rest_located(
             raise FloatingPointError("unlucky")
         return associate(reports, *arguments, **options)
 
-    monkeypatch.setattr(second_look, "associate", associate_badly)
+    monkeypatch.setattr(slices, "associate", associate_badly)
     run = Run(world, np.where(world.reports["received_s"] < world.header.start + 50, 0.0, np.inf))
     site = run.start(calibrated=False)
     run.until(50)

@@ -31,7 +31,7 @@ _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 )
 @click.option("--ties", type=_FILE, help="CSV of phone fixes, which put the map on the Earth.")
 @click.option("--temperature", type=float, help="Air temperature in °C, if no array has a thermometer.")
-@click.option("--workers", type=click.IntRange(1), help="Calibration processes. Default: by the site's size.")
+@click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the site's size.")
 def replay(
     reports: Path, out: Path, ties: Path | None, temperature: float | None, workers: int | None
 ) -> None:

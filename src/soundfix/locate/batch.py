@@ -48,7 +48,7 @@ MATCH = np.dtype(
 )
 
 # Nobody waits for a batch, so it asks for more evidence than the stream.
-_DEFAULTS = LocatorOptions(publish_odds=3.0, closing_odds=3.0, withdraw_odds=-2.0)
+BATCH_OPTIONS = LocatorOptions(publish_odds=3.0, closing_odds=3.0, withdraw_odds=-2.0)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -85,7 +85,7 @@ def associate(
     reports: Table,
     calibration: Calibration,
     reachable: Mask | None = None,
-    options: LocatorOptions = _DEFAULTS,
+    options: LocatorOptions = BATCH_OPTIONS,
 ) -> Sounds:
     """Find the sounds in `REPORT` rows of any order.
 

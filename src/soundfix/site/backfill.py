@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from soundfix.calibrate.workers import Workers
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -45,8 +46,16 @@ class Backfill:
     """Keeps the debts, and sweeps them while this node leads."""
 
     def __init__(
-        self, history: History, arbiter: Arbiter, labels: Labels, executor: Executor, debts: Debts
+        self,
+        history: History,
+        arbiter: Arbiter,
+        labels: Labels,
+        executor: Executor,
+        workers: Workers,
+        debts: Debts,
     ) -> None:
+        """Jobs run on `executor`, and share a large site's association among `workers`."""
+        self._workers = workers
         self._history = history
         self._arbiter = arbiter
         self._labels = labels
@@ -133,7 +142,7 @@ class Backfill:
 
     def _find_harmful(self, window: Window, shunned: Mask) -> _Steps[int]:
         """Return the first array with which the look fails. If it fails with none, that error is raised."""
-        yield from self._elsewhere(look_again, window, np.ones_like(shunned))
+        yield from self._elsewhere(look_again, window, np.ones_like(shunned), self._workers)
         num_safe, num_failing = 0, len(shunned)
         while num_failing - num_safe > 1:
             count = (num_safe + num_failing) // 2
@@ -143,7 +152,7 @@ class Backfill:
 
     def _try(self, window: Window, shunned: Mask) -> _Steps[_Sounds | None]:
         try:
-            return (yield from self._elsewhere(look_again, window, shunned))
+            return (yield from self._elsewhere(look_again, window, shunned, self._workers))
         except Exception:  # the executor logs it
             yield True
             return None

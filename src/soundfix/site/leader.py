@@ -12,6 +12,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
+from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Proposal
 from soundfix.model.location import RegionState
@@ -61,7 +62,13 @@ class Leader:
     """Gathers lines, region states and checkpoints into batches."""
 
     def __init__(
-        self, roster: Roster, history: History, labels: Labels, executor: Executor, published: Published
+        self,
+        roster: Roster,
+        history: History,
+        labels: Labels,
+        executor: Executor,
+        workers: Workers,
+        published: Published,
     ) -> None:
         head = history.head()
         self._roster = roster
@@ -70,7 +77,7 @@ class Leader:
         self._published = published
         self._pen = Pen(head, roster, labels, self._published)
         self._arbiter = Arbiter(self._published, self._pen, self._refit)
-        self.backfill = Backfill(history, self._arbiter, labels, executor, self._checkpoint.debts)
+        self.backfill = Backfill(history, self._arbiter, labels, executor, workers, self._checkpoint.debts)
         self._epoch: Epoch
         self._epoch_in_force = head.epoch
         self._regions = head.regions

@@ -9,10 +9,10 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
-from soundfix.calibrate.workers import Workers
+from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Names, Roster
@@ -41,6 +41,17 @@ class Inline(Executor):
         future: Future[_Result] = Future()
         future.set_result(fn(*args, **kwargs))
         return future
+
+
+class _Shared(InProcess):
+    """`Workers` whose calls go through a `Run`."""
+
+    def __init__(self, run: Run) -> None:
+        super().__init__()
+        self._run = run
+
+    def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
+        return list(self._run(lambda hosted, given: method(hosted, *given), self._objects, arguments))
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,10 +113,12 @@ def calibrate(
 def replay(recording: Recording, rounds: Iterator[Adopted], run: Run = map) -> Iterator[Batch | Adopted]:
     """Yield what a live service would have committed, in order, given what `calibrate` yields.
 
-    `run` may share a large site's locating among threads, which does not change the output.
+    `run` may share a large site's locating and backfill among threads, which does not change the output.
     """
     cursor = _Cursor(recording)
-    site = Site(cursor.roster, cursor.history, Inline(), Parts(MOST_PARTS, run), instant=True)
+    site = Site(
+        cursor.roster, cursor.history, Inline(), Parts(MOST_PARTS, run), workers=_Shared(run), instant=True
+    )
     site.lead()
     now_s, pending = cursor.start_s, next(rounds, None)
     while now_s < math.inf:

@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.locate.batch import associate
+from soundfix.calibrate.state.slices import associate_in_slices
+from soundfix.calibrate.workers import Workers
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
@@ -78,7 +79,9 @@ def gather_debts(
     return np.concatenate(ids)[order], site_time_s[order], first_id
 
 
-def look_again(opener: Opener, calibration: Calibration, window: Window, shunned: Mask) -> list[bytes]:
+def look_again(
+    opener: Opener, calibration: Calibration, window: Window, shunned: Mask, workers: Workers
+) -> list[bytes]:
     """Return parcels of the sounds that hold a missed report.
 
     `shunned` says whose reports to leave out, by array; its last entry stands for all further ones.
@@ -87,7 +90,7 @@ def look_again(opener: Opener, calibration: Calibration, window: Window, shunned
     located sound are let go, and the rest are tried against the free reports alone. Only those that make
     a sound of them get the full look, which can tell an echo from a new sound.
     """
-    past = _Past(opener(), Epoch(0, calibration), window, shunned)
+    past = _Past(opener(), Epoch(0, calibration), window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
         wanted[wanted] = ~past.fit_located(wanted)
@@ -104,8 +107,10 @@ def open_parcel(parcel: bytes) -> tuple[list[Proposal], Table]:
 class _Past:
     """A window's reports that have a clock, in order of id, and the events located in it."""
 
-    def __init__(self, history: History, epoch: Epoch, window: Window, shunned: Mask) -> None:
-        self._history, self._epoch, self._window = history, epoch, window
+    def __init__(
+        self, history: History, epoch: Epoch, window: Window, shunned: Mask, workers: Workers
+    ) -> None:
+        self._history, self._epoch, self._window, self._workers = history, epoch, window, workers
         reports, calibration = _heard_around(history, window), epoch.calibration
         clocks, time_s = epoch.clock_index.read(reports)
         kept = (window.since_s <= time_s) & (time_s <= window.until_s) | np.isin(
@@ -196,7 +201,9 @@ class _Past:
         if not wanted.any():
             return []
         wanted_ids = set(self.reports["id"][wanted].tolist())
-        sounds = associate(self.reports.compress(chosen), self._epoch.calibration, options=_AS_LIVE)
+        sounds = associate_in_slices(
+            self.reports.compress(chosen), self._epoch.calibration, self._workers, options=_AS_LIVE
+        )
         return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Table
@@ -53,9 +54,10 @@ class Site:
         executor: Executor,
         parts: Parts | None = None,
         *,
+        workers: Workers | None = None,
         instant: bool = False,
     ) -> None:
-        """`executor` runs the backfill's reading and association. By default there is only one part.
+        """`executor` runs the backfill's reading and association, which it may share among `workers`.
 
         With `instant`, deciding takes no time: a line is stamped with the moment its evidence came,
         so that a replay may hand over many reports at once.
@@ -64,6 +66,7 @@ class Site:
         self._roster = roster
         self._history = history
         self._executor = executor
+        self._workers = workers or InProcess()
         self._instant = instant
         self._epoch = Epoch(0, Calibration())
         self._regions = Regions(self._epoch)
@@ -121,7 +124,9 @@ class Site:
         for proposals in self._parts.step(reports, self._heard_s):
             self._track(proposals)
         self._published.follow()
-        self._leader = Leader(self._roster, self._history, self._labels, self._executor, self._published)
+        self._leader = Leader(
+            self._roster, self._history, self._labels, self._executor, self._workers, self._published
+        )
         self._leader.take_over(dict(self._tracks), self._epoch, self.next_report_id)
         self._chores_s = -math.inf
 

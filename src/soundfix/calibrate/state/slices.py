@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.workers import Workers, processes_for
-from soundfix.locate.batch import MATCH, Sounds, associate
+from soundfix.locate.batch import BATCH_OPTIONS, MATCH, Sounds, associate
+from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.tables import joined, renumbering
@@ -24,7 +25,7 @@ _SHARED_REPORTS = 30_000  # fewer take less time than sending the calibration to
 _MARGIN_S, _MARGIN_HALF_RANGES = 6.0, 2.0
 _NARROWEST_MARGINS = 4.0  # in a narrower slice, the margins would be over a third of the work
 
-_Job = tuple[Table, Calibration, Mask]
+_Job = tuple[Table, Calibration, Mask, LocatorOptions]
 
 
 class _Axis(NamedTuple):
@@ -45,23 +46,27 @@ class _Axis(NamedTuple):
 
 
 def associate_in_slices(
-    reports: Table, calibration: Calibration, workers: Workers, slice_reports: int = SLICE_REPORTS
+    reports: Table,
+    calibration: Calibration,
+    workers: Workers,
+    slice_reports: int = SLICE_REPORTS,
+    options: LocatorOptions = BATCH_OPTIONS,
 ) -> Sounds:
     """Return what `associate` would, but for a few sounds at the cuts."""
     sharers = processes_for(len(calibration.arrays)) if len(reports) > _SHARED_REPORTS else 1
     if (wanted := sharers * math.ceil(len(reports) / (sharers * slice_reports))) <= 1:
-        return associate(reports, calibration)
+        return associate(reports, calibration, options=options)
     matches = np.zeros(len(reports), MATCH)
     matches["id"], matches["sound"] = reports["id"], NO_ROW
     clocks = ClockIndex(calibration.clocks)
     matches["clock"], matches["site_time_s"] = clocks.read(np.ascontiguousarray(reports))
     if not (covered := matches["clock"] != NO_ROW).any():
-        return associate(reports, calibration)
+        return associate(reports, calibration, options=options)
     axis = max(_axes(matches, calibration), key=lambda axis: min(wanted, axis.most_slices()))
     spans = axis.spans(min(wanted, axis.most_slices()))
     read = [_within(axis.reports, low - axis.margin, high + axis.margin) for low, high in spans]
     reachable = np.bincount(reports["array"][covered]) > 0
-    workers.host([(reports.compress(rows), calibration, reachable) for rows in read])
+    workers.host([(reports.compress(rows), calibration, reachable, options) for rows in read])
     parts = workers.call(_associate, [()] * len(read))
     workers.host([])
 
