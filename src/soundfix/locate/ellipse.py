@@ -50,5 +50,17 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         variance = track["speed_var"] if cause == 2 else track["wind_var"]
         x, y = air_shift[cause, 0], air_shift[cause, 1]
         xx, xy, yy = xx + variance * x * x, xy + variance * x * y, yy + variance * y * y
-    shared = scene.placements[track["placement"]]["shared_covariance_m2"]
-    return xx + shared[0, 0], xy + shared[0, 1], yy + shared[1, 1]
+    map_xx, map_xy, map_yy = _map_covariance(scene, track)
+    return xx + map_xx, xy + map_xy, yy + map_yy
+
+
+@kernel
+def _map_covariance(scene: Scene, track: Record) -> tuple[float, float, float]:
+    """The error that the nearest array shares with its neighbours, and that of the frame's scale."""
+    shared, region = (
+        scene.placements[track["placement"]]["shared_covariance_m2"],
+        scene.regions[track["region"]],
+    )
+    x_m = region["stretch_sigma"] * (track["source"][0] - region["middle_m"][0])
+    y_m = region["stretch_sigma"] * (track["source"][1] - region["middle_m"][1])
+    return shared[0, 0] + x_m * x_m, shared[0, 1] + x_m * y_m, shared[1, 1] + y_m * y_m

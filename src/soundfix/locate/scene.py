@@ -13,9 +13,10 @@ import numpy as np
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import REGION, Calibration
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
+from soundfix.model.tables import extended, recast
 
 # The commonest kinds have a family each, and the rest share the last.
 FAMILIES = 8
@@ -87,6 +88,9 @@ POST = np.dtype(
     ]
 )
 
+# A region, with the error of its frame's scale.
+_SCALED_REGION = extended(REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2))
+
 
 class Scene(NamedTuple):
     """Everything that the kernels read and never write."""
@@ -105,7 +109,11 @@ class Scene(NamedTuple):
 def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: LocatorOptions) -> Scene:
     """`frame_numbers` gives a lasting number for each of the calibration's frames."""
     noise = calibration.noise
-    regions, placements = calibration.regions.copy(), with_defaults(calibration.placements, noise)
+    regions = recast(calibration.regions, _SCALED_REGION)
+    placements = with_defaults(calibration.placements, noise)
+    for region in regions:
+        frame = calibration.frames[region["frame"]]
+        region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m
     regions["frame"] = np.asarray(frame_numbers, np.int64)[regions["frame"]]
     posts = _make_posts(
         placements.take(np.flatnonzero(np.bincount(calibration.clocks["placement"]))), regions

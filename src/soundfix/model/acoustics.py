@@ -2,6 +2,10 @@
 
 import math
 
+import numpy as np
+
+from soundfix.model.arrays import Floats
+
 _DRY_SPEED_AT_0C_MPS = 331.3
 _ZERO_C_K = 273.15
 # With no thermometer: the middle of 0 to 35 °C. Every fix of a site shares the one error, so either end
@@ -16,18 +20,22 @@ _SATURATED_SIGMAS = 2.45
 _HIGHEST_DEW_POINT_C = 27.0  # a rainforest's; hotter air is not saturated
 
 
+def dry_speed_mps(temperature_c: Floats | float) -> Floats:
+    return np.asarray(_DRY_SPEED_AT_0C_MPS * np.sqrt(1 + temperature_c / _ZERO_C_K))
+
+
 def speed_of_sound(temperature_c: float | None) -> tuple[float, float]:
     """Return the speed in dry air and its sigma, in m/s, from the site's temperature if that is known."""
     sigma_c = _USUAL_SIGMA_C if temperature_c is None else _READING_SIGMA_C
     temperature_c = _USUAL_C if temperature_c is None else temperature_c
     temperature_k = _ZERO_C_K + temperature_c
-    speed_mps = _DRY_SPEED_AT_0C_MPS * math.sqrt(temperature_k / _ZERO_C_K)
+    speed_mps = float(dry_speed_mps(temperature_c))
     return speed_mps, speed_mps * math.hypot(sigma_c / (2 * temperature_k), humidity_sigma(speed_mps))
 
 
-def humidity_sigma(dry_speed_mps: float) -> float:
+def humidity_sigma(speed_mps: float) -> float:
     """Return the relative error that an unknown humidity adds to a speed in dry air."""
-    temperature_c = _ZERO_C_K * ((dry_speed_mps / _DRY_SPEED_AT_0C_MPS) ** 2 - 1)
+    temperature_c = _ZERO_C_K * ((speed_mps / _DRY_SPEED_AT_0C_MPS) ** 2 - 1)
     dew_point_c = min(max(temperature_c, 0.0), _HIGHEST_DEW_POINT_C)
     vapour_pa = 610.94 * math.exp(17.625 * dew_point_c / (dew_point_c + 243.04))  # Magnus's formula
     return _RISE_PER_VAPOUR * vapour_pa / _AIR_PRESSURE_PA / _SATURATED_SIGMAS

@@ -68,8 +68,8 @@ PLACEMENT = np.dtype(
         ("height_sigma_m", "f4"),
         ("heading_sigma_rad", "f4"),
         ("tilt_sigma_rad", "f4"),
-        # Horizontal error that it shares with them: the map's bending, its scale, and the ties, with
-        # their margin. A fix made here inherits it whole, however many reports it has.
+        # Horizontal error that it shares with them: the map's bending and the ties, with their margin.
+        # A fix made here inherits it whole, however many reports it has. `Frame.stretch_sigma` adds to it.
         ("shared_covariance_m2", "f4", (2, 2)),
         ("direction_scale", "f4"),  # this array's direction errors over the site's, at equal reliability
         ("range_scale", "f4"),  # how far it hears, over the site's range
@@ -128,9 +128,13 @@ class Frame:
     origin_lat_lon: tuple[float, float] | None = None
     """Set once tied: x and y are then east and north in `model.earth`'s projection about this point."""
     scale_sigma: float = 0.0
-    """The relative error of its metres before ties."""
+    """The relative error of its metres before ties, as far as it can be measured."""
     tie_scale: float = 1.0
     """By how much the ties stretched it."""
+    stretch_sigma: float = 0.0
+    """The error of scale that its placements' covariances leave out. It moves a point along its own line
+    from `middle_m`, so it is worked out where each fix stands."""
+    middle_m: tuple[float, float] = (0.0, 0.0)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -145,6 +149,18 @@ class Calibration:
     noise: Noise = field(default_factory=Noise)
     rejected_ties: tuple[tuple[int, str], ...] = ()
     """The array and the cause, for each tie that was set aside."""
+
+
+def position_covariance_m2(calibration: Calibration, placements: Table) -> Floats:
+    """Return (n, 2, 2): the whole horizontal error of some of a calibration's `PLACEMENT` rows."""
+    frame = calibration.regions["frame"][placements["region"]]
+    sigma = np.array([each.stretch_sigma for each in calibration.frames])[frame]
+    middle_m = np.reshape([each.middle_m for each in calibration.frames], (-1, 2))[frame]
+    stretch_m = sigma[:, None] * (placements["position_m"][:, :2] - middle_m)
+    own_m2 = placements["position_sigma_m"][:, None, None] ** 2 * np.eye(2)
+    return np.asarray(
+        placements["shared_covariance_m2"] + own_m2 + stretch_m[:, :, None] * stretch_m[:, None]
+    )
 
 
 def clock_sigma_s(clocks: Table, array_time_s: Floats) -> Floats:

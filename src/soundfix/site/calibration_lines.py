@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 from scipy.spatial.transform import Rotation
 
-from soundfix.model.calibration import NO_ROW, Calibration, Reason, State
+from soundfix.model.calibration import NO_ROW, Calibration, Reason, State, position_covariance_m2
 from soundfix.model.location import Ellipse
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
@@ -62,13 +62,12 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
     if not len(epoch.placed):
         return
     placements = epoch.calibration.placements[epoch.calibration.arrays["placement"][epoch.placed]]
-    own_m2 = placements["position_sigma_m"][:, None, None] ** 2 * np.eye(2)
     rotations = Rotation.from_matrix(placements["frame_from_array"].copy())
     for array, region, position_m, ((xx, xy), (_, yy)), orientation in zip(
         epoch.placed.tolist(),
         placements["region"].tolist(),
         placements["position_m"].round(2).tolist(),
-        (placements["shared_covariance_m2"] + own_m2).tolist(),
+        position_covariance_m2(epoch.calibration, placements).tolist(),
         rotations.as_quat(canonical=True, scalar_first=True).round(6).tolist(),
         strict=True,
     ):

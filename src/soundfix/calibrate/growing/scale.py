@@ -1,7 +1,8 @@
 """True metres. Sounds give only distance over speed, so the speed must come from thermometers or a setting.
 
-An untied frame's metres are those of dry air. Damp air is up to half a percent faster. Ellipses allow for
-that, and ties correct it.
+An untied frame's metres are those of dry air, at the thermometers' word, along straight paths. No sound can
+check that. Damp air leaves the frame too small; warm thermometers and long paths leave it too large.
+Ellipses allow for either, and ties correct both.
 """
 
 from typing import NamedTuple
@@ -9,16 +10,25 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.model.acoustics import humidity_sigma, speed_of_sound
-from soundfix.model.arrays import Floats, Ints
+from soundfix.model.acoustics import dry_speed_mps, humidity_sigma, speed_of_sound
+from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.location import SIGMAS_95
 
 _PLAUSIBLE_C = (-45.0, 55.0)
 _RISE_PER_C = 1 / (2 * 288.0)  # the relative rise in speed for each degree, at ordinary temperatures
-_THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = (
-    2.0,
-    3.0,
-)  # one thermometer's error, until there are enough to tell
-_SHARED_SIGMA_C = 0.15  # what all of a site's thermometers get wrong together
+# One thermometer's error, until there are enough to tell, and how many thermometers that guess is worth.
+_THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
+# Sound instruments in one air differ by no more than this. The rest of their spread is heat from outside,
+# which only ever adds, and so is taken to have a mean of its own size.
+_INSTRUMENT_SIGMA_C = 1.0
+_SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
+# This much warmth in every thermometer, by day and by night, lies on an ellipse's edge. So does a delay of
+# the same share of every travel time, which is 0.26%.
+_UNSEEN_WARMTH_C = 1.5
+# Hours in which the thermometers read this much warmer, against the sound, than in the coolest fifth of the
+# readings are sunlit. It is more than an hour's speed of sound errs by on a quiet site.
+_HOUR_S, _COOL_SHARE, _SUNLIT_C = 3600.0, 0.2, 1.0
+_SWEEPS = 3  # to tell the hours' errors from the thermometers', when not all are read in every hour
 _SETTING_SIGMA_C = 1.5
 _OUTLIER_SIGMAS = 3.0
 _SIGMAS_PER_MEDIAN = 1.48
@@ -42,11 +52,15 @@ def assumed_speed(options: CalibratorOptions) -> tuple[float, float]:
 
 
 def on_the_earth(scale_sigma: float, speed_mps: float) -> float:
-    """Return the error of a frame's metres against the ground's, which adds that of the unknown humidity."""
-    return float(np.hypot(scale_sigma, humidity_sigma(speed_mps)))
+    """Return the error of a frame's metres against the ground's, given the part that can be measured.
+
+    Damp and warmth err in opposite ways, so an ellipse that reaches the greater covers any mix of them.
+    """
+    unseen = max(humidity_sigma(speed_mps), _UNSEEN_WARMTH_C * _RISE_PER_C / SIGMAS_95)
+    return float(np.hypot(scale_sigma, unseen))
 
 
-def measure_scale(array: Ints, temperature_c: Floats, speed_mps: Floats) -> Scale | None:
+def measure_scale(array: Ints, time_s: Floats, temperature_c: Floats, speed_mps: Floats) -> Scale | None:
     """Compare each report's thermometer with the speed, in the frame's metres, at which its sound came.
 
     A thermometer's error repeats, so each counts once, and those far from the rest not at all.
@@ -54,20 +68,29 @@ def measure_scale(array: Ints, temperature_c: Floats, speed_mps: Floats) -> Scal
     read = (temperature_c > _PLAUSIBLE_C[0]) & (temperature_c < _PLAUSIBLE_C[1])
     if not read.any():
         return None
-    thermometer = np.unique(array[read], return_inverse=True)[1]
-    mean_c, frame_mps = (
-        np.bincount(thermometer, values[read]) / np.bincount(thermometer)
-        for values in (temperature_c, speed_mps)
-    )
-    true_mps = np.array([speed_of_sound(value)[0] for value in mean_c.tolist()])
-    factors = true_mps / frame_mps
+    array, factors = array[read], dry_speed_mps(temperature_c[read].astype(float)) / speed_mps[read]
+    shaded = _shaded(array, time_s[read], factors)
+    factors = _means(array[shaded], factors[shaded])[0]
     off = np.abs(factors - np.median(factors))
+    seen = _SIGMAS_PER_MEDIAN * np.median(off)
     prior = _PRIOR_THERMOMETERS * (_THERMOMETER_SIGMA_C * _RISE_PER_C) ** 2
-    spread = np.sqrt(
-        (prior + len(off) * (_SIGMAS_PER_MEDIAN * np.median(off)) ** 2) / (_PRIOR_THERMOMETERS + len(off))
-    )
+    spread = np.sqrt((prior + len(off) * seen**2) / (_PRIOR_THERMOMETERS + len(off)))
     agreed = off <= _OUTLIER_SIGMAS * spread
-    return Scale(
-        float(factors[agreed].mean()),
-        float(np.hypot(spread / np.sqrt(agreed.sum()), _SHARED_SIGMA_C * _RISE_PER_C)),
-    )
+    heated = max(seen**2 - (_INSTRUMENT_SIGMA_C * _RISE_PER_C) ** 2, 0.0)
+    variance = spread**2 / agreed.sum() + heated + (_SHARED_SIGMA_C * _RISE_PER_C) ** 2
+    return Scale(float(factors[agreed].mean()), float(np.sqrt(variance)))
+
+
+def _shaded(array: Ints, time_s: Floats, factors: Floats) -> Mask:
+    """The frame's metres do not change with the hour, so the sun shows as hours that ask for longer ones."""
+    hour, by_hour = (time_s // _HOUR_S).astype(np.int64), np.zeros(len(factors))
+    for _ in range(_SWEEPS):
+        by_hour = _means(hour, factors - _means(array, factors - by_hour)[1])[1]
+    return np.asarray(by_hour <= np.quantile(by_hour, _COOL_SHARE) + _SUNLIT_C * _RISE_PER_C)
+
+
+def _means(group: Ints, values: Floats) -> tuple[Floats, Floats]:
+    """Return the mean of each group that occurs, and that of each value's own group."""
+    index = np.unique(group, return_inverse=True)[1]
+    means = np.bincount(index, values) / np.bincount(index)
+    return means, means[index]

@@ -4,15 +4,15 @@ A frame keeps its name until its axes change: when it is tied or untied, merged,
 Names are never reused, since a new one is numbered above all that were published before.
 """
 
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from soundfix.calibrate.growing.frontier import from_looseness_m2
 from soundfix.calibrate.growing.scale import on_the_earth
 from soundfix.calibrate.publishing.georeference import Georeference, georeference
-from soundfix.calibrate.solve.uncertainty import scale_covariance_m2
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.arrays import Floats, Mask, Table
@@ -24,7 +24,8 @@ from soundfix.model.tie import Tie
 _SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
 _NO_AGREEMENT = "its frame has no two ties that are well apart and agree with most of the others"
 _SWAPPED = "latitude and longitude look swapped"
-_RESTATED = 0.2  # a frame's scale sigma is restated when it has changed by this share
+# A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
+_RESTATED, _RESTATED_M = 0.15, 5.0
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -61,14 +62,15 @@ class Tying:
             speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
             scale_sigma = on_the_earth(chart.sheets[frame].scale_sigma, speed_mps)
             fit, refused = self._georeference(frame, own, scale_sigma)
-            if fit is None:
-                motion, added_m2 = Motion(), scale_covariance_m2(own["position_m"], scale_sigma)
+            motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0]) if fit else Motion()
+            added_m2 = from_looseness_m2(own["position_sigma_m"])
+            if fit:
+                added_m2 += fit.covariance_m2(own["position_m"])
+                stated = Frame("", fit.origin_lat_lon, chart.sheets[frame].scale_sigma, fit.scale)
             else:
-                motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0])
-                added_m2 = fit.covariance_m2(own["position_m"])
-            frames.append(self._name(frame, own, motion, fit.origin_lat_lon if fit else None))
+                stated = Frame("", None, chart.sheets[frame].scale_sigma, 1.0, scale_sigma, _middle_m(own))
+            frames.append(self._name(frame, own, motion, stated))
             own = motion.placements(own)
-            added_m2 = added_m2 + from_looseness_m2(own["position_sigma_m"])
             own["shared_covariance_m2"] = own["bending_covariance_m2"] + added_m2
             placements[frame_of == frame] = own
             regions[regions["frame"] == frame] = motion.air(regions[regions["frame"] == frame])
@@ -105,20 +107,33 @@ class Tying:
             pairs += [(tie, row) for row in np.flatnonzero(np.isin(own["id"], history["id"][:1])).tolist()]
         return pairs
 
-    def _name(self, frame: int, own: Table, motion: Motion, origin: tuple[float, float] | None) -> Frame:
+    def _name(self, frame: int, own: Table, motion: Motion, stated: Frame) -> Frame:
+        """Return `stated` under the name that it is due, or the frame as last published if that will do."""
         sheet, before = self._chart.sheets[frame], self._motions.get(frame, motion)
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = sheet.published, motion
-        if old is None or old.origin_lat_lon != origin or moved_m > _SAME_AXES_M:
+        if old is None or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
             self._last_number += 1
-            sheet.published = Frame(f"f{self._last_number}", origin, sheet.scale_sigma, motion.scale)
-        elif (
-            max(abs(sheet.scale_sigma - old.scale_sigma), abs(motion.scale - old.tie_scale))
-            > _RESTATED * old.scale_sigma
-        ):
-            sheet.published = Frame(old.name, origin, sheet.scale_sigma, motion.scale)
-        assert sheet.published is not None
+            sheet.published = replace(stated, name=f"f{self._last_number}")
+        else:
+            sheet.published = replace(stated, name=old.name) if _differ(old, stated) else old
         return sheet.published
+
+
+def _middle_m(placements: Table) -> tuple[float, float]:
+    """An untied map is laid on the ground by its present arrays, so a wrong scale spares their mean."""
+    present = placements["until_s"] == placements["until_s"].max()
+    x_m, y_m, _ = placements["position_m"][present].mean(axis=0).tolist()
+    return x_m, y_m
+
+
+def _differ(old: Frame, new: Frame) -> bool:
+    scale = max(abs(new.scale_sigma - old.scale_sigma), abs(new.tie_scale - old.tie_scale))
+    return (
+        scale > _RESTATED * old.scale_sigma
+        or abs(new.stretch_sigma - old.stretch_sigma) > _RESTATED * old.stretch_sigma
+        or math.dist(old.middle_m, new.middle_m) > _RESTATED_M
+    )
 
 
 def _look_swapped(positions_m: Floats, ties: list[Tie], scale_sigma: float, covariance_m2: Floats) -> bool:

@@ -148,7 +148,9 @@ class Uncertainty:
     """By row of air, against the frame's metres."""
     wind_sigma_mps: Floats
     bending_covariance_m2: Floats
-    """(poses, 2, 2), with its margin: the error of the map's shape. Add `scale_covariance_m2` or, once
-    tied, `Georeference.covariance_m2` to get a placement's `shared_covariance_m2`."""
+    """(poses, 2, 2), with its margin: the error that noise leaves in the map's shape."""
     scale_sigma: float
-    """The map's own error of scale. Add that of the given speed of sound to it, in quadrature."""
+    """The same in its scale, at a given speed of sound."""
+    hidden_bow_m2: Floats
+    """(poses,), on each axis. This and the next allow for what looks like geometry, whatever the noise."""
+    hidden_scale_sigma: float

@@ -20,7 +20,6 @@ from soundfix.model.arrays import Floats, Ints, Table
 
 NUM_SAMPLES = 24  # gives each sigma to a seventh
 TOLERANCE = 1e-7  # of a sample's cost; at 1e-4 the hinge of a two-part site is missed
-_STANDOFF_RANK = 3  # a sound is seldom farther from its nearest array than that is from its third nearest
 _NUM_NEIGHBOURS = 16  # about as many as hear one sound
 _SLOPE_RIDGE_M = 30.0  # neighbours that spread less than this in some direction give no slope along it
 # Weighted rows overstate what Student-t errors tell, by (dof + 3) / (dof + 1) at 4 degrees of freedom.
@@ -30,15 +29,15 @@ _BENDING_MARGIN = 2.0
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
 # path is ever short, so its scatter is lopsided. The means measured were up to about eight skews.
 _SIGMAS_PER_SKEW = 4.0
-_HIDDEN_SCALE_SIGMAS = (7e-4, 5e-3)  # the least, and one that covers delays of 1% of the travel time
+_MOST_DELAY_SIGMA = 5e-3  # covers delays of 1% of the travel time
 # The skew is read from these shares of the times: the sharper sounds', and the nearer of those. Far ones
 # mostly show the lateness that is learned.
 _SHARP_SHARE, _NEAR_SHARE = 0.6, 0.67
 _MAX_LEVERAGE = 0.6  # beyond it a time has set its own sound, and its residual says little
 _MIN_SKEW_TIMES = 200
 # Air that is steadily warmer on one side looks like a bent site. The speed is taken to differ across the
-# site by this much, which is a third of a degree, and by this share of the differences that were seen.
-_HIDDEN_SLOPE_SIGMA, _HIDDEN_SHARE = 6e-4, 0.5
+# site by this much, which is a sixth of a degree, and by this share of the differences that were seen.
+_HIDDEN_SLOPE_SIGMA, _HIDDEN_SHARE = 3e-4, 0.5
 
 
 def assess(fitted: Problem, seed: int = 0, workers: Workers | None = None) -> Uncertainty:
@@ -70,10 +69,8 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
     clocks = system.blocks.clock_covariance().diagonal(axis1=1, axis2=2) * growth[fitted.clocks["pose"], None]
     air_alone = system.stitch.sigmas_alone()[rows[2] - len(samples)]
     hidden = _HIDDEN_SHARE * _unevenness(fitted.air, heard_air)
-    delay = np.clip(_SIGMAS_PER_SKEW * skew(fitted, system.outcome()[1]), *_HIDDEN_SCALE_SIGMAS)
+    delay = np.clip(_SIGMAS_PER_SKEW * skew(fitted, system.outcome()[1]), 0, _MOST_DELAY_SIGMA)
     bending_m2 = _BENDING_MARGIN * shared[:, :2] @ shared[:, :2].mT / samples.shape[1]
-    bow_m2 = (_HIDDEN_SLOPE_SIGMA**2 + hidden**2) * _bow_m2(positions_m, weights)
-    bending_m2 += bow_m2[:, None, None] * np.eye(2)
     return Uncertainty(
         position_sigma_m=np.sqrt(own[:, :2].mean(axis=1)),
         height_sigma_m=np.sqrt(own[:, 2]),
@@ -84,19 +81,10 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
         speed_sigma_mps=air_alone[:, 0],
         wind_sigma_mps=air_alone[:, 1:].max(axis=1),
         bending_covariance_m2=bending_m2,
-        scale_sigma=float(np.sqrt((swelling**2).mean() + delay**2 + hidden**2)),
+        scale_sigma=float(np.sqrt((swelling**2).mean())),
+        hidden_bow_m2=(_HIDDEN_SLOPE_SIGMA**2 + hidden**2) * _bow_m2(positions_m, weights),
+        hidden_scale_sigma=float(np.hypot(delay, hidden)),
     )
-
-
-def scale_covariance_m2(positions_m: Floats, scale_sigma: float) -> Floats:
-    """Return (n, 2, 2): what an unknown scale adds at all a frame's arrays, outward from their centre.
-
-    A fix takes its nearest array's but stands to one side of it, so a little is added in every direction.
-    """
-    arm_m = positions_m[:, :2] - positions_m[:, :2].mean(axis=0)
-    standoff_m = KDTree(arm_m).query(arm_m, [min(_STANDOFF_RANK + 1, len(arm_m))])[0][:, :, None]
-    covariance: Floats = scale_sigma**2 * (arm_m[:, :, None] * arm_m[:, None, :] + standoff_m**2 * np.eye(2))
-    return covariance
 
 
 def skew(fitted: Problem, residuals: Table) -> float:
