@@ -22,7 +22,6 @@ from soundfix.calibrate.solve.uncertainty import (
     NUM_SAMPLES,
     TOLERANCE,
     assess,
-    scale_covariance_m2,
     settle,
     smoother,
     summarise,
@@ -42,14 +41,22 @@ def judge(error_m: Floats, covariance_m2: Floats) -> str:
 
 
 def own_covariance_m2(found: Uncertainty) -> Floats:
-    return found.bending_covariance_m2 + found.position_sigma_m[:, None, None] ** 2 * np.eye(2)
+    even_m2 = found.hidden_bow_m2 + found.position_sigma_m**2
+    return found.bending_covariance_m2 + even_m2[:, None, None] * np.eye(2)
+
+
+def whole_covariance_m2(found: Uncertainty, positions_m: Floats) -> Floats:
+    """At a known speed of sound, and without ties."""
+    arm_m = positions_m[:, :2] - positions_m[:, :2].mean(axis=0)
+    variance = found.scale_sigma**2 + found.hidden_scale_sigma**2
+    return own_covariance_m2(found) + variance * arm_m[:, :, None] * arm_m[:, None]
 
 
 def untied(fitted: Problem, truth: Problem, found: Uncertainty) -> str:
     judged, ours_m = errors(fitted, truth).judged, fitted.poses["position_m"]
     true_m = truth.poses["position_m"][judged]
     error_m = (ours_m[judged] - align(true_m, ours_m[judged]).apply(true_m))[:, :2]
-    covariance_m2 = own_covariance_m2(found) + scale_covariance_m2(ours_m, found.scale_sigma)
+    covariance_m2 = whole_covariance_m2(found, ours_m)
     local_m = error_m - smoother(true_m, np.ones(len(judged))) @ error_m
     local = np.sqrt(np.mean((local_m / found.position_sigma_m[judged, None]) ** 2))
     return f"{judge(error_m, covariance_m2[judged])}, local error {local:.2f} sigmas"

@@ -1,12 +1,13 @@
 """Real gunshots in Pittsburgh: the product's own association and fusion, on raw pulses with no directions.
 
 The data are ShotSpotter's live-fire test of 18 December 2018 (Calhoun et al., arXiv:2108.07377; CC BY 4.0).
-Sensor positions and clocks are given. The noise laws are learned from the pulses, starting at the defaults.
+Sensor positions and clocks are given. The noise laws are learned from the pulses, starting at the defaults,
+and the air is tracked from them as on a site, starting at the airport's weather.
 The vendor's grouping and the survey are used only to score.
 """
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,10 @@ from typing import Any
 import numpy as np
 from scipy.optimize import least_squares
 
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.evidence import Evidence
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import Sounds, associate
 from soundfix.model.acoustics import speed_of_sound
@@ -26,8 +31,8 @@ PUBLISHED_RMS_M = dict(
     zip([f"FP{n}" for n in range(1, 10)], [2.96, 3.6, 0.36, 5.57, 3.3, 5.87, 4.57, 3.11, 6.44], strict=True)
 )
 SURVEY_SIGMA_M = 2.5
-# The weather is an airport's, up to an hour old.
-WIND_SIGMA_MPS = 1.0
+# The weather is an airport's, up to an hour old. A city is often two degrees warmer.
+SPEED_SIGMA_MPS, WIND_SIGMA_MPS = 1.2, 1.0
 LEARNING_ROUNDS = 6
 
 
@@ -35,6 +40,8 @@ LEARNING_ROUNDS = 6
 class Shot:
     point: str
     test: int
+    began_s: float
+    """The Unix time from which its test's times are counted."""
     surveyed_m: Floats
     pulses: Ints
     """The vendor's grouping, as rows of the reports."""
@@ -59,7 +66,7 @@ def load(folder: Path) -> tuple[Table, Calibration, list[Shot]]:
         surveyed_m = _point(_read(test, "survey")["survey_location"])
         for shot in _read(test, "nlos-tuples"):
             listed = [rows[uuid] for uuid in shot["pulse_uuids"] if uuid in rows]
-            shots.append(Shot(test.parent.name, index, surveyed_m, np.array(listed)))
+            shots.append(Shot(test.parent.name, index, times_s.min(), surveyed_m, np.array(listed)))
     reports = np.zeros(len(pulses), REPORT)
     reports["id"], reports["kind"] = np.arange(len(pulses)), roster.add_kind("gunshot")
     for name, key in (("array", "array"), ("array_time_s", "time_s"), ("level_db", "power_dB_SPL")):
@@ -78,10 +85,10 @@ def _point(location: dict[str, float]) -> Floats:
 
 
 def _region(index: int, weather: dict[str, Any]) -> tuple[object, ...]:
-    speed_mps, sigma_mps = speed_of_sound(weather["temperature"])
+    speed_mps = speed_of_sound(weather["temperature"])[0]
     from_rad = np.radians(weather["direction"])
     wind_mps = -weather["speed"] * np.array([np.sin(from_rad), np.cos(from_rad)])
-    return index, index, speed_mps, wind_mps, 0.0, sigma_mps, WIND_SIGMA_MPS
+    return index, index, speed_mps, wind_mps, 0.0, SPEED_SIGMA_MPS, WIND_SIGMA_MPS
 
 
 def _sensors(pulses: list[dict[str, Any]], count: int) -> tuple[Table, Table]:
@@ -96,10 +103,34 @@ def _sensors(pulses: list[dict[str, Any]], count: int) -> tuple[Table, Table]:
     return placements, clocks
 
 
-def locate(reports: Table, calibration: Calibration) -> Sounds:
+def locate(reports: Table, given: Calibration, shots: list[Shot]) -> Sounds:
+    """Each round tracks the air afresh from the airport's, so that no shot is counted twice."""
+    calibration = given
     for _ in range(LEARNING_ROUNDS):
-        calibration = learn_noise(reports, associate(reports, calibration), calibration)
+        found = associate(reports, calibration)
+        learned = learn_noise(reports, found, calibration)
+        heard = Hearing(reports, found.matches, found.sounds).trusted()
+        calibration = replace(
+            learned, regions=track_air(heard, replace(learned, regions=given.regions), shots)
+        )
     return associate(reports, calibration)
+
+
+def track_air(heard: Hearing, calibration: Calibration, shots: list[Shot]) -> Table:
+    """Return each test's air, which the tracker carries from one test of a firing point to the next."""
+    chart, evidence, before = Chart.resume(calibration), Evidence(), None
+    for shot in sorted({shot.test: shot for shot in shots}.values(), key=lambda s: (s.point, s.began_s)):
+        if before and before.point == shot.point:
+            chart.regions[shot.test] = chart.regions[before.test]
+            chart.regions["air_time_s"][shot.test] -= shot.began_s - before.began_s
+        own = heard.part(heard.sounds["region"][heard.matches["sound"]] == shot.test)
+        landmarks = own.landmarks(chart)
+        evidence.weigh(landmarks)
+        follow(own, landmarks, chart)
+        evidence.remember(landmarks, chart)
+        before = shot
+    chart.regions["frame"] = calibration.regions["frame"]
+    return chart.snapshot().regions
 
 
 def plain_least_squares(reports: Table, calibration: Calibration, shot: Shot) -> Floats:
@@ -120,7 +151,7 @@ def match(found: Sounds, shot: Shot) -> int:
 
 def run(folder: Path) -> None:
     reports, calibration, shots = load(folder)
-    found = locate(reports, calibration)
+    found = locate(reports, calibration, shots)
     matched = np.array([match(found, shot) for shot in shots])
     surveyed_m = np.array([shot.surveyed_m[:2] for shot in shots])
     offset_m = found.sounds["position_m"][matched, :2] - surveyed_m

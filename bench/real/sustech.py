@@ -66,6 +66,26 @@ def with_time_errors(truth: Problem, change: Callable[[Floats], Floats]) -> Prob
     return replace(truth, observations=heard)
 
 
+def with_sound_directions(truth: Problem, rng: np.random.Generator) -> Problem:
+    """Replace the directions by the survey's, with unbiased noise of the recorded size."""
+    heard, poses = truth.observations.copy(), truth.poses[truth.observations["clock"]]
+    doa = np.vecmat(
+        truth.sounds["position_m"][heard["sound"]] - poses["position_m"], poses["frame_from_array"]
+    )
+    doa = rng.normal(doa / np.linalg.norm(doa, axis=1, keepdims=True), DIRECTION_SIGMA_RAD)
+    heard["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
+    return replace(truth, observations=heard)
+
+
+def recorded_over_surveyed(truth: Problem) -> float:
+    """Return the slope of the recorded time differences on the survey's. No solver has a part in it."""
+    heard = truth.observations
+    path_m = truth.sounds["position_m"][heard["sound"]] - truth.poses["position_m"][heard["clock"]]
+    flight_s = np.linalg.norm(path_m, axis=1).reshape(len(truth.sounds), -1) / SPEED_MPS
+    flight_s += flight_s.mean() - flight_s.mean(axis=0) - flight_s.mean(axis=1, keepdims=True)
+    return float(1 + np.sum(flight_s * time_errors_s(truth)) / np.sum(flight_s**2))
+
+
 def compare(fitted: Problem, truth: Problem) -> tuple[float, float, float, float]:
     """Return the scale, and the RMS errors after a rigid alignment: arrays, their turn, and sounds."""
     ours_m, true_m = fitted.poses["position_m"], truth.poses["position_m"]
@@ -107,5 +127,10 @@ def run(folder: Path) -> None:
         ("all time errors removed", np.zeros_like),
     ):
         show(f"  {name}", [calibrate(with_time_errors(truth, change)).joint.fitted for truth in runs])
+    sound = [with_sound_directions(with_time_errors(truth, np.zeros_like), rng) for truth in runs]
+    show("  and unbiased directions drawn", [calibrate(truth).joint.fitted for truth in sound])
+    slopes = [recorded_over_surveyed(truth) for truth in runs]
+    print(f"recorded time differences over the survey's: {np.median(slopes):.2f}", end=" ")
+    print(f"({min(slopes):.2f}-{max(slopes):.2f})")
     stated = np.median([assess(step.joint.fitted).scale_sigma for step in steps])
     print(f"stated sigma of the scale: {stated:.2f}")

@@ -9,7 +9,7 @@ import pytest
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model import earth
-from soundfix.model.calibration import Calibration, ClockIndex, State
+from soundfix.model.calibration import Calibration, ClockIndex, State, position_covariance_m2
 from soundfix.model.errors import InputError
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.report import Roster
@@ -43,10 +43,9 @@ def test_every_calibrated_array_is_near_and_nearly_all_are_in_their_ellipses():
     for _, calibration in settled().epochs:
         errors = errors_m(grove(), calibration)
         placements = present(calibration, calibrated(calibration))
-        own_m2 = placements["position_sigma_m"][:, None, None] ** 2 * np.eye(2)
         xy = np.column_stack([errors.real, errors.imag])
         misfit = np.vecdot(
-            xy, np.linalg.solve(placements["shared_covariance_m2"] + own_m2, xy[..., None])[..., 0]
+            xy, np.linalg.solve(position_covariance_m2(calibration, placements), xy[..., None])[..., 0]
         )
         assert np.abs(errors).max() < 50
         assert np.mean(misfit > SIGMAS_95**2) < 0.15

@@ -137,6 +137,13 @@ def test_a_fix_inherits_the_error_that_its_arrays_share():
     assert np.subtract(wide, plain) == pytest.approx([400, 30, 100])
 
 
+def test_a_wrong_scale_widens_a_fix_along_its_own_line_from_the_middle():
+    unsure = replace(SITE, frames=(replace(SITE.frames[0], stretch_sigma=0.02, middle_m=(-200.0, -470.0)),))
+    plain, wide = (play(Locator(each), hear(SITE, 100, -70))[0].fix for each in (SITE, unsure))
+    x_m, y_m = 0.02 * (wide.x_m + 200), 0.02 * (wide.y_m + 470)
+    assert np.subtract(wide.covariance_m2, plain.covariance_m2) == pytest.approx([x_m**2, x_m * y_m, y_m**2])
+
+
 def test_an_open_track_carries_on_in_a_new_frame():
     moved = changed(SITE, "placements", position_m=SITE.placements["position_m"] + [5000, 0, 0])
     locator, reports = Locator(SITE), hear(SITE, 100, -70)

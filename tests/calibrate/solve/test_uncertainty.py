@@ -5,11 +5,12 @@ import pytest
 from scipy import linalg
 
 from bench.alternatives.stitchers import written_out
+from bench.geometry_honesty import whole_covariance_m2
 from bench.geometry_problem import align
 from soundfix.calibrate.solve import region
 from soundfix.calibrate.solve.steps import refine
 from soundfix.calibrate.solve.system import System
-from soundfix.calibrate.solve.uncertainty import assess, scale_covariance_m2, settle, summarise
+from soundfix.calibrate.solve.uncertainty import assess, settle, summarise
 from soundfix.model.location import SIGMAS_95
 from tests.calibrate.solve.scene import SPACING_M, clean_scene, noisy, square
 
@@ -40,8 +41,7 @@ def test_arrays_lie_within_their_ellipses_on_every_site():
         fitted = refine(noisy(truth, seed)).fitted
         found, ours_m, true_m = assess(fitted, seed), fitted.poses["position_m"], truth.poses["position_m"]
         error_m = (ours_m - align(true_m, ours_m).apply(true_m))[:, :2, None]
-        covariance_m2 = found.bending_covariance_m2 + scale_covariance_m2(ours_m, found.scale_sigma)
-        covariance_m2 += found.position_sigma_m[:, None, None] ** 2 * np.eye(2)
+        covariance_m2 = whole_covariance_m2(found, ours_m)
         assert np.mean(error_m.mT @ np.linalg.solve(covariance_m2, error_m) > SIGMAS_95**2) <= 0.05, seed
         assert np.median(np.sqrt(np.linalg.eigvalsh(covariance_m2)[:, 1])) < 1.5, seed
 
@@ -69,16 +69,9 @@ def test_paths_that_are_only_ever_long_widen_the_scale_by_what_they_hide():
     truth = clean_scene(square(7))
     problem, heard = noisy(truth), truth.observations
     path_m = truth.sounds["position_m"][heard["sound"]] - truth.poses["position_m"][heard["clock"] // 2]
-    assert assess(refine(problem).fitted).scale_sigma < 1.2e-3
+    assert assess(refine(problem).fitted).hidden_scale_sigma < 1e-3
     detour = np.random.default_rng(0).exponential(0.005, len(heard))
     problem.observations["array_time_s"] += detour * np.linalg.norm(path_m, axis=1) / 340
     fitted = refine(problem).fitted
     error = align(truth.poses["position_m"], fitted.poses["position_m"], scaled=True).scale - 1
-    assert 3e-3 < error < 2 * assess(fitted).scale_sigma
-
-
-def test_a_wrong_scale_is_covered_beside_the_arrays_too():
-    arrays_m = np.pad(square(15), ((0, 0), (0, 1)))
-    sounds_m = arrays_m[:, :2] + np.random.default_rng(0).uniform(-0.5, 0.5, (len(arrays_m), 2)) * SPACING_M
-    error_m = 0.03 * (sounds_m - arrays_m[:, :2].mean(axis=0))[:, :, None]
-    assert (error_m.mT @ np.linalg.solve(scale_covariance_m2(arrays_m, 0.02), error_m)).max() < SIGMAS_95**2
+    assert 3e-3 < error < 2 * assess(fitted).hidden_scale_sigma
