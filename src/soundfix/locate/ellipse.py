@@ -11,9 +11,12 @@ from soundfix.locate.measure import compare, leverage, pull, robust_weights
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 
-# With three reports the fix follows their errors, Student-t tails and all, and its 95% region has this
-# much more area than a Gaussian's. Further reports outvote an outlier, and the excess fades.
-_TAIL_EXCESS = 1.2
+# With three reports the fix follows their errors, Student-t tails and all, and none of them is checked by the
+# others. Its variance is widened by this much. Further reports outvote an outlier, and the excess fades.
+_TAIL_EXCESS = 2.1
+# A clock is tracked against sounds that the map located, so it takes on the map's error and then confirms it.
+# That grows with what the tracker is left to follow, which its own variance shows, up to this sigma.
+_CLOCK_MARGIN, _MOST_FOLLOWED_S = 12.0, 0.008
 # A member that is this likely to be a stranger could alone use up the 5% of misses.
 _GRAVE_DOUBT = 0.25
 # In squared sigmas. A held-out residual beyond it comes from a fit that has not settled.
@@ -31,7 +34,8 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     for cause in range(3):
         air_shift[cause, 0] = air_shift[cause, 1] = 0.0
     for k in range(track["count"]):
-        seen = compare(scene.laws, track, at(memory.heard, track["members"][k]))
+        heard = at(memory.heard, track["members"][k])
+        seen = compare(scene.laws, track, heard)
         time, weight = seen.time, robust_weights(scene.laws, seen)[0]
         precision = weight / time.variance
         x, y = pull(covariance, time, 0), pull(covariance, time, 1)
@@ -39,7 +43,8 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         surprise = min(precision * time.residual**2 / unfollowed, _MOST_SURPRISE)
         without = precision / unfollowed * (1 + surprise)
         without *= min(1 / (1 + math.exp(track["gains"][k])) / _GRAVE_DOUBT, 1.0) ** 2
-        xx, xy, yy = xx + without * x * x, xy + without * x * y, yy + without * y * y
+        added = without + _CLOCK_MARGIN * precision**2 * min(heard["clock_var"], _MOST_FOLLOWED_S**2)
+        xx, xy, yy = xx + added * x * x, xy + added * x * y, yy + added * y * y
         travel_s = seen.range_m / track["speed_mps"]
         # How this arrival changes with the wind's two parts, and with the speed.
         by_air = (travel_s * time.slopes[0], travel_s * time.slopes[1], travel_s / track["speed_mps"])

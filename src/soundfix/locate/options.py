@@ -31,7 +31,7 @@ class LocatorOptions:
     """Revise when the reports have doubled and the variance has fallen to this share of the last."""
     final_shrink: float = 0.75
     """The same for the last reports of a sound, however few they are."""
-    margin: float = 1.5
+    margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 
     def __post_init__(self) -> None:

@@ -15,8 +15,8 @@ _READING_SIGMA_C = 0.3  # of a temperature that is given
 _RISE_PER_VAPOUR = 0.16  # the relative rise in speed for each mole fraction of water
 _AIR_PRESSURE_PA = 101_325.0
 # Humidity is unknown, and only ever raises the speed. Saturated air is put this many sigmas
-# above dry, which is at the edge of a 95% ellipse.
-_SATURATED_SIGMAS = 2.45
+# above dry, which is far enough inside a 95% ellipse to leave room for a fix's own error.
+_SATURATED_SIGMAS = 2.15
 _HIGHEST_DEW_POINT_C = 27.0  # a rainforest's; hotter air is not saturated
 
 

@@ -1,7 +1,7 @@
 """Error that a growing map has, and that no fit's own covariance shows. Each is (n, 2, 2), in square metres.
 
 At a map's edge the arrays are placed from sounds that were themselves located from one side, so their
-errors run together, and every later sound there inherits them. All three terms fade as the map settles.
+errors run together, and every later sound there inherits them. Both terms fade as the map settles.
 """
 
 import numpy as np
@@ -10,8 +10,6 @@ from soundfix.model.arrays import Floats
 
 _LANDMARK_MARGIN = 2.0
 _SIDEWAYS_SHARE = 0.25  # of a correction's variance, which the next one may take in any direction
-_LOOSE_MARGIN = 4.0
-_SETTLED_SIGMA_M = 1.0  # below this an array's own error is its own, and averages out among its neighbours
 
 
 def from_landmarks_m2(landmark_sigma_m: Floats) -> Floats:
@@ -23,9 +21,3 @@ def from_correction_m2(moved_m: Floats) -> Floats:
     """A published placement that a solve has just moved by (n, 2) may be as far out again."""
     sideways_m2 = _SIDEWAYS_SHARE * np.vecdot(moved_m, moved_m)[:, None, None] * np.eye(2)
     return np.asarray(moved_m[:, :, None] * moved_m[:, None, :] + sideways_m2)
-
-
-def from_looseness_m2(position_sigma_m: Floats) -> Floats:
-    """A loosely placed array has loose neighbours, and a fix from one side magnifies their errors."""
-    sigma_m = _LOOSE_MARGIN * position_sigma_m**2 / np.hypot(position_sigma_m, _SETTLED_SIGMA_M)
-    return np.asarray(sigma_m[:, None, None] ** 2 * np.eye(2))

@@ -22,9 +22,9 @@ _THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
 # which only ever adds, and so is taken to have a mean of its own size.
 _INSTRUMENT_SIGMA_C = 1.0
 _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
-# This much warmth in every thermometer, by day and by night, lies on an ellipse's edge. So does a delay of
-# the same share of every travel time, which is 0.26%.
-_UNSEEN_WARMTH_C = 1.5
+# This much warmth in every thermometer, by day and by night, lies on an ellipse's edge, as does a delay of
+# 0.35% of every travel time. Three quarters of either leaves room for a fix's own error.
+_UNSEEN_WARMTH_C = 2.0
 # Hours in which the thermometers read this much warmer, against the sound, than in the coolest fifth of the
 # readings are sunlit. It is more than an hour's speed of sound errs by on a quiet site.
 _HOUR_S, _COOL_SHARE, _SUNLIT_C = 3600.0, 0.2, 1.0
@@ -52,12 +52,18 @@ def assumed_speed(options: CalibratorOptions) -> tuple[float, float]:
 
 
 def on_the_earth(scale_sigma: float, speed_mps: float) -> float:
-    """Return the error of a frame's metres against the ground's, given the part that can be measured.
+    """Return the error of a frame's metres against the ground's, given the part that can be measured."""
+    return float(np.hypot(scale_sigma, _unseen_sigma(speed_mps)))
 
-    Damp and warmth err in opposite ways, so an ellipse that reaches the greater covers any mix of them.
-    """
-    unseen = max(humidity_sigma(speed_mps), _UNSEEN_WARMTH_C * _RISE_PER_C / SIGMAS_95)
-    return float(np.hypot(scale_sigma, unseen))
+
+def beyond_the_unseen(delay_sigma: float, speed_mps: float) -> float:
+    """Return what a sign of delay adds to the allowance that every frame has."""
+    return float(np.sqrt(max(delay_sigma**2 - _unseen_sigma(speed_mps) ** 2, 0.0)))
+
+
+def _unseen_sigma(speed_mps: float) -> float:
+    """Damp and warmth err in opposite ways, so an ellipse that reaches the greater covers any mix of them."""
+    return max(humidity_sigma(speed_mps), _UNSEEN_WARMTH_C * _RISE_PER_C / SIGMAS_95)
 
 
 def measure_scale(array: Ints, time_s: Floats, temperature_c: Floats, speed_mps: Floats) -> Scale | None:

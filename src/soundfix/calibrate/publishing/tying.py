@@ -10,7 +10,6 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.calibrate.growing.frontier import from_looseness_m2
 from soundfix.calibrate.growing.scale import on_the_earth
 from soundfix.calibrate.publishing.georeference import Georeference, georeference
 from soundfix.calibrate.state.chart import Chart
@@ -63,9 +62,8 @@ class Tying:
             scale_sigma = on_the_earth(chart.sheets[frame].scale_sigma, speed_mps)
             fit, refused = self._georeference(frame, own, scale_sigma)
             motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0]) if fit else Motion()
-            added_m2 = from_looseness_m2(own["position_sigma_m"])
+            added_m2 = fit.covariance_m2(own["position_m"]) if fit else 0.0
             if fit:
-                added_m2 += fit.covariance_m2(own["position_m"])
                 stated = Frame("", fit.origin_lat_lon, chart.sheets[frame].scale_sigma, fit.scale)
             else:
                 stated = Frame("", None, chart.sheets[frame].scale_sigma, 1.0, scale_sigma, _middle_m(own))

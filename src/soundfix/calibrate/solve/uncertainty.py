@@ -27,12 +27,12 @@ _TAIL_FACTOR = 1.4
 # Every fix of a site shares one draw of the bending, so its variance is widened until few sites fail.
 _BENDING_MARGIN = 2.0
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
-# path is ever short, so its scatter is lopsided. The means measured were up to about eight skews.
-_SIGMAS_PER_SKEW = 4.0
+# path is ever short, so its scatter is lopsided. The means measured were up to about three skews.
+_SIGMAS_PER_SKEW = 1.7
 _MOST_DELAY_SIGMA = 5e-3  # covers delays of 1% of the travel time
-# The skew is read from these shares of the times: the sharper sounds', and the nearer of those. Far ones
-# mostly show the lateness that is learned.
-_SHARP_SHARE, _NEAR_SHARE = 0.6, 0.67
+# The skew is read from these shares of the times: the sharper sounds', and the farther of those, in which
+# such a delay stands out most from the onset's own noise.
+_SHARP_SHARE, _FAR_SHARE = 0.3, 0.33
 _MAX_LEVERAGE = 0.6  # beyond it a time has set its own sound, and its residual says little
 _MIN_SKEW_TIMES = 200
 # Air that is steadily warmer on one side looks like a bent site. The speed is taken to differ across the
@@ -98,7 +98,7 @@ def skew(fitted: Problem, residuals: Table) -> float:
     range_m = np.linalg.norm(fitted.sounds["position_m"][sound] - fitted.poses["position_m"][pose], axis=1)
     blur_s = np.bincount(sound, heard["time_sigma_s"])[sound] / np.bincount(sound)[sound]
     used = blur_s <= np.quantile(blur_s, _SHARP_SHARE)
-    used &= range_m <= np.quantile(range_m[used], _NEAR_SHARE)
+    used &= range_m >= np.quantile(range_m[used], 1 - _FAR_SHARE)
     delay_s = -residuals["time_s"] / np.sqrt(1 - residuals["leverage"][:, 2])
     early_s, usual_s, late_s = np.quantile(delay_s[used], [0.1, 0.5, 0.9])
     chance_s = (late_s - early_s) / np.sqrt(used.sum())  # the standard error
