@@ -60,6 +60,6 @@ def test_with_no_plausible_reading_there_is_no_scale():
 
 
 def test_damp_and_warmth_are_covered_but_not_added():
-    cold_mps, warm_mps, hot_mps = dry_speed_mps(np.array([0.0, 1.5, 27.0]))
+    cold_mps, warm_mps, hot_mps = dry_speed_mps(np.array([0.0, 2.0, 27.0]))
     assert SIGMAS_95 * on_the_earth(0.0, cold_mps) == pytest.approx(warm_mps / cold_mps - 1, rel=0.06)
     assert on_the_earth(0.0, hot_mps) == humidity_sigma(hot_mps)

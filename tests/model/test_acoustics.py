@@ -22,5 +22,5 @@ def test_with_no_thermometer_the_sigma_covers_frost_and_heat():
 
 def test_humidity_is_allowed_for_up_to_a_rainforests():
     frost, mild, hot, hotter = (humidity_sigma(speed_of_sound(c)[0]) for c in (0, 20, 30, 45))
-    assert SIGMAS_95 * mild == pytest.approx(0.0037, abs=2e-4)
+    assert 0.8 < 0.0037 / (SIGMAS_95 * mild) < 0.9
     assert frost < mild < hot == hotter

@@ -13,7 +13,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.growing.frontier import from_correction_m2
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS, SIGMAS, Job, pose_frame
-from soundfix.calibrate.growing.scale import measure_scale
+from soundfix.calibrate.growing.scale import beyond_the_unseen, measure_scale
 from soundfix.calibrate.solve import steps
 from soundfix.calibrate.solve.gauge import pin_space, size_ratio
 from soundfix.calibrate.solve.problem import TIMEBASE, Problem, Uncertainty
@@ -189,7 +189,8 @@ class Refiner:
         """Return the sigma of the scale that the geometry leaves, even at a known speed of sound."""
         chart = self._chart
         lasting = _lasting(job.reports["clock_sigma_s"], fitted.observations)
-        found = replace(found, bending_covariance_m2=lasting * found.bending_covariance_m2)
+        bow_m2 = found.hidden_bow_m2[:, None, None] * np.eye(2)
+        found = replace(found, bending_covariance_m2=lasting * found.bending_covariance_m2 + bow_m2)
         placements = chart.placements[job.placements]
         own = ~placements["inherited"]
         counts = np.bincount(fitted.observations["clock"], minlength=len(placements))
@@ -217,8 +218,9 @@ class Refiner:
         chart.placements[job.placements] = placements
         chart.arrays["polish_reports"][placements["array"][counts >= _WELL_OBSERVED]] = 0
         self._restate_fresh_clocks(job, fitted, found)
+        hidden = beyond_the_unseen(found.hidden_scale_sigma, float(fitted.air["speed_mps"].mean()))
         # Scale is the weakest mode of a small, slow frame, and was seen to err by this much more again.
-        return lasting * found.scale_sigma
+        return float(np.hypot(lasting * found.scale_sigma, hidden))
 
     def _restate_fresh_clocks(self, job: Job, fitted: Problem, found: Uncertainty) -> None:
         """Give them the solve's sigmas, which hold at the middle of their reports."""
@@ -238,7 +240,9 @@ class Refiner:
     def _rescale(self, frame: int, job: Job, speed_mps: Floats, geometry_sigma: float) -> None:
         """Bring the frame to true metres, about its middle, if the thermometers know better than before."""
         chart, sheet, heard = self._chart, self._chart.sheets[frame], job.problem.observations
-        found = measure_scale(heard["clock"], job.reports["temperature_c"], speed_mps)
+        found = measure_scale(
+            heard["clock"], job.reports["site_time_s"], job.reports["temperature_c"], speed_mps
+        )
         if found is None:
             return
         sigma = float(np.hypot(found.sigma, geometry_sigma))

@@ -25,10 +25,9 @@ _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together,
 # This much warmth in every thermometer, by day and by night, lies on an ellipse's edge, as does a delay of
 # 0.35% of every travel time. Three quarters of either leaves room for a fix's own error.
 _UNSEEN_WARMTH_C = 2.0
-# Hours in which the thermometers read this much warmer, against the sound, than in the coolest fifth of the
-# readings are sunlit. It is more than an hour's speed of sound errs by on a quiet site.
-_HOUR_S, _COOL_SHARE, _SUNLIT_C = 3600.0, 0.2, 1.0
-_SWEEPS = 3  # to tell the hours' errors from the thermometers', when not all are read in every hour
+# Night is this coolest share of the readings, by the hour. If the other hours read this much warmer against
+# the speed of sound, the thermometers hang in the sun.
+_HOUR_S, _NIGHT_SHARE, _SUNLIT_C = 3600.0, 0.33, 1.0
 _SETTING_SIGMA_C = 1.5
 _OUTLIER_SIGMAS = 3.0
 _SIGMAS_PER_MEDIAN = 1.48
@@ -75,7 +74,7 @@ def measure_scale(array: Ints, time_s: Floats, temperature_c: Floats, speed_mps:
     if not read.any():
         return None
     array, factors = array[read], dry_speed_mps(temperature_c[read].astype(float)) / speed_mps[read]
-    shaded = _shaded(array, time_s[read], factors)
+    shaded = _shaded(array, time_s[read], temperature_c[read], factors)
     factors = _means(array[shaded], factors[shaded])[0]
     off = np.abs(factors - np.median(factors))
     seen = _SIGMAS_PER_MEDIAN * np.median(off)
@@ -87,12 +86,17 @@ def measure_scale(array: Ints, time_s: Floats, temperature_c: Floats, speed_mps:
     return Scale(float(factors[agreed].mean()), float(np.sqrt(variance)))
 
 
-def _shaded(array: Ints, time_s: Floats, factors: Floats) -> Mask:
-    """The frame's metres do not change with the hour, so the sun shows as hours that ask for longer ones."""
-    hour, by_hour = (time_s // _HOUR_S).astype(np.int64), np.zeros(len(factors))
-    for _ in range(_SWEEPS):
-        by_hour = _means(hour, factors - _means(array, factors - by_hour)[1])[1]
-    return np.asarray(by_hour <= np.quantile(by_hour, _COOL_SHARE) + _SUNLIT_C * _RISE_PER_C)
+def _shaded(array: Ints, time_s: Floats, temperature_c: Floats, factors: Floats) -> Mask:
+    """A frame's metres do not change with the hour, so the sun shows as warm hours that ask for more.
+
+    Hours are chosen by their readings. Choosing by their factors would pick out the errors in their speeds.
+    """
+    hour_c = _means((time_s // _HOUR_S).astype(np.int64), temperature_c)[1]
+    night: Mask = hour_c <= np.quantile(hour_c, _NIGHT_SHARE)
+    # Each thermometer is compared with itself, since the hours may not have the same ones.
+    contrast = night - _means(array, night.astype(float))[1]
+    sunlit = -contrast @ factors > _SUNLIT_C * _RISE_PER_C * (contrast @ contrast)
+    return night | ~sunlit
 
 
 def _means(group: Ints, values: Floats) -> tuple[Floats, Floats]:

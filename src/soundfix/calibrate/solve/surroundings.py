@@ -15,8 +15,8 @@ from soundfix.model.arrays import Floats, Ints, Table
 _HEIGHT_SIGMA_M = 3.0
 _SLOPE_SIGMA = 0.08
 _NEAR_M = 30.0  # arrays nearer than this count equally
-# Spreading alone gives the square, and foliage absorbs on top of it. A tenth more makes a site 0.015% larger.
-_LATENESS_POWER = 2.15
+# Spreading alone gives the square, and foliage absorbs on top of it. A tenth more makes a site 0.012% larger.
+_LATENESS_POWER = 2.2
 _TYPICAL_SIGMA_S = 0.015  # only keeps the two lateness terms of one size
 
 

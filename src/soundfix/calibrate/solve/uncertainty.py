@@ -27,12 +27,11 @@ _TAIL_FACTOR = 1.4
 # Every fix of a site shares one draw of the bending, so its variance is widened until few sites fail.
 _BENDING_MARGIN = 2.0
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
-# path is ever short, so its scatter is lopsided. The means measured were up to about three skews.
-_SIGMAS_PER_SKEW = 1.7
+# path is ever short, so its scatter is lopsided. That skew is read twice, since either reading alone misses
+# some sites. A row is the sharpest share of the sounds, a band of range in quantiles, and the sigmas for one
+# skew, which are about half the greatest means that were measured.
+_SKEW_READINGS = ((0.6, (0.0, 0.67), 5.0), (0.3, (0.67, 1.0), 1.7))
 _MOST_DELAY_SIGMA = 5e-3  # covers delays of 1% of the travel time
-# The skew is read from these shares of the times: the sharper sounds', and the farther of those, in which
-# such a delay stands out most from the onset's own noise.
-_SHARP_SHARE, _FAR_SHARE = 0.3, 0.33
 _MAX_LEVERAGE = 0.6  # beyond it a time has set its own sound, and its residual says little
 _MIN_SKEW_TIMES = 200
 # Air that is steadily warmer on one side looks like a bent site. The speed is taken to differ across the
@@ -69,7 +68,7 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
     clocks = system.blocks.clock_covariance().diagonal(axis1=1, axis2=2) * growth[fitted.clocks["pose"], None]
     air_alone = system.stitch.sigmas_alone()[rows[2] - len(samples)]
     hidden = _HIDDEN_SHARE * _unevenness(fitted.air, heard_air)
-    delay = np.clip(_SIGMAS_PER_SKEW * skew(fitted, system.outcome()[1]), 0, _MOST_DELAY_SIGMA)
+    delay = _delay_sigma(fitted, system.outcome()[1])
     bending_m2 = _BENDING_MARGIN * shared[:, :2] @ shared[:, :2].mT / samples.shape[1]
     return Uncertainty(
         position_sigma_m=np.sqrt(own[:, :2].mean(axis=1)),
@@ -87,8 +86,8 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
     )
 
 
-def skew(fitted: Problem, residuals: Table) -> float:
-    """Return how much farther the latest tenth of the times lies than the earliest, over the travel time."""
+def _delay_sigma(fitted: Problem, residuals: Table) -> float:
+    """Return the error of scale that the lopsidedness of the times suggests."""
     free = residuals["leverage"][:, 2] < _MAX_LEVERAGE
     rows = np.flatnonzero(free & ~np.isnan(residuals["time_s"]))
     if len(rows) < _MIN_SKEW_TIMES:
@@ -97,13 +96,20 @@ def skew(fitted: Problem, residuals: Table) -> float:
     sound, pose = heard["sound"], fitted.clocks["pose"][heard["clock"]]
     range_m = np.linalg.norm(fitted.sounds["position_m"][sound] - fitted.poses["position_m"][pose], axis=1)
     blur_s = np.bincount(sound, heard["time_sigma_s"])[sound] / np.bincount(sound)[sound]
-    used = blur_s <= np.quantile(blur_s, _SHARP_SHARE)
-    used &= range_m >= np.quantile(range_m[used], 1 - _FAR_SHARE)
     delay_s = -residuals["time_s"] / np.sqrt(1 - residuals["leverage"][:, 2])
-    early_s, usual_s, late_s = np.quantile(delay_s[used], [0.1, 0.5, 0.9])
-    chance_s = (late_s - early_s) / np.sqrt(used.sum())  # the standard error
-    excess_s = late_s + early_s - 2 * usual_s - chance_s
-    return float(excess_s * fitted.air["speed_mps"].mean() / range_m[used].mean())
+    travel_s, sigma = range_m / fitted.air["speed_mps"].mean(), 0.0
+    for sharp_share, band, sigmas_per_skew in _SKEW_READINGS:
+        used = blur_s <= np.quantile(blur_s, sharp_share)
+        nearest_m, farthest_m = np.quantile(range_m[used], band)
+        used &= (nearest_m <= range_m) & (range_m <= farthest_m)
+        sigma = max(sigma, sigmas_per_skew * _skew_s(delay_s[used]) / float(travel_s[used].mean()))
+    return min(sigma, _MOST_DELAY_SIGMA)
+
+
+def _skew_s(delay_s: Floats) -> float:
+    """Return how much farther the latest tenth lies than the earliest, less the standard error of that."""
+    early_s, usual_s, late_s = np.quantile(delay_s, [0.1, 0.5, 0.9])
+    return float(late_s + early_s - 2 * usual_s - (late_s - early_s) / np.sqrt(len(delay_s)))
 
 
 def settle(system: System) -> None:

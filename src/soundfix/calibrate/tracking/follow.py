@@ -48,6 +48,9 @@ _SHARED_KEPT = 0.6
 # The air takes a random walk, in (m/s)² a second, that lets it follow a front within a minute or two.
 _AIR_WALK = (4e-4, 1e-3, 1e-3)
 _MAX_AIR_VARIANCE = (6.0**2, 3.0**2, 3.0**2)
+# A steady wind delays sound as a slope across the clocks does, and where sounds are few the two would run off
+# together. Real winds come back, so an estimate that no sound renews fades over this time.
+_WIND_MEMORY_S = 900.0
 _GUST_MEMORY = 0.995  # for each sound
 # The locator's air is up to an epoch old. What the estimate usually moves in that time is its error too.
 _SWING_S, _SWING_MEMORY_S = 30.0, 120.0
@@ -245,6 +248,8 @@ def _update_clock(
 def _age_air(air: Table, time_s: float) -> None:
     passed_s = max(time_s - air["air_time_s"], 0.0)
     air["air_time_s"] += passed_s
+    for axis in range(2):
+        air["wind_mps"][axis] *= math.exp(-passed_s / _WIND_MEMORY_S)
     for a in range(3):
         air["variance"][a] = min(air["variance"][a] + _AIR_WALK[a] * passed_s, _MAX_AIR_VARIANCE[a])
         lately = 1 - math.exp(-passed_s / _SWING_MEMORY_S)
