@@ -19,8 +19,8 @@ _RISE_PER_C = 1 / (2 * 288.0)  # the relative rise in speed for each degree, at 
 # One thermometer's error, until there are enough to tell, and how many thermometers that guess is worth.
 _THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
 # Sound instruments in one air differ by no more than this. The rest of their spread is heat from outside,
-# which only ever adds, and so is taken to have a mean of its own size.
-_INSTRUMENT_SIGMA_C = 1.0
+# which only ever adds, so its mean is taken to have a sigma of this many times its spread.
+_INSTRUMENT_SIGMA_C, _HEAT_PER_SPREAD = 1.25, 1.4
 _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
 # This much warmth in every thermometer, by day and by night, lies on an ellipse's edge, as does a delay of
 # 0.35% of every travel time. Three quarters of either leaves room for a fix's own error.
@@ -81,7 +81,7 @@ def measure_scale(array: Ints, time_s: Floats, temperature_c: Floats, speed_mps:
     prior = _PRIOR_THERMOMETERS * (_THERMOMETER_SIGMA_C * _RISE_PER_C) ** 2
     spread = np.sqrt((prior + len(off) * seen**2) / (_PRIOR_THERMOMETERS + len(off)))
     agreed = off <= _OUTLIER_SIGMAS * spread
-    heated = max(seen**2 - (_INSTRUMENT_SIGMA_C * _RISE_PER_C) ** 2, 0.0)
+    heated = _HEAT_PER_SPREAD**2 * max(seen**2 - (_INSTRUMENT_SIGMA_C * _RISE_PER_C) ** 2, 0.0)
     variance = spread**2 / agreed.sum() + heated + (_SHARED_SIGMA_C * _RISE_PER_C) ** 2
     return Scale(float(factors[agreed].mean()), float(np.sqrt(variance)))
 

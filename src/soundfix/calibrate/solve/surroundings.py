@@ -1,7 +1,7 @@
 """What is assumed of a sound beside its own measurements: where the ground is, and how faint it was.
 
 A detector notices a faint onset late. Left out, that delay passes for distance, and makes a site 0.2 to 0.3%
-too large. It is taken to grow as the intensity falls, with a power of range over the sound's reach.
+too large. It is taken to grow as the intensity falls, with the square of range over the sound's reach.
 One term is the same for all sounds, and one is in proportion to how blurred the sound's onset is.
 """
 
@@ -15,8 +15,6 @@ from soundfix.model.arrays import Floats, Ints, Table
 _HEIGHT_SIGMA_M = 3.0
 _SLOPE_SIGMA = 0.08
 _NEAR_M = 30.0  # arrays nearer than this count equally
-# Spreading alone gives the square, and foliage absorbs on top of it. A tenth more makes a site 0.012% larger.
-_LATENESS_POWER = 2.2
 _TYPICAL_SIGMA_S = 0.015  # only keeps the two lateness terms of one size
 
 
@@ -40,6 +38,6 @@ def survey(
         ground_sigma_m = np.hypot(_HEIGHT_SIGMA_M, _SLOPE_SIGMA * total(share * range_m))
         sigma_s = np.nan_to_num(observations["time_sigma_s"], posinf=0)
         blurredness = total(sigma_s) / np.maximum(total(sigma_s > 0), 1) / _TYPICAL_SIGMA_S
-        faintness[:, 0] = (range_m / reach_m[sound]) ** _LATENESS_POWER
+        faintness[:, 0] = (range_m / reach_m[sound]) ** 2
         faintness[:, 1] = faintness[:, 0] * blurredness[sound]
     return Evidence(sounds, starts, observations, node, reach_m, faintness, share, ground_sigma_m)
