@@ -8,6 +8,7 @@ cold      No hot standby: a core starts only once its node has won the leader's 
 warm      A standby's process is up and compiled, but reads no reports until it has won.
 home      A node talks to its own etcd member, and not to etcd's leader.
 stay      etcd's lead is put on n1, and left there.
+turn-US   A thread that reads history holds Python's lock for US microseconds at a time.
 patient   Lines wait for the gap between entries, as reports do.
 beside    Locating beside the durable write: see beside_the_write.py.
 two       Two live locators: see two_leaders.py.
@@ -91,6 +92,9 @@ def choose(variant):
             Quorum._find_leader = lambda quorum: asyncio.sleep(0, quorum._members[0])
         case ["stay"]:
             backing.better_place = lambda own, others: "n1" if "n1" in others else None
+        case ["turn", turn_us]:
+            shorten = service.shorten_pauses
+            service.shorten_pauses = lambda: (shorten(), sys.setswitchinterval(float(turn_us) / 1e6))
         case ["patient"]:
             put = Bundler.put
             Bundler.put = lambda *arguments, urgent=False: put(*arguments)

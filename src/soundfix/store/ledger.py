@@ -7,6 +7,7 @@ Whether a record counts is decided here and nowhere else. Invariants:
 """
 
 import copy
+import itertools
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -110,7 +111,7 @@ class Ledger:
 
     def recognise(self, draft: Table, names: Roster) -> tuple[Table, NDArray[np.uint8]]:
         """Return a draft with the site's array numbers, and `Repeats.peek` of it. Nothing changes."""
-        numbers = [self.roster.arrays.index.get(name, _UNKNOWN) for name in names.arrays.names]
+        numbers = self._numbers_of(names.arrays.names)
         table = draft.copy()
         table["array"] = np.array(numbers, np.int32)[draft["array"]]
         return table, self._repeats.peek(table)
@@ -121,7 +122,9 @@ class Ledger:
 
     def _add_reports(self, record: Reports) -> Outcome:
         table = unpack_reports(record)
-        numbers = [self._enrol(name) for name in record.arrays]
+        numbers = self._numbers_of(record.arrays)
+        if _UNKNOWN in numbers:
+            numbers = [self._enrol(name) for name in record.arrays]
         table["array"] = np.array(numbers, np.int32)[table["array"]]
         table["kind"] = np.array([self.roster.add_kind(kind) for kind in record.kinds])[table["kind"]]
         verdicts = self._repeats.note(table)
@@ -141,6 +144,9 @@ class Ledger:
         if _UNKNOWN in numbers:
             outcome.refused_arrays = frozenset(record.arrays).difference(self.roster.arrays.index)
         return outcome
+
+    def _numbers_of(self, arrays: list[str]) -> list[int]:
+        return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))
 
     def _enrol(self, name: str) -> int:
         arrays = self.roster.arrays

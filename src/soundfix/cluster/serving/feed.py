@@ -4,6 +4,7 @@ Invariant: every line is in `_lines` or in the archive, and `_lines` ends at `cu
 """
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -95,6 +96,8 @@ class FeedTail:
                 listener.lines(lines)
             if self._presence.ready:
                 self._metrics.delivery.observe(self._presence.now_s() - lines[0].location.published)
+            for status, count in Counter(line.location.status for line in lines).items():
+                self._metrics.lines.labels(status).inc(count)
             self._forget()
 
     def _remember(self, committed: list[Committed]) -> list[Line]:
@@ -111,7 +114,6 @@ class FeedTail:
                 earlier = tuple(line.location for line in archived.get(event, ()))
             line = Line(new.cursor, new.entry.json, new.location, earlier)
             self._lines[new.cursor] = self._newest[event] = line
-            self._metrics.lines.labels(new.location.status).inc()
             lines.append(line)
         return lines
 
