@@ -124,7 +124,8 @@ def associate(
 def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matches: Table) -> None:
     for serial in range(1, memory.desk["last_heard"] + 1):
         heard, match = at(memory.heard, serial), matches[at(memory.reports, serial)["id"]]
-        match["echo"], match["echo_hz"] = heard["echo_hz"] > heard["clutter_hz"], heard["echo_hz"]
+        match["echo"] = heard["echo_hz"] > heard["clutter_hz"]
+        match["echo_hz"] = heard["echo_hz"] / heard["stray_focus"]
     for index in range(len(serials)):
         track, sound = memory.tracks[serials[index]], sounds[index]
         sound["time_s"], sound["kind"], sound["region"] = track["source"][3], track["kind"], track["region"]

@@ -9,7 +9,7 @@ from soundfix.locate.evidence import (
     neighbours,
     place_of_array,
     shared_members,
-    verdict,
+    pass_verdict,
 )
 from soundfix.locate.fuse import fit, fold_in, remove_member, start, weigh_members
 from soundfix.locate.kernel import Record, kernel
@@ -96,38 +96,17 @@ def develop(scene: Scene, memory: Memory, draft: Record, x_m: float, y_m: float)
         serial, gain = best_report(scene, memory, draft, scene.posts[memory.desk["near"][index]])
         if serial != NOBODY:
             fold_in(scene.laws, draft, at(memory.heard, serial), gain)
-    changed = draft["count"] > seeded
-    if _spare_fledglings(scene, memory, draft):
-        changed = True
-        if draft["count"] < 3:
-            return 0.0
-    if changed:
+    if draft["count"] > seeded:
         _prune(scene, memory, draft)
         agreed = agreement(scene, memory, draft)
     weakest = weigh_members(scene, memory, draft)
-    if draft["count"] > 2 and not draft["gains"][weakest] >= options["join_odds"]:
+    if draft["count"] > 2 and not draft["gains"][weakest] >= options["x_weakest"]:
         return 0.0
-    draft["odds"] = verdict(scene, memory, draft, agreed)
+    pass_verdict(scene, memory, draft, agreed)
     price = _price(scene, memory, draft)
-    return float(min(draft["odds"] - options["birth_odds"], draft["odds"] - price if price else math.inf))
-
-
-@kernel
-def _spare_fledglings(scene: Scene, memory: Memory, draft: Record) -> bool:
-    """Give up any report whose loss would retract a new track of three. Return whether there was one.
-
-    Its other two are likely to be a real sound, which would then be published twice.
-    """
-    before = draft["count"]
-    for k in range(before - 1, -1, -1):
-        serial = at(memory.heard, draft["members"][k])["track"]
-        owner = at(memory.tracks, serial)
-        new = (
-            owner["number"] != NOBODY and memory.desk["now_s"] < owner["born_s"] + scene.options["reprieve_s"]
-        )
-        if serial != NOBODY and new and owner["count"] == 3 and shared_members(memory, draft, serial) == 1:
-            remove_member(draft, k)
-    return bool(draft["count"] < before)
+    if not draft["odds"] > options["birth_odds"]:
+        return 0.0
+    return float(draft["support"] - (price if price else options["birth_odds"]))
 
 
 @kernel
@@ -148,9 +127,10 @@ def _price(scene: Scene, memory: Memory, draft: Record) -> float:
         heard = at(memory.heard, draft["members"][k])
         if heard["track"] != NOBODY:
             owner, taken = at(memory.tracks, heard["track"]), shared_members(memory, draft, heard["track"])
-            ends = owner["count"] - taken < 3 or 2 * taken > owner["count"]
-            price += max(owner["odds"], 0.0) / taken if ends else max(heard["gain"], 0.0)
-            price += (_UPSET_MARGIN if owner["number"] != NOBODY else _STEAL_MARGIN) / taken
+            whole = max(owner["support"], 0.0) / taken
+            ends = owner["count"] - taken < 2 or 2 * taken > owner["count"]
+            price += whole if ends else min(max(heard["gain"], 0.0), whole)
+            price += (scene.options["x_upset"] if heard["shown"] else scene.options["x_steal"]) / taken
     return price
 
 
@@ -171,7 +151,7 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
         if apart_m2 > reach_m2 or abs(draft["source"][3] - other["source"][3]) > _TWIN_S:
             continue
         larger, smaller = (other, draft) if other["count"] >= draft["count"] else (draft, other)
-        if _unite(scene, memory, larger, smaller) and union["odds"] > _price(
+        if _unite(scene, memory, larger, smaller) and union["support"] + scene.options["x_merge"] > _price(
             scene, memory, union
         ) + _unowned_odds(scene, memory, draft):
             memory.drafts[1] = union
@@ -182,7 +162,7 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
 @kernel
 def _unowned_odds(scene: Scene, memory: Memory, draft: Record) -> float:
     """Return what the draft adds to the tracks that there are already."""
-    return max(draft["odds"] - _price(scene, memory, draft), 0.0)
+    return max(draft["support"] - _price(scene, memory, draft), 0.0)
 
 
 @kernel
@@ -199,5 +179,5 @@ def _unite(scene: Scene, memory: Memory, larger: Record, smaller: Record) -> boo
         return False
     _prune(scene, memory, union)
     find_witnesses(scene, memory, union)
-    union["odds"] = verdict(scene, memory, union, agreement(scene, memory, union))
+    pass_verdict(scene, memory, union, agreement(scene, memory, union))
     return bool(2 * (union["count"] - larger["count"]) >= smaller["count"])

@@ -104,21 +104,27 @@ def agreement(scene: Scene, memory: Memory, track: Record) -> float:
 
 
 @kernel
-def verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> float:
-    """Return a track's log odds, given its `agreement` and with its witnesses on the desk.
+def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> None:
+    """Set a track's log odds, given its `agreement` and with its witnesses on the desk.
 
-    An image of a known sound agrees as well as a real sound does. Only its faintness, and the many
-    arrays that do not hear it, tell the two apart.
+    An image of a known sound agrees as well as a real sound does. Only its faintness, the many arrays that
+    do not hear it, and the strays that came from there before tell the two apart.
     """
-    unheard = _silence(scene, memory, track)
-    against_image = math.log(track["sounds_hz_per_m2"] / (_images_hz_per_m2(scene, memory, track) + 1e-30))
-    against_image += unheard + _IMAGE_ODDS_PER_REPORT * track["count"]
+    unheard, likeness = _silence(scene, memory, track), 1.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
-        against_image += math.log(cue_density(scene.laws, heard, relative_range) / heard["cue_chance"])
-    against_chance = agreed + unheard
-    return min(against_chance, against_image) - math.log1p(math.exp(-abs(against_chance - against_image)))
+        likeness *= heard["stray_focus"] ** scene.options["x_imfocus"] * heard["cue_chance"] / cue_density(scene.laws, heard, relative_range)
+    images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30) / track["sounds_hz_per_m2"]
+    track["originality"] = unheard + scene.options["x_imodds"] * track["count"] - math.log(images)
+    track["support"] = agreed + unheard
+    track["odds"] = against_both(track["support"], track["originality"])
+
+
+@kernel
+def against_both(odds: float, other_odds: float) -> float:
+    """Return the log odds against either of two explanations, given those against each."""
+    return min(odds, other_odds) - math.log1p(math.exp(-abs(odds - other_odds)))
 
 
 @kernel
@@ -160,11 +166,11 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         apart_m2 = (source[0] - other["source"][0]) ** 2 + (source[1] - other["source"][1]) ** 2
         lag_s = source[3] - other["source"][3]
         time_var = 2 * covariance[3, 3] + other["covariance"][3, 3] + place_var / track["speed_mps"] ** 2
-        rate += (_CRAGS * _answers_crag(track, other) + _WALLS * _bell(lag_s, time_var)) * _disc(
+        rate += (scene.options["x_crags"] * _answers_crag(track, other) + _WALLS * _bell(lag_s, time_var)) * _disc(
             apart_m2, _REFLECTOR_M**2
         )
         straggle = _bell(lag_s - _STRAGGLE_S / 2, time_var + _STRAGGLE_S**2)
-        rate += _STRAGGLERS * straggle * _disc(apart_m2, place_var + _STRAGGLE_M**2)
+        rate += scene.options["x_strag"] * straggle * _disc(apart_m2, place_var + _STRAGGLE_M**2)
     return rate
 
 
@@ -201,11 +207,12 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     # The rate was learned among the arrays. Far outside them no silence can count against a ghost.
     rate /= min(1 + (track["nearest_m"] / (_OUTSKIRTS_CELLS * scene.laws["cell_m"])) ** 4, _MOST_REMOTENESS)
     source, covariance = track["source"], track["covariance"]
+    repeats, taken = 0.0, False
     serials, places = neighbours(scene, memory, track, _KNOWN_FOR_S, _KNOWN_FOR_S)
     for place in places:
         serial = serials[place % RECENT]
         other = at(memory.tracks, serial)
-        if other["serial"] != serial or serial == track["serial"] or other["count"] < _KNOWN_REPORTS:
+        if other["serial"] != serial or serial == track["serial"]:
             continue
         x_m, y_m = source[0] - other["source"][0], source[1] - other["source"][1]
         xx = covariance[0, 0] + other["covariance"][0, 0] + _SPOT_VAR_M2
@@ -216,14 +223,19 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         density = (1 + q / 4) ** -3 / (2 * math.pi * math.sqrt(determinant))
         gap_s = source[3] - other["source"][3]
         # A sound at nearly the same moment is this one itself, or its stragglers.
-        rate += repeat_hz(gap_s) * density * gap_s**2 / (gap_s**2 + _STRAGGLE_S**2)
-    return float(rate)
+        distinct = gap_s**2 / (gap_s**2 + _STRAGGLE_S**2)
+        if other["count"] >= _KNOWN_REPORTS:
+            repeats += repeat_hz(gap_s) * density * distinct
+            rate += scene.options["x_broad"] * distinct * _disc(x_m**2 + y_m**2, 30.0**2) / _KNOWN_FOR_S
+        if abs(gap_s) < 0.15 and q < scene.options["x_core"] and other["number"] != NOBODY:
+            taken |= 2 * shared_members(memory, track, serial) <= other["count"]
+    return float(rate if taken else rate + repeats)
 
 
 @kernel
 def _silence(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the log of the chance that no other witness on the desk has delivered a report by now."""
-    usual, faint = 1.0, 1.0
+    usual, faint, blur_s = 1.0, 1.0, math.sqrt(track["onset_var"])
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         range_m, arrival_s = arrival(track, post)
@@ -235,7 +247,10 @@ def _silence(scene: Scene, memory: Memory, track: Record) -> float:
             continue
         if place_of_array(memory, track, post["array"]) < track["count"]:
             continue
-        if len(heard_between(listener, arrival_s - _DEAD_TIME_S, arrival_s)):
+        if scene.options["x_dead"]:
+            if len(heard_between(listener, arrival_s - listener["dead_s"] - blur_s, arrival_s + blur_s * scene.options["x_a"])):
+                due *= scene.options["x_busy"]
+        elif len(heard_between(listener, arrival_s - _DEAD_TIME_S, arrival_s)):
             due *= _BUSY_WEIGHT
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
         usual *= 1 - due * min(detection(scene.laws, relative_range), _MOST_DETECTION)

@@ -18,6 +18,7 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
+from soundfix.locate.strays import count_strays, stray_focus
 from soundfix.locate.tracks import set_aside
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.noise import RELIABILITY_KNOTS
@@ -27,6 +28,9 @@ from soundfix.model.report import HEARTBEAT_KIND
 _MOST_REPORTS_HZ, _LONGEST_BURST = 30.0, 200.0
 # A second report this soon is the same pulse, by another microphone or off the ground. Used, it makes twins.
 _SAME_PULSE_S = 0.02
+# An array's dead time is taken for this until it has shown a shorter one. Each report lengthens it by a
+# factor, so that one freak gap is forgotten.
+_MOST_DEAD_S, _DEAD_CREEP = 0.25, 1.002
 # Chance reports come from near the horizon too: most within this sine of it.
 _CHANCE_ELEVATION = 0.25
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
@@ -71,12 +75,24 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     memory.reports[serial & (len(memory.reports) - 1)] = report
     heard["serial"] = desk["last_heard"] = serial
     heard["track"], heard["shown"], heard["usable"] = NOBODY, False, True
+    count_strays(memory, listener, time_s)
+    heard["stray_focus"] = stray_focus(scene.options, listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
-    heard["echo_hz"] = _expected_echoes_hz(scene, memory, heard)
-    heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
+    heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
+    heard["repeat_hz"] = scene.options["x_unseen"] * _expected_repeats_hz(memory, heard)
+    _learn_dead_time(listener, time_s)
     note_heard(listener, time_s, serial)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
     return int(serial)
+
+
+@kernel
+def _learn_dead_time(listener: Record, time_s: float) -> None:
+    """Take the shortest gap between two reports lately."""
+    dead_s = min(listener["dead_s"] * _DEAD_CREEP, _MOST_DEAD_S) if listener["num_heard"] else _MOST_DEAD_S
+    for place in heard_between(listener, time_s - dead_s, time_s + dead_s):
+        dead_s = min(dead_s, abs(time_s - listener["heard_s"][place % RECENT]))
+    listener["dead_s"] = max(dead_s, _SAME_PULSE_S)
 
 
 @kernel
@@ -123,10 +139,10 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         report["reliability"] if heard["aimed"] else math.nan,
         report["level_db"],
     )
-    forerunner_hz = laws["forerunner_hz"]
-    heard["clutter_hz"] = placement["clutter_hz"] + forerunner_hz
+    stray_hz, forerunner_hz = placement["clutter_hz"] * heard["stray_focus"], laws["forerunner_hz"]
+    heard["clutter_hz"] = stray_hz + forerunner_hz
     heard["cue_chance"] = (
-        placement["clutter_hz"] * cue_density(laws, heard, math.nan)
+        stray_hz * cue_density(laws, heard, math.nan)
         + forerunner_hz * cue_density(laws, heard, _FORERUNNER_RANGE)
     ) / heard["clutter_hz"]
     _read_direction(laws, heard, report, placement)
@@ -186,4 +202,4 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
             q = 2 * (1 - east * other_east - north * other_north) / variance
             focus = bearing_odds(q, variance)
         rate_hz += repeat_hz(heard["time_s"] - listener["heard_s"][place % RECENT]) * focus
-    return _UNSEEN_SHARE * rate_hz
+    return rate_hz

@@ -22,9 +22,10 @@ RETENTION_S = 18.0
 MAX_MEMBERS = 48
 """More reports than this add nothing to a fix that the errors of the map do not swamp."""
 RECENT = 64
-MAX_PARTNERS = 40
+MAX_PARTNERS = 48
 MAX_STARTS = 4
 DELAY_BINS = 640
+BEARING_BINS = 64
 REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded")
 """The causes for which a report is turned away. Each is counted."""
 
@@ -54,6 +55,7 @@ HEARD = np.dtype(
         ("clutter_hz", "f4"),
         ("echo_hz", "f4"),  # the rate of echoes of known sounds at this moment
         ("repeat_hz", "f4"),  # the rate of unknown sounds from where its last reports pointed
+        ("stray_focus", "f4"),  # a factor on the array's clutter and echoes, for its bearing
         ("direction_chance", "f4"),  # the density of a chance report's direction, per square radian
         ("cues", "f4", 2),  # reliability and level, which both fall with range; NaN if absent
         ("cue_chance", "f4"),  # their density for a chance report
@@ -77,7 +79,9 @@ TRACK = np.dtype(
         ("number", "i8"),  # its name in proposals; NOBODY until it is published
         ("born_s", "f8"),
         ("fading_s", "f8"),  # from when a report may be its last of any weight
-        ("odds", "f8"),
+        ("support", "f8"),  # log odds against chance reports
+        ("originality", "f8"),  # log odds against an image of a known sound
+        ("odds", "f8"),  # against both
         ("source", "f8", 4),  # x, y, z and time
         ("covariance", "f8", (4, 4)),
         ("fitted_at", "f8", 2),  # where it was last linearised
@@ -102,6 +106,7 @@ TRACK = np.dtype(
         ("placement", "i4"),  # the nearest member's
         ("family", "i4"),
         ("kind", "i4"),
+        ("located", "?"),  # its number has been published with a fix
         ("members", "i8", MAX_MEMBERS),
         ("gains", "f4", MAX_MEMBERS),
     ],
@@ -117,6 +122,10 @@ LISTENER = np.dtype(
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
         ("clock_sigma_s", "f8"),
+        ("dead_s", "f8"),  # how long it is deaf after a report
+        ("settled_s", "f8"),  # its reports up to this time are counted in the next two
+        ("num_strays", "f4"),
+        ("strays", "f4", BEARING_BINS),
         ("num_heard", "i8"),
         ("num_expected", "i8"),
         ("heard_s", "f8", RECENT),
@@ -170,6 +179,8 @@ DESK = np.dtype(
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_distance_m", "f8", MAX_PARTNERS),
+        ("losers", "i8", 2 * MAX_MEMBERS),
+        ("num_losers", "i8"),
         ("start_merit", "f8", MAX_STARTS),
         ("start_at", "f8", (MAX_STARTS, 2)),
         ("start_partners", "i8", (MAX_STARTS, 2)),
@@ -212,7 +223,7 @@ def empty_memory(streaming: bool) -> Memory:
         reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
         heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
         tracks=np.zeros(1, TRACK),
-        drafts=np.zeros(2, TRACK),
+        drafts=np.zeros(4, TRACK),
         listeners=_new_listeners(1),
         degraded=np.zeros(0, np.bool_),
         deadlines=np.zeros(1, DEADLINE),
@@ -243,7 +254,7 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
 
 def _new_listeners(count: int) -> Table:
     listeners = np.zeros(count, LISTENER)
-    listeners["reachable"] = True
+    listeners["reachable"], listeners["settled_s"] = True, -np.inf
     return listeners
 
 

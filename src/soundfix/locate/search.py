@@ -18,6 +18,7 @@ from soundfix.locate.memory import (
     at,
     heard_between,
 )
+from soundfix.locate.merit import weigh_start
 from soundfix.locate.scene import REACH, Scene, find_near
 from soundfix.locate.starts import (
     can_share_sound,
@@ -51,7 +52,7 @@ def search(scene: Scene, memory: Memory, new: Record) -> bool:
     best_surplus, best["count"] = 0.0, 0
     for k in range(MAX_STARTS):
         first, second = desk["start_partners"][k, 0], desk["start_partners"][k, 1]
-        if not desk["start_merit"][k] > _LEAST_MERIT_SHARE * desk["start_merit"][0]:
+        if not desk["start_merit"][k] > max(scene.options["x_share"] * desk["start_merit"][0], scene.options["x_least"]):
             break
         if _holds(best, first) and _holds(best, second):
             continue
@@ -82,7 +83,7 @@ def _begin(draft: Record, new: Record, first: int, second: int) -> None:
 
 @kernel
 def _is_open(scene: Scene, memory: Memory, heard: Record) -> bool:
-    if heard["track"] == NOBODY or heard["gain"] < scene.options["firm_odds"]:
+    if heard["track"] == NOBODY or heard["gain"] < scene.options["x_open"]:
         return True
     return bool(at(memory.tracks, heard["track"])["count"] <= YOUNG)
 
@@ -121,6 +122,8 @@ def _may_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
 def _add_partner(desk: Record, count: int, serial: int, apart_m: float, agrees: bool) -> int:
     """Add a partner in order of distance. If there is no room, the farthest is dropped."""
     partners, distances, agreements = desk["partners"], desk["partner_distance_m"], desk["partner_agrees"]
+    if not agrees and count >= _NEAR_PARTNERS and distances[_NEAR_PARTNERS - 1] < apart_m:
+        return count
     place = count
     while place > 0 and distances[place - 1] > apart_m:
         partners[place], distances[place] = partners[place - 1], distances[place - 1]
@@ -158,38 +161,17 @@ def _try_triple(
     aimed = int(new["aimed"]) + int(first["aimed"]) + int(second["aimed"])
     if agreeing == 3 and aimed == 3:
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
-        _keep_start(memory.desk, _merit(laws, new, first, second, x_m, y_m, var_m2), first, second, x_m, y_m)
+        merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
+        _keep_start(memory.desk, merit, first, second, x_m, y_m)
     elif agreeing > 0:
         for root in (1.0, -1.0):
             x_m, y_m = cross_times(new, first, second, speed_mps, root)
-            merit = 0.0 if math.isnan(x_m) else _merit(laws, new, first, second, x_m, y_m, var_m2)
+            if math.isnan(x_m):
+                continue
+            merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
             if merit > 0 and aimed < 2:
                 merit *= _backing(memory, new, num_partners, x_m, y_m, var_m2, speed_mps)
             _keep_start(memory.desk, merit, first, second, x_m, y_m)
-
-
-@kernel
-def _merit(laws: Record, a: Record, b: Record, c: Record, x_m: float, y_m: float, var_m2: float) -> float:
-    """Return rough odds for three reports coming from a point; zero if two of them point elsewhere."""
-    merit, astray = 1.0, 0
-    for heard in (a, b, c):
-        east_m, north_m = x_m - heard["x_m"], y_m - heard["y_m"]
-        range_m = math.sqrt(east_m**2 + north_m**2 + 1.0)
-        relative_range = range_m / laws["typical_half_range_m"]
-        if relative_range > REACH:
-            return 0.0
-        merit *= detection(laws, relative_range) / (heard["clutter_hz"] + heard["echo_hz"])
-        # Nearer arrays would have spoken first, and a track that holds the report would have to lose it.
-        merit /= (1 + 4 * relative_range**2) * (1.0 if heard["track"] == NOBODY else 3.0)
-        if heard["aimed"]:
-            east, north = heard["east"], heard["north"]
-            variance = heard["bearing_var"] + var_m2 / range_m**2
-            q = 2 * (1 - (east * east_m + north * north_m) / range_m) / variance
-            astray += q > _START_GATE
-            if astray == 2:
-                return 0.0
-            merit *= WILD_DIRECTION_SHARE + bearing_odds(q, variance)
-    return merit
 
 
 @kernel

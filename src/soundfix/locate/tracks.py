@@ -14,8 +14,7 @@ from soundfix.locate.evidence import (
     echo_hz,
     find_witnesses,
     place_of_array,
-    shared_members,
-    verdict,
+    pass_verdict,
 )
 from soundfix.locate.fuse import fit, fold_in, has_strayed, remove_member, start_among, weigh_members
 from soundfix.locate.kernel import Record, kernel
@@ -33,6 +32,7 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.publish import can_be_located, deserves_revision, has_moved, propose, withdraw
 from soundfix.locate.scene import Scene
+from soundfix.locate.split import split
 
 # Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
 _FIRST_CHECK_S = 0.12
@@ -47,7 +47,21 @@ _CERTAIN_ODDS = 60.0
 
 
 @kernel
-def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
+def adopt(scene: Scene, memory: Memory, first: int, stop: int) -> None:
+    """Make tracks of these drafts."""
+    desk = memory.desk
+    desk["num_losers"] = 0
+    for index in range(first, stop):
+        _adopt(scene, memory, memory.drafts[index])
+    # What is left of an unnamed owner may be published only now, when the line that frees it is out.
+    for k in range(desk["num_losers"]):
+        loser = at(memory.tracks, desk["losers"][k])
+        if loser["serial"] != NOBODY and loser["number"] == NOBODY:
+            _review(scene, memory, loser, False, scene.options["birth_odds"])
+
+
+@kernel
+def _adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     """Make a draft a track, taking its members from any tracks that hold them."""
     desk = memory.desk
     serial = desk["last_track"] + 1
@@ -61,9 +75,12 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
         owner = at(memory.heard, draft["members"][k])["track"]
         if owner != NOBODY:
             number = _take_from(scene, memory, at(memory.tracks, owner), draft, number)
+            desk["losers"][desk["num_losers"]] = owner
+            desk["num_losers"] += 1
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = desk["last_track"] = serial
     track["number"], track["born_s"], track["shown_count"] = number, desk["now_s"], 0
+    track["located"] = False
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
@@ -77,22 +94,25 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
 def _take_from(scene: Scene, memory: Memory, owner: Record, draft: Record, number: int) -> int:
     """Free the owner's reports that the draft wants, and return the number that the draft is to bear.
 
-    A draft that takes most of a published track is a better view of the same sound, and inherits its number.
+    An event is the reports that were last shown for it, so its number goes with most of those.
     """
-    taken = shared_members(memory, draft, owner["serial"])
-    if 2 * taken > owner["count"] or (taken >= 2 and owner["count"] - taken < 3):
-        if number == NOBODY and can_be_located(memory, draft):
-            number = owner["number"]
-        else:
-            withdraw(memory, owner, number)
-        _dissolve(memory, owner)
-        return number
-    shown = False
+    shown = 0
     for k in range(draft["count"]):
         heard = at(memory.heard, draft["members"][k])
         if heard["track"] == owner["serial"]:
-            shown |= _give_up(memory, owner, heard)
-    _review(scene, memory, owner, shown, -math.inf)
+            shown += _give_up(memory, owner, heard)
+    if owner["number"] == NOBODY:
+        return number
+    if 2 * shown <= owner["shown_count"] and owner["count"] >= 3 - (shown < 2):
+        _review(scene, memory, owner, shown > 0, scene.options["x_pair"])
+        return number
+    if number == NOBODY and can_be_located(memory, draft):
+        number = owner["number"]
+    else:
+        withdraw(memory, owner, number)
+    owner["number"], owner["shown_count"], owner["located"] = NOBODY, 0, False
+    for k in range(owner["count"]):
+        at(memory.heard, owner["members"][k])["shown"] = False
     return number
 
 
@@ -109,7 +129,7 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
             serial = listener["heard"][place % RECENT]
             heard = at(memory.heard, serial)
             if heard["serial"] == serial and heard["track"] != track["serial"]:
-                heard["echo_hz"] += echo_hz(scene.laws, relative_range, heard["time_s"] - due_s)
+                heard["echo_hz"] += heard["stray_focus"] * echo_hz(scene.laws, relative_range, heard["time_s"] - due_s)
 
 
 @kernel
@@ -127,14 +147,24 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
     unsettled = track["count"] <= YOUNG + 1 or track["number"] == NOBODY or has_strayed(track)
     if replaces or unsettled or deserves_revision(options, track, now_s):
         owed |= _judge(scene, memory, track)
-        _conclude(scene, memory, track, owed or deserves_revision(options, track, now_s), -math.inf)
+        revise = owed or deserves_revision(options, track, now_s)
+        if revise and not owed and options["x_early"] and split(scene, memory, track):
+            adopt(scene, memory, 2, 4)
+        else:
+            _conclude(scene, memory, track, revise, -math.inf)
 
 
 @kernel
 def _take(scene: Scene, track: Record, heard: Record, gain: float) -> None:
     heard["track"], heard["gain"] = track["serial"], gain
     fold_in(scene.laws, track, heard, gain)
+    _credit(track, gain)
+
+
+@kernel
+def _credit(track: Record, gain: float) -> None:
     track["odds"] += gain
+    track["support"] += gain
 
 
 @kernel
@@ -142,7 +172,7 @@ def _release(memory: Memory, track: Record, place: int) -> bool:
     """Free a member, and return whether it had been shown, in which case a proposal is owed."""
     heard = at(memory.heard, track["members"][place])
     shown = bool(heard["shown"])
-    track["odds"] -= track["gains"][place]
+    _credit(track, -track["gains"][place])
     heard["track"], heard["shown"] = NOBODY, False
     remove_member(track, place)
     return shown
@@ -159,11 +189,11 @@ def _review(scene: Scene, memory: Memory, track: Record, owed: bool, least_odds:
 def _conclude(scene: Scene, memory: Memory, track: Record, revise: bool, least_odds: float) -> None:
     """Dissolve a track that has just been judged, or propose it, or leave it."""
     published = track["number"] != NOBODY
-    if track["count"] >= 3:
+    if track["count"] >= 3 or track["located"]:
         viable = not published or can_be_located(memory, track)
     else:
         wanted = published or memory.degraded[track["region"]]
-        viable = track["count"] == 2 and track["shown_count"] < 3 and wanted
+        viable = track["count"] == 2 and wanted
     if not (viable and track["odds"] >= least_odds):
         withdraw(memory, track, NOBODY)
         _dissolve(memory, track)
@@ -186,7 +216,7 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> bool:
     _claim_members(memory, track)
     if not track["odds"] > _CERTAIN_ODDS:
         find_witnesses(scene, memory, track)
-        track["odds"] = verdict(scene, memory, track, agreement(scene, memory, track))
+        pass_verdict(scene, memory, track, agreement(scene, memory, track))
     return owed
 
 
@@ -201,7 +231,12 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
         _gather(scene, memory, track)
-        _review(scene, memory, track, False, options["closing_odds"])
+        owed = _judge(scene, memory, track)
+        if not owed and split(scene, memory, track):
+            adopt(scene, memory, 2, 4)
+            return
+        unproven = track["located"] and track["count"] < 3
+        _conclude(scene, memory, track, owed or has_moved(options, track), math.inf if unproven else options["closing_odds"])
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
         _review(scene, memory, track, False, -math.inf if spared else options["withdraw_odds"])
@@ -213,7 +248,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         push_deadline(memory, close_s, track["serial"])
     memory.drafts[1] = track
     if absorb_twin(scene, memory):
-        adopt(scene, memory, memory.drafts[1])
+        adopt(scene, memory, 1, 2)
 
 
 @kernel

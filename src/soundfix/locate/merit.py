@@ -1,0 +1,131 @@
+"""Rough odds on three reports being one sound, at a thirtieth of the cost of fitting and judging them.
+
+The ground is flat and the fit takes one linear step. The odds only rank starts, and err on the high side.
+"""
+
+import math
+from typing import NamedTuple
+
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.measure import WILD_DIRECTION_SHARE, bearing_odds, cue_density, detection
+from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.scene import REACH, Scene
+
+Triple = tuple[Record, Record, Record]
+
+# A direction that is out by more squared sigmas than this does not support a start.
+_START_GATE = 16.0
+# What hills, paths and the air add to the error of a range, at the least.
+_ROUGH_M = 3.0
+# Keeps the step finite when the reports leave a direction free.
+_DAMPING_M = 300.0
+
+
+class _Sight(NamedTuple):
+    """A point as one report sees it. All errors are lengths."""
+
+    x: float  # this and the next are the unit vector toward the point
+    y: float
+    range_m: float
+    made_m: float  # when the sound was made there, times its speed
+    across_m: float  # how far the report's ray passes to the left
+    across_var: float
+    weight: float  # the robust precision of that
+
+
+@kernel
+def weigh_start(scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float) -> tuple[float, float, float]:
+    """Return the odds on a sound near a point, net of what its reports are worth to tracks, and a better point."""
+    laws, region = scene.laws, scene.regions[triple[0]["region"]]
+    family, speed_mps = _likeliest_family(laws, triple), region["speed_mps"]
+    var_m2 = (laws["onset_sigma_s"][family] * speed_mps) ** 2 + _ROUGH_M**2
+    for heard in triple:
+        var_m2 += (heard["clock_var"] * speed_mps**2 + heard["position_var"]) / 3
+    sights = (
+        _look(triple[0], region, triple[0]["time_s"], x_m, y_m, var_m2),
+        _look(triple[1], region, triple[0]["time_s"], x_m, y_m, var_m2),
+        _look(triple[2], region, triple[0]["time_s"], x_m, y_m, var_m2),
+    )
+    astray = 0
+    for sight in sights:
+        astray += sight.across_m**2 > _START_GATE * sight.across_var
+        if sight.range_m > REACH * laws["typical_half_range_m"]:
+            return 0.0, x_m, y_m
+    if astray >= 2:
+        return 0.0, x_m, y_m
+    east_m, north_m, area_m2, misfit = _step(sights, var_m2)
+    merit = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family] * area_m2
+    merit *= speed_mps**2 / (math.tau * math.sqrt(3) * var_m2) / (1 + misfit / 4) ** 3
+    for k in range(3):
+        heard, sight = triple[k], sights[k]
+        relative_range = sight.range_m / (laws["half_range_m"][family] * heard["range_scale"])
+        merit *= detection(laws, relative_range) / (heard["clutter_hz"] + heard["echo_hz"])
+        merit *= cue_density(laws, heard, relative_range) / heard["cue_chance"]
+        merit *= laws["label_odds"][family] if heard["family"] == family else laws["wrong_label_share"]
+        # Nearer arrays would have spoken first.
+        merit /= 1 + 4 * relative_range**2
+        if heard["aimed"]:
+            q = (sight.across_m + sight.y * east_m - sight.x * north_m) ** 2 / sight.across_var
+            merit *= WILD_DIRECTION_SHARE + bearing_odds(q, sight.across_var / sight.range_m**2)
+    return merit * math.exp(-_worth(memory, triple)), x_m + east_m, y_m + north_m
+
+
+@kernel
+def _likeliest_family(laws: Record, triple: Triple) -> int:
+    """Return the commonest label; of three different ones, that with the most blurred onsets."""
+    a, b, c = triple[0]["family"], triple[1]["family"], triple[2]["family"]
+    if a in (b, c) or b == c:
+        return int(b if b == c else a)
+    sigma_s = laws["onset_sigma_s"]
+    a = a if sigma_s[a] > sigma_s[b] else b
+    return int(a if sigma_s[a] > sigma_s[c] else c)
+
+
+@kernel
+def _look(heard: Record, region: Record, since_s: float, x_m: float, y_m: float, var_m2: float) -> _Sight:
+    east_m, north_m = x_m - heard["x_m"], y_m - heard["y_m"]
+    range_m = math.sqrt(east_m**2 + north_m**2 + 1.0)
+    x, y, wind = east_m / range_m, north_m / range_m, region["wind_mps"]
+    headwind = (wind[0] * x + wind[1] * y) / region["speed_mps"]
+    made_m = region["speed_mps"] * (heard["time_s"] - since_s) - range_m * (1 + headwind)
+    if not heard["aimed"]:
+        return _Sight(x, y, range_m, made_m, 0.0, 1.0, 0.0)
+    # The chord, so that a ray that points away does not look like one that points here.
+    chord = math.sqrt(max(2 * (1 - heard["east"] * x - heard["north"] * y), 0.0))
+    across_m = math.copysign(chord * range_m, heard["north"] * x - heard["east"] * y)
+    across_var = heard["bearing_var"] * range_m**2 + var_m2
+    return _Sight(x, y, range_m, made_m, across_m, across_var, 5 / (4 * across_var + across_m**2))
+
+
+@kernel
+def _step(sights: tuple[_Sight, _Sight, _Sight], var_m2: float) -> tuple[float, float, float, float]:
+    """Return the step east and north, the area of the fit, and the squared sigmas left in the times."""
+    a, b, c = sights
+    mean_x, mean_y, mean_m = (a.x + b.x + c.x) / 3, (a.y + b.y + c.y) / 3, (a.made_m + b.made_m + c.made_m) / 3
+    xx, xy, yy, x_sum, y_sum = 1 / _DAMPING_M**2, 0.0, 1 / _DAMPING_M**2, 0.0, 0.0
+    for sight in sights:
+        x, y, late_m, weight = sight.x - mean_x, sight.y - mean_y, sight.made_m - mean_m, sight.weight
+        xx += x * x / var_m2 + weight * sight.y**2
+        xy += x * y / var_m2 - weight * sight.x * sight.y
+        yy += y * y / var_m2 + weight * sight.x**2
+        x_sum += x * late_m / var_m2 - weight * sight.y * sight.across_m
+        y_sum += y * late_m / var_m2 + weight * sight.x * sight.across_m
+    determinant = xx * yy - xy * xy
+    east_m, north_m = (yy * x_sum - xy * y_sum) / determinant, (xx * y_sum - xy * x_sum) / determinant
+    misfit = 0.0
+    for sight in sights:
+        misfit += (sight.made_m - mean_m - (sight.x - mean_x) * east_m - (sight.y - mean_y) * north_m) ** 2
+    return east_m, north_m, math.tau / math.sqrt(determinant), misfit / var_m2
+
+
+@kernel
+def _worth(memory: Memory, triple: Triple) -> float:
+    """Return about the log odds that tracks would lose with these reports."""
+    worth = 0.0
+    for heard in triple:
+        if heard["track"] != NOBODY:
+            taken = 0
+            for other in triple:
+                taken += other["track"] == heard["track"]
+            worth += max(min(heard["gain"], at(memory.tracks, heard["track"])["support"] / taken), 0.0)
+    return worth

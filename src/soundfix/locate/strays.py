@@ -1,0 +1,52 @@
+"""Where each array's stray reports come from: those that ended in no sound.
+
+Crags and creaking trees stay where they are, so a report that points at one is more likely to be another
+stray, and a report that points elsewhere is less. Bearings are in the array's own frame, which no
+calibration changes. After a move or a turn the old ones fade.
+"""
+
+import math
+
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.memory import BEARING_BINS, NOBODY, RECENT, Memory, at, heard_between
+
+# By this age a report has found its sound, if it has one.
+_SETTLED_S = 5.0
+# Each stray takes this share of the weight from those before it, so a few hundred are remembered.
+_FADE = 0.005
+
+
+@kernel
+def own_bearing(report: Record) -> float:
+    """Return a report's bearing in bins, from 0 up to BEARING_BINS."""
+    return (math.atan2(report["doa"][1], report["doa"][0]) / math.tau + 0.5) * BEARING_BINS
+
+
+@kernel
+def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
+    """Learn from the array's reports that have settled since this was last called for it."""
+    strays = listener["strays"]
+    for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
+        serial = listener["heard"][place % RECENT]
+        heard = at(memory.heard, serial)
+        if heard["serial"] != serial or heard["track"] != NOBODY or not (heard["aimed"] and heard["usable"]):
+            continue
+        for index in range(BEARING_BINS):
+            strays[index] *= 1 - _FADE
+        listener["num_strays"] = listener["num_strays"] * (1 - _FADE) + 1
+        bearing = own_bearing(at(memory.reports, serial))
+        below = int(bearing)
+        strays[below % BEARING_BINS] += below + 1 - bearing
+        strays[(below + 1) % BEARING_BINS] += bearing - below
+    listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+
+
+@kernel
+def stray_focus(options: Record, listener: Record, report: Record) -> float:
+    """Return how much more often strays come from an aimed report's bearing than from the average one."""
+    strays, bearing = listener["strays"], own_bearing(report)
+    below = int(bearing)
+    near = (below + 1 - bearing) * strays[below % BEARING_BINS]
+    near += (bearing - below) * strays[(below + 1) % BEARING_BINS]
+    even = options["x_prior"] + options["x_even"] * listener["num_strays"]
+    return float((near * BEARING_BINS + even) / (listener["num_strays"] + even))
