@@ -7,9 +7,9 @@ from soundfix.locate.evidence import (
     count_aimed,
     find_witnesses,
     neighbours,
+    pass_verdict,
     place_of_array,
     shared_members,
-    pass_verdict,
 )
 from soundfix.locate.fuse import fit, fold_in, remove_member, start, weigh_members
 from soundfix.locate.kernel import Record, kernel
@@ -26,8 +26,12 @@ WIDEST_WINDOW_S = 5.0
 _HOPE, _HOPE_PER_BLIND = 1.0, 4.0
 # Two tracks would otherwise trade a report back and forth.
 _STEAL_MARGIN = 1.0
-# Taking reports from a published track costs a line on the feed, so it needs a clearer gain.
+# Taking reports that a track has shown costs a line on the feed, so it needs a clearer gain.
 _UPSET_MARGIN = 3.0
+# Two good reports carry a third with a gain down to this, which is usually a true one with a wild direction.
+_LEAST_THIRD = -1.0
+# Two sounds at one place and time are rarer than the rate of sounds suggests, by about these log odds.
+_UNION_FAVOUR = 1.0
 # Two views of one sound, each from a few reports of which one is wrong, lie within this of each other.
 _TWIN_M, _TWIN_S, _TWIN_SIGMAS = 100.0, 0.3, 3
 # A report is considered this far from its predicted time, which leaves room for late onsets.
@@ -100,7 +104,7 @@ def develop(scene: Scene, memory: Memory, draft: Record, x_m: float, y_m: float)
         _prune(scene, memory, draft)
         agreed = agreement(scene, memory, draft)
     weakest = weigh_members(scene, memory, draft)
-    if draft["count"] > 2 and not draft["gains"][weakest] >= options["x_weakest"]:
+    if draft["count"] > 2 and not draft["gains"][weakest] >= _LEAST_THIRD:
         return 0.0
     pass_verdict(scene, memory, draft, agreed)
     price = _price(scene, memory, draft)
@@ -130,7 +134,7 @@ def _price(scene: Scene, memory: Memory, draft: Record) -> float:
             whole = max(owner["support"], 0.0) / taken
             ends = owner["count"] - taken < 2 or 2 * taken > owner["count"]
             price += whole if ends else min(max(heard["gain"], 0.0), whole)
-            price += (scene.options["x_upset"] if heard["shown"] else scene.options["x_steal"]) / taken
+            price += (_UPSET_MARGIN if heard["shown"] else _STEAL_MARGIN) / taken
     return price
 
 
@@ -150,34 +154,63 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
         ) ** 2
         if apart_m2 > reach_m2 or abs(draft["source"][3] - other["source"][3]) > _TWIN_S:
             continue
-        larger, smaller = (other, draft) if other["count"] >= draft["count"] else (draft, other)
-        if _unite(scene, memory, larger, smaller) and union["support"] + scene.options["x_merge"] > _price(
-            scene, memory, union
-        ) + _unowned_odds(scene, memory, draft):
-            memory.drafts[1] = union
-            return True
+        if 2 * _clashes(memory, draft, other) > min(draft["count"], other["count"]):
+            continue
+        # Either may be the truer view, and a robust fit does not stray far from where it starts.
+        for base, rest in ((draft, other), (other, draft)):
+            if _unite(scene, memory, base, rest) and _surplus(scene, memory, union) + _UNION_FAVOUR > max(
+                _surplus(scene, memory, draft), 0.0
+            ):
+                memory.drafts[1] = union
+                return True
     return False
 
 
 @kernel
-def _unowned_odds(scene: Scene, memory: Memory, draft: Record) -> float:
+def _surplus(scene: Scene, memory: Memory, draft: Record) -> float:
     """Return what the draft adds to the tracks that there are already."""
-    return max(draft["support"] - _price(scene, memory, draft), 0.0)
+    return float(draft["support"] - _price(scene, memory, draft))
 
 
 @kernel
-def _unite(scene: Scene, memory: Memory, larger: Record, smaller: Record) -> bool:
-    """Make the first draft from both, and judge it. Return False if their arrays show two sounds."""
+def _clashes(memory: Memory, track: Record, other: Record) -> int:
+    """Return how many arrays gave one report to each, which shows two sounds."""
+    clashes = 0
+    for k in range(track["count"]):
+        place = place_of_array(memory, other, at(memory.heard, track["members"][k])["array"])
+        clashes += place < other["count"] and other["members"][place] != track["members"][k]
+    return clashes
+
+
+@kernel
+def _unite(scene: Scene, memory: Memory, base: Record, rest: Record) -> bool:
+    """Make the first draft from both, and judge it. Return whether it keeps most of each."""
     union = memory.drafts[0]
-    memory.drafts[0] = larger
+    memory.drafts[0] = base
     union["serial"] = NOBODY
-    for k in range(smaller["count"]):
-        heard = at(memory.heard, smaller["members"][k])
+    for k in range(rest["count"]):
+        heard = at(memory.heard, rest["members"][k])
         if union["count"] < MAX_MEMBERS and place_of_array(memory, union, heard["array"]) == union["count"]:
             fold_in(scene.laws, union, heard, 0.0)
-    if 2 * (union["count"] - larger["count"]) < smaller["count"]:
-        return False
     _prune(scene, memory, union)
+    if 2 * _common(union, base) < base["count"] or 2 * _common(union, rest) < rest["count"]:
+        return False
     find_witnesses(scene, memory, union)
     pass_verdict(scene, memory, union, agreement(scene, memory, union))
-    return bool(2 * (union["count"] - larger["count"]) >= smaller["count"])
+    return True
+
+
+@kernel
+def _common(track: Record, other: Record) -> int:
+    common = 0
+    for k in range(other["count"]):
+        common += holds(track, other["members"][k])
+    return common
+
+
+@kernel
+def holds(track: Record, serial: int) -> bool:
+    found = False
+    for k in range(track["count"]):
+        found |= track["members"][k] == serial
+    return found

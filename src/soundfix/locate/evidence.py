@@ -17,10 +17,8 @@ LAST_HEARD = 1.8
 """Nearly every array that reports a sound is within this many half ranges."""
 # Where arrays are few, as at the edge of a site, those farther off are asked too, up to this many.
 _WITNESSES = 60
-# An array reports nothing for about this long after a report.
-_DEAD_TIME_S = 0.25
-# A busy array's silence counts for this share of a free one's.
-_BUSY_WEIGHT = 0.3
+# The silence of an array in its dead time counts for this share of a free one's.
+_BUSY_WEIGHT = 0.1
 # Silence is weighed for a sound that carries as usual, and for a faint one, which is this common.
 _FAINT_RANGE, _FAINT_SHARE = 0.6, 0.15
 # However near it is, an array may be down without anyone knowing yet.
@@ -31,11 +29,15 @@ _REPEATS, _REPEAT_S = 0.6, 2.0
 _OUTSKIRTS_CELLS, _MOST_REMOTENESS = 0.67, 30.0
 _KNOWN_FOR_S = 10.0
 _SPOT_VAR_M2 = 4.0**2
+# This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
+_CAMP_SHARE, _CAMP_M = 0.5, 30.0
+# A source that has just sounded, within these squared sigmas of a place, cannot sound again so soon.
+_SAME_SPOT, _SAME_MOMENT_S = 16.0, 0.15
 ECHO_WINDOW_S = 2.0
 # The images of each kind that a sound has, counting only those that several arrays report.
 _CRAGS, _WALLS, _STRAGGLERS = 0.2, 0.015, 0.1
-# An array is about a seventh as likely to report an image as a real sound in the same place.
-_IMAGE_ODDS_PER_REPORT = 2.0
+# An array is about a tenth as likely to report an image as a real sound in the same place.
+_IMAGE_ODDS_PER_REPORT = 2.3
 # Reflectors that many arrays hear lie within about this distance of a sound.
 _REFLECTOR_M = 500.0
 # A sound's late reports can agree among themselves on a place and time about this far from its own.
@@ -114,9 +116,11 @@ def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> 
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
-        likeness *= heard["stray_focus"] ** scene.options["x_imfocus"] * heard["cue_chance"] / cue_density(scene.laws, heard, relative_range)
+        likeness *= (
+            heard["stray_focus"] * heard["cue_chance"] / cue_density(scene.laws, heard, relative_range)
+        )
     images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30) / track["sounds_hz_per_m2"]
-    track["originality"] = unheard + scene.options["x_imodds"] * track["count"] - math.log(images)
+    track["originality"] = unheard + _IMAGE_ODDS_PER_REPORT * track["count"] - math.log(images)
     track["support"] = agreed + unheard
     track["odds"] = against_both(track["support"], track["originality"])
 
@@ -166,11 +170,11 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         apart_m2 = (source[0] - other["source"][0]) ** 2 + (source[1] - other["source"][1]) ** 2
         lag_s = source[3] - other["source"][3]
         time_var = 2 * covariance[3, 3] + other["covariance"][3, 3] + place_var / track["speed_mps"] ** 2
-        rate += (scene.options["x_crags"] * _answers_crag(track, other) + _WALLS * _bell(lag_s, time_var)) * _disc(
+        rate += (_CRAGS * _answers_crag(track, other) + _WALLS * _bell(lag_s, time_var)) * _disc(
             apart_m2, _REFLECTOR_M**2
         )
         straggle = _bell(lag_s - _STRAGGLE_S / 2, time_var + _STRAGGLE_S**2)
-        rate += scene.options["x_strag"] * straggle * _disc(apart_m2, place_var + _STRAGGLE_M**2)
+        rate += _STRAGGLERS * straggle * _disc(apart_m2, place_var + _STRAGGLE_M**2)
     return rate
 
 
@@ -207,7 +211,7 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     # The rate was learned among the arrays. Far outside them no silence can count against a ghost.
     rate /= min(1 + (track["nearest_m"] / (_OUTSKIRTS_CELLS * scene.laws["cell_m"])) ** 4, _MOST_REMOTENESS)
     source, covariance = track["source"], track["covariance"]
-    repeats, taken = 0.0, False
+    repeats, spent = 0.0, False
     serials, places = neighbours(scene, memory, track, _KNOWN_FOR_S, _KNOWN_FOR_S)
     for place in places:
         serial = serials[place % RECENT]
@@ -226,10 +230,10 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         distinct = gap_s**2 / (gap_s**2 + _STRAGGLE_S**2)
         if other["count"] >= _KNOWN_REPORTS:
             repeats += repeat_hz(gap_s) * density * distinct
-            rate += scene.options["x_broad"] * distinct * _disc(x_m**2 + y_m**2, 30.0**2) / _KNOWN_FOR_S
-        if abs(gap_s) < 0.15 and q < scene.options["x_core"] and other["number"] != NOBODY:
-            taken |= 2 * shared_members(memory, track, serial) <= other["count"]
-    return float(rate if taken else rate + repeats)
+            rate += _CAMP_SHARE * distinct * _disc(x_m**2 + y_m**2, _CAMP_M**2) / _KNOWN_FOR_S
+        if abs(gap_s) < _SAME_MOMENT_S and q < _SAME_SPOT and other["number"] != NOBODY:
+            spent |= 2 * shared_members(memory, track, serial) <= other["count"]
+    return float(rate if spent else rate + repeats)
 
 
 @kernel
@@ -247,10 +251,7 @@ def _silence(scene: Scene, memory: Memory, track: Record) -> float:
             continue
         if place_of_array(memory, track, post["array"]) < track["count"]:
             continue
-        if scene.options["x_dead"]:
-            if len(heard_between(listener, arrival_s - listener["dead_s"] - blur_s, arrival_s + blur_s * scene.options["x_a"])):
-                due *= scene.options["x_busy"]
-        elif len(heard_between(listener, arrival_s - _DEAD_TIME_S, arrival_s)):
+        if len(heard_between(listener, arrival_s - listener["dead_s"] - blur_s, arrival_s + blur_s / 2)):
             due *= _BUSY_WEIGHT
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
         usual *= 1 - due * min(detection(scene.laws, relative_range), _MOST_DETECTION)

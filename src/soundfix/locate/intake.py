@@ -76,10 +76,10 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     heard["serial"] = desk["last_heard"] = serial
     heard["track"], heard["shown"], heard["usable"] = NOBODY, False, True
     count_strays(memory, listener, time_s)
-    heard["stray_focus"] = stray_focus(scene.options, listener, report) if report["reliability"] > 0 else 1.0
+    heard["stray_focus"] = stray_focus(listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
-    heard["repeat_hz"] = scene.options["x_unseen"] * _expected_repeats_hz(memory, heard)
+    heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
     _learn_dead_time(listener, time_s)
     note_heard(listener, time_s, serial)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
@@ -202,4 +202,4 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
             q = 2 * (1 - east * other_east - north * other_north) / variance
             focus = bearing_odds(q, variance)
         rate_hz += repeat_hz(heard["time_s"] - listener["heard_s"][place % RECENT]) * focus
-    return rate_hz
+    return _UNSEEN_SHARE * rate_hz

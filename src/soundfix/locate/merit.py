@@ -34,7 +34,9 @@ class _Sight(NamedTuple):
 
 
 @kernel
-def weigh_start(scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float) -> tuple[float, float, float]:
+def weigh_start(
+    scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float
+) -> tuple[float, float, float]:
     """Return the odds on a sound near a point, net of what its reports are worth to tracks, and a better point."""
     laws, region = scene.laws, scene.regions[triple[0]["region"]]
     family, speed_mps = _likeliest_family(laws, triple), region["speed_mps"]
@@ -101,7 +103,11 @@ def _look(heard: Record, region: Record, since_s: float, x_m: float, y_m: float,
 def _step(sights: tuple[_Sight, _Sight, _Sight], var_m2: float) -> tuple[float, float, float, float]:
     """Return the step east and north, the area of the fit, and the squared sigmas left in the times."""
     a, b, c = sights
-    mean_x, mean_y, mean_m = (a.x + b.x + c.x) / 3, (a.y + b.y + c.y) / 3, (a.made_m + b.made_m + c.made_m) / 3
+    mean_x, mean_y, mean_m = (
+        (a.x + b.x + c.x) / 3,
+        (a.y + b.y + c.y) / 3,
+        (a.made_m + b.made_m + c.made_m) / 3,
+    )
     xx, xy, yy, x_sum, y_sum = 1 / _DAMPING_M**2, 0.0, 1 / _DAMPING_M**2, 0.0, 0.0
     for sight in sights:
         x, y, late_m, weight = sight.x - mean_x, sight.y - mean_y, sight.made_m - mean_m, sight.weight

@@ -19,8 +19,8 @@ class LocatorOptions:
     """Enough to keep a track unpublished, for later reports to join."""
     withdraw_odds: float = -4.0
     """Well under `publish_odds`, so that a slow radio does not make a sound come and go."""
-    join_odds: float = 0.0
-    """A report joins a track that explains it better than chance does."""
+    join_odds: float = 0.5
+    """A report joins a track that explains it this much better than chance does."""
     firm_odds: float = 4.0
     """A report that its track explains less well than this may also start another. Higher costs time."""
     reprieve_s: float = 0.6
@@ -33,35 +33,6 @@ class LocatorOptions:
     """The same for the last reports of a sound, however few they are."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
-    x_prior: float = 30
-    x_even: float = 0.2
-    x_imfocus: float = 1
-    x_imodds: float = 2
-    x_crags: float = 0.2
-    x_upset: float = 3
-    x_steal: float = 1
-    x_weakest: float = -1
-    x_share: float = 0.03
-    x_least: float = 0.01
-    x_open: float = 4
-    x_pair: float = -4
-    x_unseen: float = 0.6
-    x_strain: float = 3
-    x_usual: float = 0.55
-    x_split: float = 3
-    x_early: float = 1
-    x_core: float = 16
-    x_broad: float = 0.5
-    x_busy: float = 0.1
-    x_dead: float = 1
-    x_merge: float = 3
-    x_strag: float = 0.1
-    x_a: float = 0
-    x_b: float = 0
-    x_c: float = 0
-    x_d: float = 0
-    x_e: float = 0
-    x_f: float = 0
 
     def __post_init__(self) -> None:
         if not self.withdraw_odds <= self.birth_odds <= self.publish_odds:

@@ -49,7 +49,9 @@ def propose(scene: Scene, memory: Memory, track: Record) -> None:
     if track["number"] == NOBODY:
         track["number"] = memory.desk["last_number"] = memory.desk["last_number"] + 1
     track["located"] |= track["count"] > 2
-    xx, xy, yy = honest_covariance(scene, memory, track) if track["located"] else (math.nan, math.nan, math.nan)
+    xx, xy, yy = (
+        honest_covariance(scene, memory, track) if track["located"] else (math.nan, math.nan, math.nan)
+    )
     track["shown_covariance"][0], track["shown_covariance"][1], track["shown_covariance"][2] = xx, xy, yy
     track["shown_at"][0], track["shown_at"][1] = track["source"][0], track["source"][1]
     track["shown_spread"] = track["covariance"][0, 0] + track["covariance"][1, 1]

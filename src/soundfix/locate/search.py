@@ -6,9 +6,8 @@ other reports that they explain, and are judged by their odds less what they wou
 
 import math
 
-from soundfix.locate.drafts import WIDEST_WINDOW_S, YOUNG, absorb_twin, develop, is_readable
+from soundfix.locate.drafts import WIDEST_WINDOW_S, YOUNG, absorb_twin, develop, holds, is_readable
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import WILD_DIRECTION_SHARE, bearing_odds, detection
 from soundfix.locate.memory import (
     MAX_PARTNERS,
     MAX_STARTS,
@@ -33,12 +32,12 @@ from soundfix.locate.starts import (
 _NEIGHBOURS = 40
 # Only this many of the nearest partners are tried on the chance that one direction of the three is wild.
 _NEAR_PARTNERS = 10
-# A start with less than this share of the best one's merit hardly ever wins.
-_LEAST_MERIT_SHARE = 0.03
-# A direction that is out by more squared sigmas than this does not support a start.
-_START_GATE = 16.0
+# They come from within this share of the distance to the farthest of the neighbours.
+_CLOSE_SHARE = 0.6
+# A start with less merit than this, or than this share of the best one's, hardly ever wins.
+_LEAST_MERIT, _LEAST_MERIT_SHARE = 0.03, 0.003
 # How far beyond the time of travel a partner is sought. Wide, because the exact test follows.
-_PAIR_SLACK_S, _ONSET_SIGMAS, _CLOCK_SIGMAS = 0.05, 5, 4
+_PAIR_SLACK_S, _ONSET_SIGMAS, _CLOCK_SIGMAS, _BEARING_SIGMAS = 0.05, 5, 4, 3
 # A partner whose time fits raises a start's merit by up to this, over this many variances.
 _BACKING, _BACKING_WIDTH = 20, 8
 
@@ -52,9 +51,9 @@ def search(scene: Scene, memory: Memory, new: Record) -> bool:
     best_surplus, best["count"] = 0.0, 0
     for k in range(MAX_STARTS):
         first, second = desk["start_partners"][k, 0], desk["start_partners"][k, 1]
-        if not desk["start_merit"][k] > max(scene.options["x_share"] * desk["start_merit"][0], scene.options["x_least"]):
+        if not desk["start_merit"][k] > max(_LEAST_MERIT_SHARE * desk["start_merit"][0], _LEAST_MERIT):
             break
-        if _holds(best, first) and _holds(best, second):
+        if holds(best, first) and holds(best, second):
             continue
         _begin(trial, new, first, second)
         surplus = develop(scene, memory, trial, desk["start_at"][k, 0], desk["start_at"][k, 1])
@@ -68,24 +67,14 @@ def search(scene: Scene, memory: Memory, new: Record) -> bool:
 
 
 @kernel
-def _holds(track: Record, serial: int) -> bool:
-    found = False
-    for k in range(track["count"]):
-        found |= track["members"][k] == serial
-    return found
-
-
-@kernel
 def _begin(draft: Record, new: Record, first: int, second: int) -> None:
     draft["frame"], draft["count"] = new["frame"], 2 if second == NOBODY else 3
     draft["members"][0], draft["members"][1], draft["members"][2] = new["serial"], first, second
 
 
 @kernel
-def _is_open(scene: Scene, memory: Memory, heard: Record) -> bool:
-    if heard["track"] == NOBODY or heard["gain"] < scene.options["x_open"]:
-        return True
-    return bool(at(memory.tracks, heard["track"])["count"] <= YOUNG)
+def _is_firm(scene: Scene, heard: Record) -> bool:
+    return bool(heard["track"] != NOBODY and heard["gain"] >= scene.options["firm_odds"])
 
 
 @kernel
@@ -96,21 +85,41 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
     speed_mps, onset_sigma_s = scene.regions[new["region"]]["speed_mps"], laws["widest_onset_sigma_s"]
     slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
     limit_m, count = REACH * laws["typical_half_range_m"], 0
-    for index in range(find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])):
+    num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
+    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near)
+    veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
+    for index in range(num_near):
         post = scene.posts[desk["near"][index]]
         if post["array"] == new["array"]:
             continue
         listener, apart_m = memory.listeners[post["array"]], distance_m(new, post)
-        span_s = apart_m / speed_mps + min(slack_s + 4 * listener["clock_sigma_s"], WIDEST_WINDOW_S)
-        for place in heard_between(listener, point[3] - span_s, point[3] + span_s):
+        spare_s, close = min(slack_s + 4 * listener["clock_sigma_s"], WIDEST_WINDOW_S), apart_m < close_m
+        # An array can lead the report only by as much as it is ahead of it, toward the sound.
+        ahead_m = new["east"] * (post["x_m"] - point[0]) + new["north"] * (post["y_m"] - point[1])
+        lead_m = apart_m if close else min(ahead_m + veer * apart_m, apart_m)
+        from_s, until_s = point[3] - lead_m / speed_mps - spare_s, point[3] + apart_m / speed_mps + spare_s
+        for place in heard_between(listener, from_s, until_s):
             serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
-            if not is_readable(other, serial, new["frame"]) or not _is_open(scene, memory, other):
+            firm = _is_firm(scene, other)
+            if (firm and at(memory.tracks, other["track"])["count"] > YOUNG) or not is_readable(
+                other, serial, new["frame"]
+            ):
                 continue
             var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
-            if can_share_sound(new, other, var_m2, speed_mps):
-                count = _add_partner(desk, count, serial, apart_m, _may_agree(new, other, var_m2, speed_mps))
+            agrees = _may_agree(new, other, var_m2, speed_mps)
+            if (agrees or (close and not firm)) and can_share_sound(new, other, var_m2, speed_mps):
+                count = _add_partner(desk, count, serial, apart_m, agrees)
     return count
+
+
+@kernel
+def _farthest_m(scene: Scene, desk: Record, new: Record, num_near: int) -> float:
+    farthest_m2 = 0.0
+    for index in range(num_near):
+        post = scene.posts[desk["near"][index]]
+        farthest_m2 = max(farthest_m2, (post["x_m"] - new["x_m"]) ** 2 + (post["y_m"] - new["y_m"]) ** 2)
+    return math.sqrt(farthest_m2)
 
 
 @kernel

@@ -14,10 +14,12 @@ from soundfix.locate.memory import BEARING_BINS, NOBODY, RECENT, Memory, at, hea
 _SETTLED_S = 5.0
 # Each stray takes this share of the weight from those before it, so a few hundred are remembered.
 _FADE = 0.005
+# This many strays, and this share more, are imagined to have come from all round: a crag can be new.
+_EVEN_STRAYS, _EVEN_SHARE = 30.0, 0.2
 
 
 @kernel
-def own_bearing(report: Record) -> float:
+def _own_bearing(report: Record) -> float:
     """Return a report's bearing in bins, from 0 up to BEARING_BINS."""
     return (math.atan2(report["doa"][1], report["doa"][0]) / math.tau + 0.5) * BEARING_BINS
 
@@ -34,7 +36,7 @@ def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
         for index in range(BEARING_BINS):
             strays[index] *= 1 - _FADE
         listener["num_strays"] = listener["num_strays"] * (1 - _FADE) + 1
-        bearing = own_bearing(at(memory.reports, serial))
+        bearing = _own_bearing(at(memory.reports, serial))
         below = int(bearing)
         strays[below % BEARING_BINS] += below + 1 - bearing
         strays[(below + 1) % BEARING_BINS] += bearing - below
@@ -42,11 +44,11 @@ def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
 
 
 @kernel
-def stray_focus(options: Record, listener: Record, report: Record) -> float:
+def stray_focus(listener: Record, report: Record) -> float:
     """Return how much more often strays come from an aimed report's bearing than from the average one."""
-    strays, bearing = listener["strays"], own_bearing(report)
+    strays, bearing = listener["strays"], _own_bearing(report)
     below = int(bearing)
     near = (below + 1 - bearing) * strays[below % BEARING_BINS]
     near += (bearing - below) * strays[(below + 1) % BEARING_BINS]
-    even = options["x_prior"] + options["x_even"] * listener["num_strays"]
+    even = _EVEN_STRAYS + _EVEN_SHARE * listener["num_strays"]
     return float((near * BEARING_BINS + even) / (listener["num_strays"] + even))

@@ -60,7 +60,7 @@ def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
     if serial != NOBODY:
         join(scene, memory, at(memory.tracks, serial), heard, gain)
     if gain < scene.options["firm_odds"] and heard["usable"] and search(scene, memory, heard):
-        adopt(scene, memory, 1, 2)
+        adopt(scene, memory, memory.drafts[1])
 
 
 @kernel

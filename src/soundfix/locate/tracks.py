@@ -1,7 +1,8 @@
 """The life of a track: born from a draft, joined by reports, published, checked, and closed or dissolved.
 
 A report has at most one track, and a track has at most one report from each array. A live track has
-three members or more, or two in a degraded region. Until it is closed it has exactly one deadline.
+three members or more. It may have two in a degraded region, or if it was located and has lost one, since a
+retraction would bring the sound back under another name. Until it is closed it has exactly one deadline.
 """
 
 import math
@@ -11,10 +12,11 @@ from soundfix.locate.evidence import (
     ECHO_WINDOW_S,
     LAST_HEARD,
     agreement,
+    count_aimed,
     echo_hz,
     find_witnesses,
-    place_of_array,
     pass_verdict,
+    place_of_array,
 )
 from soundfix.locate.fuse import fit, fold_in, has_strayed, remove_member, start_among, weigh_members
 from soundfix.locate.kernel import Record, kernel
@@ -32,7 +34,6 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.publish import can_be_located, deserves_revision, has_moved, propose, withdraw
 from soundfix.locate.scene import Scene
-from soundfix.locate.split import split
 
 # Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
 _FIRST_CHECK_S = 0.12
@@ -42,26 +43,15 @@ _PAIR_WAIT_S = 1.0
 _FADING = 0.7
 # A member stays until it is this much less likely than it had to be to join.
 _LOYALTY = 1.0
+# Among this few reports a stranger counts. One is shown only if its gain reaches these, in a track's first
+# line and in later ones. It stays free for another sound, and is asked for again when the track closes.
+_FEW, _SURE_AT_FIRST, _SURE_LATER = 6, 4.0, 2.0
 # Odds that no silence could undo, so they need not be worked out again.
 _CERTAIN_ODDS = 60.0
 
 
 @kernel
-def adopt(scene: Scene, memory: Memory, first: int, stop: int) -> None:
-    """Make tracks of these drafts."""
-    desk = memory.desk
-    desk["num_losers"] = 0
-    for index in range(first, stop):
-        _adopt(scene, memory, memory.drafts[index])
-    # What is left of an unnamed owner may be published only now, when the line that frees it is out.
-    for k in range(desk["num_losers"]):
-        loser = at(memory.tracks, desk["losers"][k])
-        if loser["serial"] != NOBODY and loser["number"] == NOBODY:
-            _review(scene, memory, loser, False, scene.options["birth_odds"])
-
-
-@kernel
-def _adopt(scene: Scene, memory: Memory, draft: Record) -> None:
+def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     """Make a draft a track, taking its members from any tracks that hold them."""
     desk = memory.desk
     serial = desk["last_track"] + 1
@@ -70,13 +60,13 @@ def _adopt(scene: Scene, memory: Memory, draft: Record) -> None:
         desk["overloaded"] += 1
         _forget_if_old(memory, track)
         return
-    number = NOBODY
+    number, num_losers = NOBODY, 0
     for k in range(draft["count"]):
         owner = at(memory.heard, draft["members"][k])["track"]
         if owner != NOBODY:
             number = _take_from(scene, memory, at(memory.tracks, owner), draft, number)
-            desk["losers"][desk["num_losers"]] = owner
-            desk["num_losers"] += 1
+            desk["losers"][num_losers] = owner
+            num_losers += 1
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = desk["last_track"] = serial
     track["number"], track["born_s"], track["shown_count"] = number, desk["now_s"], 0
@@ -86,7 +76,12 @@ def _adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     _announce(scene, memory, track)
     push_deadline(memory, desk["now_s"] + _FIRST_CHECK_S, serial)
     if number != NOBODY or _is_ready(scene, memory, track):
-        propose(scene, memory, track)
+        _publish(scene, memory, track)
+    # What is left of an unnamed owner may be published only now, when the line that frees it is out.
+    for k in range(num_losers):
+        loser = at(memory.tracks, desk["losers"][k])
+        if loser["serial"] != NOBODY and loser["number"] == NOBODY:
+            _review(scene, memory, loser, False, scene.options["birth_odds"])
     _forget_if_old(memory, at(memory.tracks, serial + 1))
 
 
@@ -104,7 +99,7 @@ def _take_from(scene: Scene, memory: Memory, owner: Record, draft: Record, numbe
     if owner["number"] == NOBODY:
         return number
     if 2 * shown <= owner["shown_count"] and owner["count"] >= 3 - (shown < 2):
-        _review(scene, memory, owner, shown > 0, scene.options["x_pair"])
+        _review(scene, memory, owner, shown > 0, -math.inf)
         return number
     if number == NOBODY and can_be_located(memory, draft):
         number = owner["number"]
@@ -129,7 +124,9 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
             serial = listener["heard"][place % RECENT]
             heard = at(memory.heard, serial)
             if heard["serial"] == serial and heard["track"] != track["serial"]:
-                heard["echo_hz"] += heard["stray_focus"] * echo_hz(scene.laws, relative_range, heard["time_s"] - due_s)
+                heard["echo_hz"] += heard["stray_focus"] * echo_hz(
+                    scene.laws, relative_range, heard["time_s"] - due_s
+                )
 
 
 @kernel
@@ -147,11 +144,7 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
     unsettled = track["count"] <= YOUNG + 1 or track["number"] == NOBODY or has_strayed(track)
     if replaces or unsettled or deserves_revision(options, track, now_s):
         owed |= _judge(scene, memory, track)
-        revise = owed or deserves_revision(options, track, now_s)
-        if revise and not owed and options["x_early"] and split(scene, memory, track):
-            adopt(scene, memory, 2, 4)
-        else:
-            _conclude(scene, memory, track, revise, -math.inf)
+        _conclude(scene, memory, track, owed or deserves_revision(options, track, now_s), -math.inf)
 
 
 @kernel
@@ -198,7 +191,22 @@ def _conclude(scene: Scene, memory: Memory, track: Record, revise: bool, least_o
         withdraw(memory, track, NOBODY)
         _dissolve(memory, track)
     elif revise if published else _is_ready(scene, memory, track):
-        propose(scene, memory, track)
+        _publish(scene, memory, track)
+
+
+@kernel
+def _publish(scene: Scene, memory: Memory, track: Record) -> None:
+    """Propose a track without its doubtful members, while it has too few for the rest to outvote them."""
+    sure = _SURE_AT_FIRST if track["number"] == NOBODY else _SURE_LATER
+    while 3 < track["count"] <= _FEW and count_aimed(memory, track) >= 3:
+        weakest = weigh_members(scene, memory, track)
+        if track["gains"][weakest] >= sure:
+            break
+        _release(memory, track, weakest)
+        fit(scene, memory, track)
+        weigh_members(scene, memory, track)
+        _claim_members(memory, track)
+    propose(scene, memory, track)
 
 
 @kernel
@@ -231,12 +239,8 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
         _gather(scene, memory, track)
-        owed = _judge(scene, memory, track)
-        if not owed and split(scene, memory, track):
-            adopt(scene, memory, 2, 4)
-            return
         unproven = track["located"] and track["count"] < 3
-        _conclude(scene, memory, track, owed or has_moved(options, track), math.inf if unproven else options["closing_odds"])
+        _review(scene, memory, track, False, math.inf if unproven else options["closing_odds"])
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
         _review(scene, memory, track, False, -math.inf if spared else options["withdraw_odds"])
@@ -248,7 +252,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         push_deadline(memory, close_s, track["serial"])
     memory.drafts[1] = track
     if absorb_twin(scene, memory):
-        adopt(scene, memory, 1, 2)
+        adopt(scene, memory, memory.drafts[1])
 
 
 @kernel
