@@ -224,12 +224,14 @@ def test_a_report_is_freed_before_another_track_takes_it(scenario):
     holder, held, withdrawn = {}, {}, set()
     for proposal in proposals:
         assert proposal.track not in withdrawn
-        for report_id in held.pop(proposal.track, []):
+        for report_id in held.get(proposal.track, []):
             del holder[report_id]
         assert holder.keys().isdisjoint(proposal.report_ids)
         assert proposal.report_ids == sorted(set(proposal.report_ids))
         assert len(set(world.reports["array"][proposal.report_ids])) == len(proposal.report_ids)
-        assert (proposal.fix is not None) == (len(proposal.report_ids) >= 3)
+        assert (proposal.fix is not None) == (
+            len(proposal.report_ids) >= (2 if proposal.track in held else 3)
+        )
         assert proposal.merged_into is None or proposal.merged_into in held
         holder |= dict.fromkeys(proposal.report_ids, proposal.track)
         held[proposal.track] = proposal.report_ids

@@ -28,9 +28,9 @@ from soundfix.model.report import HEARTBEAT_KIND
 _MOST_REPORTS_HZ, _LONGEST_BURST = 30.0, 200.0
 # A second report this soon is the same pulse, by another microphone or off the ground. Used, it makes twins.
 _SAME_PULSE_S = 0.02
-# An array's dead time is taken for this until it has shown a shorter one. Each report lengthens it by a
-# factor, so that one freak gap is forgotten.
-_MOST_DEAD_S, _DEAD_CREEP = 0.25, 1.002
+# An array's dead time is taken for the first until it shows a shorter gap. Each report lengthens it by a
+# factor, up to the second, so that a freak gap is forgotten and a slow detector is learned.
+_FIRST_DEAD_S, _MOST_DEAD_S, _DEAD_CREEP = 0.1, 0.4, 1.002
 # Chance reports come from near the horizon too: most within this sine of it.
 _CHANCE_ELEVATION = 0.25
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
@@ -89,7 +89,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
 @kernel
 def _learn_dead_time(listener: Record, time_s: float) -> None:
     """Take the shortest gap between two reports lately."""
-    dead_s = min(listener["dead_s"] * _DEAD_CREEP, _MOST_DEAD_S) if listener["num_heard"] else _MOST_DEAD_S
+    dead_s = min(listener["dead_s"] * _DEAD_CREEP, _MOST_DEAD_S) if listener["num_heard"] else _FIRST_DEAD_S
     for place in heard_between(listener, time_s - dead_s, time_s + dead_s):
         dead_s = min(dead_s, abs(time_s - listener["heard_s"][place % RECENT]))
     listener["dead_s"] = max(dead_s, _SAME_PULSE_S)

@@ -106,6 +106,7 @@ TRACK = np.dtype(
         ("placement", "i4"),  # the nearest member's
         ("family", "i4"),
         ("kind", "i4"),
+        ("closed", "?"),  # it has no deadline left
         ("located", "?"),  # its number has been published with a fix
         ("members", "i8", MAX_MEMBERS),
         ("gains", "f4", MAX_MEMBERS),
@@ -190,8 +191,8 @@ DESK = np.dtype(
     align=True,
 )
 
-# One step may revise every track that it takes a report from, and then its own.
-PROPOSALS_PER_STEP = 2 * MAX_MEMBERS + 8
+# One step may revise every track that it gathers from, and then retract and rename every one that it robs.
+PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
 _OUTBOX = 8 * PROPOSALS_PER_STEP
 _REPORTS_PER_TRACK = 4
 

@@ -37,7 +37,7 @@ class _Sight(NamedTuple):
 def weigh_start(
     scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float
 ) -> tuple[float, float, float]:
-    """Return the odds on a sound near a point, net of what its reports are worth to tracks, and a better point."""
+    """Return the odds on a sound near a point, net of what tracks would lose, and a better point."""
     laws, region = scene.laws, scene.regions[triple[0]["region"]]
     family, speed_mps = _likeliest_family(laws, triple), region["speed_mps"]
     var_m2 = (laws["onset_sigma_s"][family] * speed_mps) ** 2 + _ROUGH_M**2

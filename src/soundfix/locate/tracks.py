@@ -70,7 +70,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = desk["last_track"] = serial
     track["number"], track["born_s"], track["shown_count"] = number, desk["now_s"], 0
-    track["located"] = False
+    track["located"] = track["closed"] = False
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
@@ -182,10 +182,12 @@ def _review(scene: Scene, memory: Memory, track: Record, owed: bool, least_odds:
 def _conclude(scene: Scene, memory: Memory, track: Record, revise: bool, least_odds: float) -> None:
     """Dissolve a track that has just been judged, or propose it, or leave it."""
     published = track["number"] != NOBODY
-    if track["count"] >= 3 or track["located"]:
+    if track["count"] >= 3:
         viable = not published or can_be_located(memory, track)
     else:
         wanted = published or memory.degraded[track["region"]]
+        if track["located"]:
+            wanted = can_be_located(memory, track) and not track["closed"]
         viable = track["count"] == 2 and wanted
     if not (viable and track["odds"] >= least_odds):
         withdraw(memory, track, NOBODY)
@@ -198,7 +200,7 @@ def _conclude(scene: Scene, memory: Memory, track: Record, revise: bool, least_o
 def _publish(scene: Scene, memory: Memory, track: Record) -> None:
     """Propose a track without its doubtful members, while it has too few for the rest to outvote them."""
     sure = _SURE_AT_FIRST if track["number"] == NOBODY else _SURE_LATER
-    while 3 < track["count"] <= _FEW and count_aimed(memory, track) >= 3:
+    while memory.desk["streaming"] and 3 < track["count"] <= _FEW and count_aimed(memory, track) >= 3:
         weakest = weigh_members(scene, memory, track)
         if track["gains"][weakest] >= sure:
             break
@@ -239,8 +241,8 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
         _gather(scene, memory, track)
-        unproven = track["located"] and track["count"] < 3
-        _review(scene, memory, track, False, math.inf if unproven else options["closing_odds"])
+        track["closed"] = True
+        _review(scene, memory, track, False, options["closing_odds"])
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
         _review(scene, memory, track, False, -math.inf if spared else options["withdraw_odds"])
