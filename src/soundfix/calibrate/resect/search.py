@@ -33,7 +33,7 @@ _PLACEMENT_SCORE, _USUAL_LUCK, _PLACEMENT_LEAD = 19.0, 11.0, 14.0
 _UPSIDE_DOWN_LEAD_SHARE = 0.25  # that is rare, and paths' biases alone can favour a mirror image
 # Two spots fix a placement with nothing to spare, even if one is heard by its echo. However often they
 # sound, more must bear it out. The gain is in nats, with each spot counted once.
-_MIN_SPOTS, _MIN_SPOTS_GAIN = 4.3, 18.0
+_MIN_SPOTS, _MIN_SPOTS_GAIN = 4.75, 18.0
 _MAX_POSITION_SIGMA_M = 13.0
 _SAME_PLACE_M = 25.0
 # The errors of a pile: in position and height, then in tilt and heading.
