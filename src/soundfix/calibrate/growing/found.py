@@ -15,36 +15,35 @@ from soundfix.calibrate.growing.refine import Step
 from soundfix.calibrate.growing.scale import assumed_speed
 from soundfix.calibrate.growing.site_clock import lag_s
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
-from soundfix.calibrate.link import link_arrays, most_picks
+from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion, Warp
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import recast
 
-# Linking is first tried at this many reports from the median array, and again after each such share more.
+# Linking is tried at this many reports from the median array, and again after each such share more.
 _FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
+# Where those take longer than this to come, a try costs little beside the wait. It is then made once the
+# busiest quarter of the arrays have sent this many, since resection can grow the rest from a small frame.
+_SLOW_S, _BUSY_QUANTILE, _SEED_REPORTS = 75.0, 0.75, 18
 # On a site this large a failed try takes longer than waiting for so many, which seldom fail.
 _LARGE_SITE_ARRAYS, _LARGE_SITE_REPORTS = 2000, 105
-_WINDOW_S = 6 * 3600.0  # over a longer time a clock is no straight line
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
-_SPARSE_SHARE, _AMPLE_REPORTS = (
-    0.3,
-    90,
-)  # a first link of fewer arrays is not built on, until there are so many
-_FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6  # of the largest; a smaller frame's arrays are resected
-_MAX_FRAGMENTS = 6  # with more, waiting joins them at less cost than merging
-_ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5
+# A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
+_FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
+# Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
+_MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
+_ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5  # the linker knows nothing of either
 _BORROWED_SIGMA = 0.005  # of a speed measured some way off, and at another hour
-_OVERLAP_ARRAYS, _OVERLAP_M, _OVERLAP_BEND = (
-    4,
-    20.0,
-    0.01,
-)  # the median misfit may be this, and this of the size
+# Two maps agree if they share this many arrays, whose median misfit is under this much plus this share of
+# their extent. They are fitted this often, each time without the arrays that are so many medians out.
+_OVERLAP_ARRAYS, _OVERLAP_M, _OVERLAP_BEND = 4, 20.0, 0.01
+_OVERLAY_ROUNDS, _OUTLIER_MEDIANS = 3, 3.0
 _LEVER_M = 100.0  # an array's axes weigh as much as a position this far from the middle
 
 
@@ -58,31 +57,25 @@ class Founder:
 
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
-        chart, arrays = self._chart, self._chart.arrays
-        sent = arrays["num_reports"] - arrays["since_reports"]
-        wanting = (arrays["clock"] == NO_ROW) & (sent > 0)
+        arrays = self._chart.arrays
+        wanting = (arrays["clock"] == NO_ROW) & (arrays["num_reports"] > arrays["since_reports"])
         whole = wanting.sum() > _WHOLE_SITE_SHARE * len(arrays)
         wanting &= whole | (arrays["placement"] == NO_ROW)
         if wanting.sum() < MIN_FRAME_ARRAYS:
             return []
-        tried = np.pad(self._tried_at, (0, len(arrays) - len(self._tried_at))) - arrays["since_reports"]
-        now, then = np.median(sent[wanting]), np.median(tried[wanting].clip(0))
-        first = _FIRST_REPORTS if wanting.sum() < _LARGE_SITE_ARRAYS else _LARGE_SITE_REPORTS
-        if now < max(first, then + min(_PATIENCE * then, _MAX_WAIT_REPORTS)):
+        first_id = max(
+            self._intake.first_id_after(now_s - MAX_SPAN_S), int(arrays["since_id"][wanting].min())
+        )
+        if not self._is_due(wanting, now_s - self._intake.since(first_id)["received_s"][:1].sum()):
             return []
         self._tried_at = arrays["num_reports"].copy()
-        first_id = max(self._intake.first_id_after(now_s - _WINDOW_S), int(arrays["since_id"][wanting].min()))
         reports = self._intake.of(wanting | whole, first_id)
         reports = reports.compress(reports["boot"] == arrays["boot"][reports["array"]])
-        counts = np.bincount(reports["array"])
-        effort.spend(Task.LINK_REPORT, counts.clip(0, most_picks(int(np.count_nonzero(counts)))).sum())
+        count = int(np.count_nonzero(np.bincount(reports["array"])))
+        effort.spend(Task.LINK_ARRAY, count)
+        effort.spend(Task.LINK_PAIR, count**2 / 2)
         speed_mps, scale_sigma = self._speed()
         linked = [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)]
-        if not linked or (now < _AMPLE_REPORTS and sum(map(len, linked)) < _SPARSE_SHARE * wanting.sum()):
-            return []
-        least = max(_MIN_FURTHER_FRAME_ARRAYS, _FRAGMENT_SHARE * len(linked[0]))
-        if now < _AMPLE_REPORTS and sum(len(rows) >= least for rows in linked) > _MAX_FRAGMENTS:
-            return []
         steps: list[Step] = []
         for rows in linked:
             # An array that seems upside down may be a mirror image. Resection tests that.
@@ -91,12 +84,32 @@ class Founder:
             ]
             if (arrays["placement"][rows["array"]] != NO_ROW).any():
                 self._lay_over(rows, first_id)
-            elif len(rows) >= (least if chart.frames() else MIN_FRAME_ARRAYS):
+            elif len(rows) >= self._least_frame(len(linked[0]), len(steps)):
                 sheet = Sheet(scale_sigma, passes_due=NEW_FRAME_PASSES, window_id=first_id, rough=True)
                 sheet.founded_s = now_s
                 self._found(rows, sheet, speed_mps, now_s)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         return steps
+
+    def _is_due(self, wanting: Mask, waited_s: float) -> bool:
+        arrays = self._chart.arrays
+        tried_at = np.pad(self._tried_at, (0, len(arrays) - len(self._tried_at)))
+        sent, tried = (
+            (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
+        )
+        if wanting.sum() >= _LARGE_SITE_ARRAYS:
+            return _has_grown(sent, tried, 0.5, _LARGE_SITE_REPORTS)
+        seeding = waited_s > _SLOW_S and not self._chart.frames()
+        return _has_grown(sent, tried, 0.5, _FIRST_REPORTS) or (
+            seeding and _has_grown(sent, tried, _BUSY_QUANTILE, _SEED_REPORTS)
+        )
+
+    def _least_frame(self, largest: int, founded: int) -> float:
+        """Return how many arrays a new frame needs, after so many others from the same try."""
+        if not self._chart.frames():
+            return MIN_FRAME_ARRAYS
+        least = _MIN_FURTHER_FRAME_ARRAYS if founded < _MOST_FRAGMENTS else _LARGE_FRAME_ARRAYS
+        return max(least, _FRAGMENT_SHARE * largest)
 
     def _speed(self) -> tuple[float, float]:
         """Return the speed of sound for a new frame, and its relative error. The air is a neighbour's too."""
@@ -161,12 +174,18 @@ class Founder:
         return self._workers.call(work, [()] * len(jobs))
 
 
+def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int) -> bool:
+    """Whether the arrays at this quantile have sent enough reports, and enough more than at the last try."""
+    now, then = np.quantile(sent, quantile), np.quantile(tried, quantile)
+    return bool(now >= max(least, then + min(_PATIENCE * then, _MAX_WAIT_REPORTS)))
+
+
 def _overlay(linked: Table, known: Table) -> Motion | None:
     """Return what lays linked arrays over the same arrays' known placements, if the two maps agree."""
     if len(known) < _OVERLAP_ARRAYS:
         return None
     agree = np.ones(len(known), bool)
-    for _ in range(3):
+    for _ in range(_OVERLAY_ROUNDS):
         middles_m = [rows["position_m"][agree].mean(axis=0) for rows in (linked, known)]
         here_m, there_m = (
             rows["position_m"][agree] - m for rows, m in zip((linked, known), middles_m, strict=True)
@@ -174,11 +193,10 @@ def _overlay(linked: Table, known: Table) -> Motion | None:
         here, there = (
             _LEVER_M * rows["frame_from_array"][agree].mT.reshape(-1, 3) for rows in (linked, known)
         )
-        rotation = Rotation.align_vectors(np.vstack([there_m, there]), np.vstack([here_m, here]))[
-            0
-        ].as_matrix()
+        turn, *_ = Rotation.align_vectors(np.vstack([there_m, there]), np.vstack([here_m, here]))
+        rotation = turn.as_matrix()
         scale = float(np.linalg.norm(there_m) / np.linalg.norm(here_m))
         motion = Motion(scale, rotation, middles_m[1] - scale * rotation @ middles_m[0])
         off_m = np.linalg.norm((motion.apply(linked["position_m"]) - known["position_m"])[:, :2], axis=1)
-        agree = off_m <= 3 * np.median(off_m)
+        agree = off_m <= _OUTLIER_MEDIANS * np.median(off_m)
     return motion if np.median(off_m) < _OVERLAP_M + _OVERLAP_BEND * np.abs(there_m).max() else None

@@ -6,6 +6,6 @@ streams -> screen -> fit (guess, weigh) -> network (sides, triangles, bind) -> s
 
 from soundfix.calibrate.link.frame import LINKED, LinkedFrame
 from soundfix.calibrate.link.linker import link_arrays
-from soundfix.calibrate.link.streams import most_picks
+from soundfix.calibrate.link.streams import MAX_SPAN_S
 
-__all__ = ["LINKED", "LinkedFrame", "link_arrays", "most_picks"]
+__all__ = ["LINKED", "MAX_SPAN_S", "LinkedFrame", "link_arrays"]

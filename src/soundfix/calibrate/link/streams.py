@@ -108,7 +108,7 @@ def ranges(firsts: Ints, counts: Ints) -> Ints:
     return np.repeat(firsts - starts_of(counts)[:-1], counts) + np.arange(counts.sum())
 
 
-def most_picks(num_arrays: int) -> int:
+def _most_picks(num_arrays: int) -> int:
     """Return how many of each array's reports are used."""
     return int(np.clip(_MAX_SITE_PICKS // max(num_arrays, 1), _AMPLE_REPORTS, MAX_REPORTS))
 
@@ -134,7 +134,7 @@ def make_streams(reports: Table, map_jobs: MapJobs) -> tuple[Table, Picks]:
     )
     levels, runs = zip(*itertools.chain.from_iterable(run_jobs(map_jobs, _pick_all, jobs)), strict=True)
     streams["level_from_array"] = levels
-    most = most_picks(len(groups))
+    most = _most_picks(len(groups))
     runs = tuple(picks[-most:] for picks in runs)
     counts = np.array([len(picks) for picks in runs])
     enough = counts >= MIN_REPORTS

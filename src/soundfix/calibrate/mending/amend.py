@@ -22,7 +22,8 @@ from soundfix.model.calibration import NO_ROW, Reason
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
 _LEAST_OFFSET_SIGMA_S = 1e-3
 _SAME_SPOT_M, _SAME_SPOT_SIGMAS = 2.0, 3.0
-_SHOWN_SIGMA_M = 6.0
+_SHOWN_SIGMA_M, _SHOWN_BENDING_M = 6.0, 10.0
+_FIRM_QUANTILE = 0.75  # of the shown placements' bending, which is allowed even if it is more
 _POLISH_SUPPORT = 60.0  # a resection with less is fitted again when its reports have doubled
 _REFIT_REPORTS, _REFIT_BLUR_S = 20, 0.003
 _TICK_S = 1e-6
@@ -124,7 +125,14 @@ class Amender:
             placed["position_sigma_m"], placed["height_sigma_m"] = widened[:2].max(), widened[2]
             if found.support < _POLISH_SUPPORT:
                 watched["polish_reports"] = watched["num_reports"] + len(found.verdict.scores)
-        placed["shown"] |= among_shown and placed["position_sigma_m"][0] < _SHOWN_SIGMA_M
+        sharp = placed["position_sigma_m"][0] < _SHOWN_SIGMA_M
+        placed["shown"] |= among_shown and sharp and (placed["from_s"][0] > -np.inf or self._is_firm(placed))
+
+    def _is_firm(self, placed: Table) -> bool:
+        """Errors add up from one newcomer to the next. One that bends more than the map waits for a solve."""
+        shown = self._chart.placements["bending_covariance_m2"][self._chart.placements["shown"]]
+        usual_m2 = np.quantile(np.trace(shown, axis1=1, axis2=2), _FIRM_QUANTILE)
+        return bool(np.trace(placed["bending_covariance_m2"][0]) < max(usual_m2, 2 * _SHOWN_BENDING_M**2))
 
 
 def _write_clock(clock: Table, found: Fit) -> None:

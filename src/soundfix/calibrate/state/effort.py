@@ -11,7 +11,8 @@ class Task(Enum):
     ROUND_ARRAY = 1e-5
     ASSOCIATE_REPORT = 2.2e-5
     LEARN_REPORT = 5e-6
-    LINK_REPORT = 1.7e-4
+    LINK_ARRAY = 7e-3
+    LINK_PAIR = 5.5e-7
     SOLVE_OBSERVATION = 3.1e-6  # for each iteration
     ASSESS_OBSERVATION = 1.2e-5
     FIT_REPORT = 5e-5
@@ -22,7 +23,8 @@ class Task(Enum):
 # The share of each task that workers do side by side.
 _SHARED = {
     Task.ASSOCIATE_REPORT: 0.5,
-    Task.LINK_REPORT: 0.75,
+    Task.LINK_ARRAY: 0.6,
+    Task.LINK_PAIR: 0.9,
     Task.SOLVE_OBSERVATION: 0.6,
     Task.ASSESS_OBSERVATION: 0.6,
 }
