@@ -94,7 +94,8 @@ class Amender:
             old["until_s"] = placed["from_s"] = max(began_s, old["from_s"])
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.matched > 0.5]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
-        self._write_placement(array, placed, found, neighbour["shown"])
+        beyond_solved = neighbour["unsurveyed"] and watched["placement"] == NO_ROW
+        self._write_placement(array, placed, found, neighbour["shown"] and not beyond_solved)
         chart.place(placed)
         self.retime(array, found)
 
