@@ -26,9 +26,6 @@ _THOROUGH_REPORTS = 60
 _RINGS = 4  # in one round; the map must be solved before it grows much further
 _RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
 _SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far out, along the range
-_YOUNG_S = 3600.0  # for so long a clock keeps to a straight line, within about 2 ms
-_REVIEW_REPORTS = 400_000  # more take too long to hear again
-_ROUGH_SHARE, _REVIEW_GROWTH = 0.05, 1.15
 
 
 class Recruiter:
@@ -39,8 +36,6 @@ class Recruiter:
         self._amender = Amender(chart, evidence)
         self._thorough_at: dict[int, int] = {}
         """By array: how many reports it had sent at its last thorough search."""
-        self._reviewed_at: dict[int, float] = {}
-        """By frame: its arrays' mean number of reports when it was last surveyed whole."""
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
 
@@ -49,8 +44,6 @@ class Recruiter:
         arrays = self._chart.arrays
         stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
         self.behind = False
-        for frame in self._chart.frames():
-            self._review(frame)
         for _ in range(_RINGS):
             if not len(placed := self._ring(newest, stop_s, effort)):
                 return
@@ -59,33 +52,6 @@ class Recruiter:
                 break
             arrays["due_reports"][arrays["placement"] == NO_ROW] = 0
         self.behind = True
-
-    def _review(self, frame: int) -> None:
-        """Have a young frame surveyed anew from its first report, if many of its arrays are still rough.
-
-        The sounds that they heard before they were placed then count, and each clock is one line again.
-        """
-        chart, reports, sheet = self._chart, self._intake.reports, self._chart.sheets[frame]
-        members, sent = chart.members(frame), chart.mean_reports(frame)
-        if sheet.passes_due or sheet.window_id is not None:
-            self._reviewed_at.setdefault(frame, sent)
-            return
-        young = chart.arrays["last_received_s"].max() < sheet.founded_s + _YOUNG_S
-        rough = np.mean(~chart.placements["shown"][members]) > _ROUGH_SHARE
-        if (
-            young
-            and rough
-            and len(reports) < _REVIEW_REPORTS
-            and sent > _REVIEW_GROWTH * self._reviewed_at.get(frame, 0.0)
-        ):
-            self._reviewed_at[frame] = sent
-            only = np.bincount(chart.clocks["array"])[chart.clocks["array"]] == 1
-            only &= np.isin(chart.clocks["placement"], members) & (
-                chart.clocks["until_array_time_s"] == np.inf
-            )
-            chart.clocks["fresh"][only] = True
-            chart.placements["unsurveyed"][members] = True
-            sheet.passes_due, sheet.window_id = 1, self._intake.first_id_after(sheet.founded_s - _YOUNG_S)
 
     def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
         """Seek the arrays that are due, the longest overdue first. Return those that were placed."""

@@ -34,7 +34,9 @@ _CHEAP_FRAME_ARRAYS, _WAITING_SHARE = 150, 0.02
 _NEWCOMER_SHARE = 0.04  # of a frame; fewer newcomers seldom reach sounds that it could not locate
 # While this share of a frame is too rough to publish, it has a pass each time that its reports have grown
 # by a share, within bounds for each array.
-_WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (20, 300)
+_WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (6, 300)
+# For so long a clock keeps to a straight line within about 2 ms, and so many reports take seconds to hear.
+_YOUNG_S, _YOUNG_REPORTS = 3600.0, 400_000
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -81,8 +83,24 @@ class Surveyor:
             wait = np.clip(_WAIT_SHARE * sheet.refined_reports, *_WAIT_REPORTS)
             overdue = chart.mean_reports(frame) > sheet.refined_reports + wait
             grown = sheet.num_newcomers > max(1, _NEWCOMER_SHARE * len(members))
-            if not sheet.passes_due and (grown or (overdue and len(waiting) > _WEAK_SHARE * len(members))):
+            weak = len(waiting) > _WEAK_SHARE * len(members)
+            if not sheet.passes_due and (grown or (overdue and weak)):
                 sheet.passes_due, chart.placements["unsurveyed"][waiting] = 1, True
+                if weak and self._is_young(frame):
+                    self._begin_again(frame)
+
+    def _is_young(self, frame: int) -> bool:
+        age_s = self._chart.arrays["last_received_s"].max() - self._chart.sheets[frame].founded_s
+        return bool(age_s < _YOUNG_S and len(self._intake.reports) < _YOUNG_REPORTS)
+
+    def _begin_again(self, frame: int) -> None:
+        """Have the next pass hear all from the first report, and solve each unbroken clock as one line."""
+        chart, sheet, members = self._chart, self._chart.sheets[frame], self._chart.members(frame)
+        clocks = chart.arrays["clock"][chart.placements["array"][members]]
+        clocks = clocks[clocks != NO_ROW]
+        only = np.bincount(chart.clocks["array"])[chart.clocks["array"][clocks]] == 1
+        chart.clocks["fresh"][clocks[only]] = chart.placements["unsurveyed"][members] = True
+        sheet.window_id = self._intake.first_id_after(sheet.founded_s - _YOUNG_S)
 
     def run_passes(self, now_s: float, settled_s: float, effort: Effort) -> list[Step]:
         """Run one pass of each frame that is due, on the sounds first received before `settled_s`."""
