@@ -166,16 +166,45 @@ def test_new_arrays_join_the_frame():
     assert np.abs(errors_m(world, drive.last)).max() < 15
 
 
-def test_clocks_that_ran_off_through_a_silent_day_are_recovered():
-    world, reports = grove(), grove().reports.copy()
+@pytest.mark.parametrize(("days", "run_off_s"), [(1, 0.4), (30, 8.0)])
+def test_clocks_that_ran_off_through_a_silence_are_recovered(days, run_off_s):
+    world, reports, silent_s = grove(), grove().reports.copy(), days * 86_400
     later = reports["received_s"] > world.header.start + CHANGE_S
-    run_off_s = np.random.default_rng(0).normal(0, 0.4, 60)
-    reports["array_time_s"][later] += 86_400 + run_off_s[reports["array"][later]]
-    reports["received_s"][later] += 86_400
+    run_offs_s = np.random.default_rng(0).normal(0, run_off_s, 60)
+    reports["array_time_s"][later] += silent_s + run_offs_s[reports["array"][later]]
+    reports["received_s"][later] += silent_s
     drive = spoiled(reports, CHANGE_S + 10)
-    drive.now_s += 86_400
-    last = drive.until(86_400 + CHANGE_S + 120).last
+    drive.now_s += silent_s
+    last = drive.until(silent_s + CHANGE_S + 120).last
     rows = np.flatnonzero(np.abs(reports["received_s"] - world.header.start - drive.now_s + 20) < 20)
     error_s = ClockIndex(last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
     assert np.isnan(error_s).mean() < 0.1
     assert np.nanmedian(np.abs(error_s - np.nanmedian(error_s))) < 0.008
+
+
+def test_every_clock_steps_at_once_with_no_reboot():
+    world, reports = grove(), grove().reports.copy()
+    rows = after(world, reports, np.arange(60), CHANGE_S)
+    reports["array_time_s"][rows] += np.random.default_rng(0).uniform(-3, 3, 60)[reports["array"][rows]]
+    drive = spoiled(reports, CHANGE_S + 70)
+    rows &= np.abs(reports["received_s"] - world.header.start - drive.now_s + 10) < 10
+    assert np.mean(np.abs(clock_errors_s(drive.last, reports, rows)) < 0.03) > 0.9
+
+
+def test_a_slow_gateway_is_not_taken_for_a_district_of_stepped_clocks():
+    world, reports = grove(), grove().reports.copy()
+    reports["received_s"][after(world, reports, central(world, 40), CHANGE_S)] += 30.0
+    reports = reports[np.argsort(reports["received_s"], kind="stable")]
+    reports["id"] = np.arange(len(reports))
+    assert len(spoiled(reports, CHANGE_S + 150).last.clocks) == len(_settled().last.clocks)
+
+
+def test_calm_clocks_are_left_whole_and_wandering_ones_are_known_to_wander():
+    calm = spoiled(grove().reports, 420).last
+    assert len(calm.clocks) == len(_settled().last.clocks) and calm.clocks["wander"].max() < 1e-7
+    reports, second = grove().reports.copy(), (grove().origins["time_s"] - grove().header.start).astype(int)
+    rates = np.random.default_rng(0).normal(0, 3e-6, (60, second.max() + 1)).cumsum(axis=1)
+    reports["array_time_s"] += rates.cumsum(axis=1)[reports["array"], second]
+    wandering = Drive(grove(), reports).until(420).last
+    assert wandering.clocks["wander"].max() > 5e-7
+    assert (wandering.arrays["state"] == State.CALIBRATED).mean() > 0.95

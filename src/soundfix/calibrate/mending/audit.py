@@ -27,7 +27,7 @@ _AILING_SHARE = 0.45  # of the support that the array usually has
 _DEAF_REPORTS, _DEAF_SOUNDS, _DEAF_SHARE = 14, 9.0, 0.12
 _HABIT_PRIOR = 3.0  # in sounds; with fewer behind it, an array is taken to hear as well as any
 _PATIENCE = 0.2  # an ailing array is examined again when its run has grown by this share
-_CORRECTION_M, _CORRECTION_RAD = 15.0, math.radians(10.0)
+_CORRECTION_M, _CORRECTION_RAD = 25.0, math.radians(20.0)
 _SETTLED_OBSERVATIONS = 60  # with fewer, a small misfit is likelier the map's error than a change
 _ACQUITTAL = 0.6  # what is left of the symptoms of an array that shows no change
 
@@ -104,16 +104,18 @@ class _Trial:
         amender.set_aside(self._dossier.array, reason, before, self._dossier.reports[last + 1 :])
 
     def _is_correction(self, change: Change) -> bool:
-        """Whether a change is small enough to be the placement's own error."""
+        """Whether what seems a change is rather the placement's own error."""
         guess, held = change.after.guess, self._held
         near = math.dist(guess.position_m[:2], held.position_m[:2]) < _CORRECTION_M
         aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
-        return change.reason != Reason.CLOCK_STEPPED and near and aligned
+        if change.reason == Reason.CLOCK_STEPPED or not (near and aligned):
+            return False
+        young = self._placement["num_observations"] < _SETTLED_OBSERVATIONS
+        return young or change.last_before < 0 or self._diagnosis.one_placement_fits(change)
 
     def apply(self, change: Change, amender: Amender) -> None:
         """An array that has surely changed, but is not yet pinned anew, stays aside."""
-        young = self._placement["num_observations"] < _SETTLED_OBSERVATIONS
-        if (young or change.last_before < 0) and self._is_correction(change):
+        if self._is_correction(change):
             amender.correct(self._dossier.array, self._frame, self._case, change.after.guess)
             return
         self.set_aside(change.reason, change.last_before, amender)

@@ -48,8 +48,10 @@ class Change:
     """An explanation that beats "nothing changed"."""
 
     reason: Reason
+    gain: float
+    """In log-likelihood."""
     margin: float
-    """The log-likelihood gained, less its cost."""
+    """That, less its cost."""
     last_before: int
     """The last report that is clearly from before the change; -1 if none is."""
     first_after: int
@@ -82,6 +84,14 @@ class Diagnosis:
             changes.append(self._weigh(kind, start, 2 * found.sigmas + kind.slight / 10, first))
         return [change for change in changes if change is not None]
 
+    def one_placement_fits(self, change: Change) -> bool:
+        """Whether a single other placement explains the reports on both sides of a change about as well.
+
+        Where sounds come from one spot after another, a placement that is merely wrong seems to change.
+        """
+        whole = fit(self._case, change.after.guess, FREE_PLACEMENT, MOVE.slight, sigmas())
+        return bool(self._gains(whole).sum() > change.gain - STEP.cost)
+
     def _weigh(self, kind: Kind, start: Guess, blur: Floats, first: int) -> Change | None:
         after = self._fit(kind, start, blur, first)
         gains = self._gains(after)
@@ -89,13 +99,15 @@ class Diagnosis:
             after = self._fit(kind, after.guess, 2 * after.sigmas, found)
             gains = self._gains(after)
         first = _change_point(gains)
-        margin = float(gains[first:].sum()) - kind.cost
-        if margin <= 0 or not self._is_real(kind, after.guess):
+        gain = float(gains[first:].sum())
+        if gain <= kind.cost or not self._is_real(kind, after.guess):
             return None
         before, since = np.flatnonzero(gains[:first] < -_TELLING), np.flatnonzero(gains[first:] > _TELLING)
         first += int(since[0]) if len(since) else 0
         after = self._fit(kind, after.guess, 2 * after.sigmas, first)
-        return Change(kind.reason, margin, int(before[-1]) if len(before) else -1, first, after)
+        return Change(
+            kind.reason, gain, gain - kind.cost, int(before[-1]) if len(before) else -1, first, after
+        )
 
     def _fit(self, kind: Kind, start: Guess, blur: Floats, first: int) -> Fit:
         return fit(self._case.part(slice(first, None)), start, kind.prior, blur, self._blur)

@@ -1,4 +1,4 @@
-"""Keeps every array placed and timed: new ones, rebooted ones, and those that changed without saying so.
+"""Keeps every array that has a placement in order: rebooted ones, and those that changed without saying so.
 
 This module decides which arrays are worked on, and in which order. Clocks come first, since they are cheap
 and a reboot is the commonest change. The rest share a budget, and each failure makes an array wait longer.
@@ -9,7 +9,7 @@ import numpy as np
 from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit
 from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, guess_of
-from soundfix.calibrate.mending.district import district_landmarks, has_interior
+from soundfix.calibrate.mending.district import district_landmarks, has_interior, stepped_district
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
@@ -21,8 +21,10 @@ from soundfix.model.calibration import NO_ROW
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
 _PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
-_DEPTH_REPORTS, _POLISH_REPORTS = 250, 160
+_DEPTH_REPORTS, _POLISH_REPORTS = 250, 160  # how far back an audit looks, and a young placement's second fit
 _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
+# So many arrays waiting for clocks are a district. It is heard again this often in a round, and only until
+# they have sent this many reports.
 _DISTRICT, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 4, 60
 
 
@@ -61,14 +63,18 @@ class Mender:
         book = Casebook(
             wanted, chart, self._intake, merged_landmarks(self._evidence.landmarks, newest), effort, depth
         )
-        retimed = self._retime(np.flatnonzero(lost & self._clockless()), book)
+        clocks = arrays["clock"].copy()
+        retimed = self._retime(np.flatnonzero(lost), book)
         self._retime_district(retimed, effort)
+        self._audit_district(effort)
         stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
         num_placements = len(chart.placements)
         overdue = arrays["num_reports"] - arrays["due_reports"]
-        for array in wanted[np.lexsort((-overdue[wanted], arrays["placement"][wanted] == NO_ROW))].tolist():
+        for array in wanted[np.argsort(-overdue[wanted], kind="stable")].tolist():
             if effort.spent_s > stop_s:
                 self.behind = len(chart.placements) > num_placements
+            elif arrays["clock"][array] != clocks[array]:
+                continue
             elif alarmed[array]:
                 audit(array, chart, book, self._amender, effort)
             elif young[array]:
@@ -111,6 +117,15 @@ class Mender:
             ):
                 return
 
+    def _audit_district(self, effort: Effort) -> None:
+        """Inside a district whose clocks stepped together no sound was located either, so none was missed."""
+        chart = self._chart
+        if len(stepped := stepped_district(chart, self._intake)):
+            landmarks = district_landmarks(stepped, chart, self._intake, effort)
+            book = Casebook(stepped, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
+            for array in stepped.tolist():
+                audit(array, chart, book, self._amender, effort)
+
     def _polish(self, array: int, book: Casebook) -> None:
         chart = self._chart
         placement = chart.placements[chart.arrays["placement"][array]]
@@ -122,7 +137,7 @@ class Mender:
             chart.arrays["polish_reports"][array] = 0
 
     def _seek(self, array: int, book: Casebook) -> None:
-        """Seek an array that has no clock: near its last placement if it has one, then everywhere."""
+        """Seek an array that has no clock: near its last placement, then everywhere."""
         chart, watched = self._chart, self._chart.arrays[array]
         sent = int(watched["num_reports"] - watched["since_reports"])
         wait = 1 if sent < PLACEMENT_REPORTS else min(int(_PATIENCE * sent), _MAX_WAIT_REPORTS)
@@ -130,11 +145,11 @@ class Mender:
         dossier = book.dossier(array, watched["since_id"], _SEEK_REPORTS)
         if dossier is None or dossier.run_length < PLACEMENT_REPORTS:
             return
-        areas: list[tuple[int, Floats | None]] = []
-        if watched["placement"] != NO_ROW:
-            placement = chart.placements[watched["placement"]]
-            areas.append((int(chart.regions["frame"][placement["region"]]), placement["position_m"].copy()))
-        if not areas or dossier.run_length >= 2 * PLACEMENT_REPORTS:
+        placement = chart.placements[watched["placement"]]
+        areas: list[tuple[int, Floats | None]] = [
+            (int(chart.regions["frame"][placement["region"]]), placement["position_m"].copy())
+        ]
+        if dossier.run_length >= 2 * PLACEMENT_REPORTS:
             areas += [(frame, None) for frame in chart.frames()]
         for frame, position_m in areas:
             if found := book.search(dossier, frame, position_m, CARRY_M):

@@ -16,6 +16,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.solve.partition import NEW, partition
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame, Reason
 from soundfix.model.tables import extended, joined, recast, renumbering
@@ -107,6 +108,7 @@ class Chart:
     arrays: Table = field(default_factory=lambda: np.zeros(0, WATCHED))
     placements: Table = field(default_factory=lambda: np.zeros(0, PLACED))
     clocks: Table = field(default_factory=lambda: np.zeros(0, TRACKED))
+    radio: Radio = field(default_factory=Radio)
     next_id: int = 0
 
     @classmethod

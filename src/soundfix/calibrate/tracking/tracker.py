@@ -16,18 +16,18 @@ from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
+from soundfix.calibrate.tracking.receipts import read_receipts
 from soundfix.calibrate.tracking.rivals import Rivals
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import REPORT
-from soundfix.model.tables import joined, recast
+from soundfix.model.tables import joined
 
 _FLIGHT_SPREAD_S = 2.2  # from the first array that hears a sound to all but the last few
-_RADIO_WAIT_S = (0.3, 20.0)
-_RADIO_QUANTILE, _RADIO_MEMORY = 0.9, 2000.0  # of delays, which is waited for; and in reports
+_LEAST_RADIO_WAIT_S = 0.3
 _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this often in a long stretch
 _LESSON_REPORTS_PER_ARRAY, _MAX_LESSON_REPORTS = 40, 400_000
 
@@ -40,7 +40,6 @@ class Tracker:
         self._rivals = Rivals(chart)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
-        self._radio_s = 1.0
         self._lesson: list[Hearing] = []
         self.newest = np.zeros(0, LANDMARK)
         """Trusted sounds that are not settled yet."""
@@ -48,7 +47,7 @@ class Tracker:
     @property
     def wait_s(self) -> float:
         """How long after a report the rest of its sound has arrived."""
-        return _FLIGHT_SPREAD_S + self._radio_s
+        return _FLIGHT_SPREAD_S + max(self._chart.radio.slow_s, _LEAST_RADIO_WAIT_S)
 
     def advance(self, now_s: float, effort: Effort) -> None:
         """Settle what can be settled. Frames with fresh clocks are left to their survey."""
@@ -68,7 +67,8 @@ class Tracker:
 
     def _stride(self, reports: Table, now_s: float, effort: Effort) -> None:
         chart, evidence = self._chart, self._evidence
-        timely, late = self._split_late(reports)
+        # A report that comes after its sound was settled could only be a stray, or make a twin.
+        timely, late = read_receipts(reports, chart, 2 * self.wait_s)
         hearing = Hearing.of(joined(self._unsettled, timely), chart, effort, self._workers)
         done = hearing.settled(now_s - self.wait_s)
         self._unsettled, self.newest = hearing.reports[~done], hearing.part(~done).trusted().landmarks(chart)
@@ -84,17 +84,6 @@ class Tracker:
             evidence.forget_reports(chart.placements["id"][chart.arrays["placement"][array]], step_s)
         evidence.remember(landmarks, chart)
         self._learn(settled, effort)
-
-    def _split_late(self, reports: Table) -> tuple[Table, Table]:
-        """A report that comes after its sound was settled could only be a stray, or make a twin."""
-        clock, site_time_s = ClockIndex(recast(self._chart.clocks, CLOCK)).read(reports)
-        reports, delay_s = reports[clock != NO_ROW], (reports["received_s"] - site_time_s)[clock != NO_ROW]
-        usual = delay_s[np.abs(delay_s) < _RADIO_WAIT_S[1]]
-        if len(usual):
-            heard_s = np.clip(np.quantile(usual, _RADIO_QUANTILE), *_RADIO_WAIT_S)
-            self._radio_s += float(heard_s - self._radio_s) * min(len(usual) / _RADIO_MEMORY, 0.1)
-        late = delay_s > 2 * self.wait_s
-        return reports[~late], reports[late]
 
     def _learn(self, settled: Hearing, effort: Effort) -> None:
         if len(settled.reports):

@@ -16,12 +16,12 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 
 MISFIT_ALARM = 5.0  # a log-likelihood ratio
-_SYMPTOM_ALARM = 4.3  # in sigmas
+_SYMPTOM_ALARM = 5.6  # in sigmas; a lasting lean of 0.6 sigma a report reaches it
 _CHANGED_STRAY_SHARE = 0.93  # of a changed array's reports; a few still match by chance
 _STRAY_SHARE, _STRAY_MEMORY = (0.25, 0.8), 200.0  # the bounds on an array's usual share, and in reports
 _SYMPTOM_FADING = 0.975  # for each matched report
 _MAX_SURPRISE = 3.5  # in sigmas; one wild report is no symptom
-_LATE_WEIGHT = 0.15  # a late report is a stray only if the clock has jumped far back
+_LATE_WEIGHT = 0.15  # an untimely report is a stray only if the clock has jumped far
 _SYMPTOM_PARTS = [0, 0, 1, 2, 2]  # which of time, bearing and elevation shows each
 TIME_SYMPTOMS, DIRECTION_SYMPTOMS = slice(2), slice(2, None)
 _STRAY, _MATCHED, _UNSURE, _LATE = range(4)

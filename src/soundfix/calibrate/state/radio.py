@@ -1,0 +1,55 @@
+"""The radio's delays, and what a report's receipt therefore says of its array's clock."""
+
+import numpy as np
+from scipy import ndimage
+
+from soundfix.model.arrays import Floats, Ints, Table
+
+_QUANTILES = (0.25, 0.5, 0.75, 0.9)
+_FIRST_DELAYS_S = (0.3, 0.5, 0.7, 1.0)  # at those, until some are seen
+_LONGEST_DELAY_S = 20.0  # a longer one is a backlog's
+_MEMORY_REPORTS, _MOST_WEIGHT = 2000.0, 0.1  # however many reports one look has, it may be at an odd moment
+_SETTLED_WEIGHT = 0.5  # of a full memory
+_LEAST_SIGMA_S = 0.05  # site time is on the service's clock no better than this
+_HELD_UP_SIGMAS = 4.0  # behind its array's promptest, a report has been sent again
+
+
+class Radio:
+    """Running quantiles of the time from an onset to its report's receipt, over the whole site."""
+
+    def __init__(self) -> None:
+        self._delays_s = np.array(_FIRST_DELAYS_S)
+        self._weight = 0.0
+
+    @property
+    def usual_s(self) -> float:
+        return float(self._delays_s[1])
+
+    @property
+    def slow_s(self) -> float:
+        """Nine in ten reports are no later."""
+        return float(self._delays_s[3])
+
+    @property
+    def sigma_s(self) -> float:
+        """The error of a clock read from receipts. More reports do not help, as each link has its own lag."""
+        return max(float(self._delays_s[2] - self._delays_s[0]), _LEAST_SIGMA_S)
+
+    def learn(self, delays_s: Floats) -> None:
+        """Take the delays of reports whose clocks are well known."""
+        if len(usual_s := delays_s[np.abs(delays_s) < _LONGEST_DELAY_S]):
+            weight = min(len(usual_s) / _MEMORY_REPORTS, _MOST_WEIGHT)
+            self._weight += weight * (1 - self._weight)
+            errors_s = np.quantile(usual_s, _QUANTILES) - self._delays_s
+            # Once it is known it changes gradually, so that clocks which step together are still seen to.
+            most_s = self.sigma_s if self._weight > _SETTLED_WEIGHT else np.inf
+            self._delays_s += errors_s.clip(-most_s, most_s) * weight / self._weight
+            self._delays_s.sort()
+
+    def offsets_s(self, reports: Table, arrays: Ints) -> Floats:
+        """Return each array's clock less the site's, by the receipt of its reports among these."""
+        ahead_s, of_report = reports["array_time_s"] - reports["received_s"], reports["array"]
+        promptest_s = np.full(of_report.max() + 1, -np.inf)
+        np.maximum.at(promptest_s, of_report, ahead_s)
+        prompt = ahead_s > promptest_s[of_report] - _HELD_UP_SIGMAS * self.sigma_s
+        return np.asarray(ndimage.median(ahead_s[prompt], of_report[prompt], arrays) + self.usual_s)

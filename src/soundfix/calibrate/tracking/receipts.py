@@ -1,0 +1,55 @@
+"""Sets receipts against clocks. Sharp clocks show the radio's delays, and those show the vague clocks.
+
+So through any silence a clock is known about as well as the radio's delay, as soon as its array reports.
+"""
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.tracking.watch import MISFIT_ALARM
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
+from soundfix.model.tables import recast
+
+# In sigmas of a receipt: sounds have not yet sharpened a rough clock, and a vague one is read from receipts.
+_ROUGH_SIGMAS, _VAGUE_SIGMAS = 0.5, 2.0
+_LOST_SIGMAS = 10.0  # a lone report may have been held up, so it is believed only against a clock this vague
+_POSSIBLE_SIGMAS = 3.0  # a receipt later than its clock's error allows is a backlog's
+
+
+def read_receipts(reports: Table, chart: Chart, longest_s: float) -> tuple[Table, Table]:
+    """Bring the radio and the vague clocks up to date. Return the timely reports, then the untimely."""
+    clocks, site_time_s = ClockIndex(recast(chart.clocks, CLOCK)).read(reports)
+    covered = clocks != NO_ROW
+    reports, delay_s, clocks = (
+        reports[covered],
+        (reports["received_s"] - site_time_s)[covered],
+        clocks[covered],
+    )
+    sigma_s = clock_sigma_s(chart.clocks.take(clocks), reports["array_time_s"])
+    radio, rough = chart.radio, sigma_s > _ROUGH_SIGMAS * chart.radio.sigma_s
+    radio.learn(delay_s[~rough & (chart.arrays["misfit"][reports["array"]] < MISFIT_ALARM)])
+    late_s = delay_s - radio.usual_s
+    vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < _POSSIBLE_SIGMAS * sigma_s)
+    vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
+    # A clock that was read from a report which had been held up shows it by one that seems too prompt.
+    wrong = rough & (late_s < -_POSSIBLE_SIGMAS * radio.sigma_s)
+    if (read := (vague | wrong) & (clocks == chart.arrays["clock"][reports["array"]])).any():
+        delay_s += _reset_clocks(reports[read], chart)[reports["array"]]
+    timely = np.abs(delay_s) <= longest_s
+    return reports[timely], reports[~timely]
+
+
+def _reset_clocks(reports: Table, chart: Chart) -> Floats:
+    """Return, by array, what has been added to its clock's offset."""
+    arrays, newest = np.unique(reports["array"][::-1], return_index=True)
+    time_s, clocks = reports["array_time_s"][::-1][newest], chart.clocks[chart.arrays["clock"][arrays]]
+    since_s, shifts_s = time_s - clocks["reference_array_time_s"], np.zeros(len(chart.arrays))
+    offsets_s = chart.radio.offsets_s(reports, arrays)
+    shifts_s[arrays] = offsets_s - clocks["offset_s"] - clocks["drift"] * since_s
+    unheard_s = (time_s - clocks["updated_array_time_s"]).clip(0)
+    clocks["drift_sigma"] = np.hypot(clocks["drift_sigma"], clocks["wander"] * np.sqrt(unheard_s))
+    clocks["offset_s"], clocks["offset_sigma_s"] = offsets_s, chart.radio.sigma_s
+    clocks["reference_array_time_s"] = clocks["updated_array_time_s"] = time_s
+    chart.clocks[chart.arrays["clock"][arrays]] = clocks
+    return shifts_s
