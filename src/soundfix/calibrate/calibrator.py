@@ -4,6 +4,7 @@ Each round follows the site as it stands, founds or firms up frames if that is d
 are not in order, refines one frame if it has enough new evidence, and publishes if that is worth an epoch.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -29,7 +30,10 @@ from soundfix.model.tie import Tie
 
 __all__ = ["Calibrator", "CalibratorOptions", "Round"]
 
-_PAUSE_S, _EAGER_PAUSE_S, _QUIET_PAUSE_S = 8.0, 1.5, 15.0
+_PAUSE_S = 8.0  # a reboot is then noticed and mended within 20 s
+_EAGER_PAUSE_S = 1.5  # while an array waits for a clock or a place; a busy one sends about one report
+_QUIET_PAUSE_S = 15.0
+_ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
 _QUIET_REPORTS = 50  # a round with fewer new reports than this is mostly overhead
 
 
@@ -72,7 +76,7 @@ class Calibrator:
         self._recruiter = Recruiter(chart, intake, evidence)
         self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous)
-        self._last_id = -1
+        self._last_id, self._listen_s = -1, -math.inf
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -85,13 +89,12 @@ class Calibrator:
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
         effort, steps = Effort(len(self._chart.arrays)), list[Step]()
-        effort.spend(Task.ROUND_ARRAY, len(self._chart.arrays) + 1000)
+        effort.spend(Task.ROUND_ARRAY, len(self._chart.arrays) + _ROUND_OVERHEAD_ARRAYS)
         num_new, self._last_id = self._intake.last_id - self._last_id, self._intake.last_id
-        if self._chart.frames():
-            self._tracker.advance(now_s, effort)
-        if self._reshape(now_s, effort, steps):
-            self._tracker.skip_to_now()
-            self._publisher.geometry_changed()
+        # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
+        if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
+            self._listen_s = now_s + _PAUSE_S
+            steps = self._listen(now_s, effort)
         if not self._refiner.busy:
             self._merger.merge(effort)
         self._mender.mend(self._tracker.newest, effort)
@@ -99,6 +102,15 @@ class Calibrator:
         self._surveyor.welcome_newcomers()
         calibration = self._publisher.publish(now_s, self._merger.on_probation(now_s))
         return Round(calibration, effort.spent_s, self._pause_s(num_new), tuple(steps))
+
+    def _listen(self, now_s: float, effort: Effort) -> list[Step]:
+        steps: list[Step] = []
+        if self._chart.frames():
+            self._tracker.advance(now_s, effort)
+        if self._reshape(now_s, effort, steps):
+            self._tracker.skip_to_now()
+            self._publisher.geometry_changed()
+        return steps
 
     def _reshape(self, now_s: float, effort: Effort, steps: list[Step]) -> bool:
         """Do the most pressing piece of work on whole frames. Return whether the map changed."""

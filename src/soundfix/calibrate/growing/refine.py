@@ -23,7 +23,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.motion import Motion, Warp
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import find_rows
 
@@ -34,6 +34,7 @@ _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
 # To be published, a placement needs sigmas of which four fit inside 50 m.
 _SHOWN_SIGMA_M, _SHOWN_BENDING_M = 7.5, 10.0
 _SHOWN_BENDING_SHARE = 1e-3  # of the way from the middle: the rim of a vast site is never surer than that
+_SHOWN_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
 _WITHDRAWN_SIGMA_M = 15.0
 _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale overrule it
 # A tracked clock's error lasts through about this many of its reports, and so does not average out.
@@ -209,9 +210,7 @@ class Refiner:
             moved_m * (placements["shown"] & own)[:, None]
         )
         sharp = (counts >= SHOWN_OBSERVATIONS) & (found.position_sigma_m < _SHOWN_SIGMA_M)
-        arm_m = np.linalg.norm(placements["position_m"] - placements["position_m"].mean(axis=0), axis=1)
-        bending_m = np.maximum(_SHOWN_BENDING_M, _SHOWN_BENDING_SHARE * arm_m)
-        sharp &= np.linalg.eigvalsh(found.bending_covariance_m2)[:, 1] < bending_m**2
+        sharp &= _is_stiff(placements, found.bending_covariance_m2)
         if (placements["shown"] | sharp).sum() >= _MIN_SHOWN:
             placements["shown"] |= sharp
         placements["shown"] &= placements["position_sigma_m"] < _WITHDRAWN_SIGMA_M
@@ -278,6 +277,16 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         uncertainty,
         sum(solution.num_iterations + 1 for solution in solutions.values()),
     )
+
+
+def _is_stiff(placements: Table, bending_m2: Floats) -> Mask:
+    """Return where the map bends little, or no more than it does at the nearest placement that is shown."""
+    positions_m, shown = placements["position_m"], placements["shown"]
+    bending_m = np.sqrt(np.linalg.eigvalsh(bending_m2)[:, 1])
+    arm_m = np.linalg.norm(positions_m - positions_m.mean(axis=0), axis=1)
+    beside_m = np.append(bending_m[shown], 0.0)[KDTree(positions_m[shown]).query(positions_m)[1]]
+    limit_m = np.maximum(_SHOWN_BENDING_M, _SHOWN_BENDING_SHARE * arm_m)
+    return np.asarray(bending_m < np.maximum(limit_m, _SHOWN_BENDING_RATIO * beside_m))
 
 
 def _charge(effort: Effort, order: _Order, num_iterations: int) -> None:

@@ -10,6 +10,7 @@ from soundfix.calibrate.state.motion import Motion
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
+_HINGED_M, _HINGED_GROWTH = 12.0, 0.3  # a frame that may be bent by this much gains from less
 _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothing, so less will do
 _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_TOLERANCE_S = 600.0, 30, 0.15
 
@@ -38,7 +39,13 @@ class Upkeep:
         chart = self._chart
         if now_s - self._refined_s.setdefault(frame, now_s) > _LEISURE_S:
             return _LEISURE_REPORTS
-        return float(np.clip(_GROWTH * chart.sheets[frame].refined_reports, *_WAIT_REPORTS))
+        bending_m2 = chart.placements["bending_covariance_m2"][chart.members(frame)]
+        hinged = np.median(np.trace(bending_m2, axis1=1, axis2=2)) > _HINGED_M**2
+        return float(
+            np.clip(
+                (_HINGED_GROWTH if hinged else _GROWTH) * chart.sheets[frame].refined_reports, *_WAIT_REPORTS
+            )
+        )
 
     def check_clocks(self, now_s: float) -> bool:
         """Put the frames' clocks back on the service's, if that is due. Return whether any was shifted."""

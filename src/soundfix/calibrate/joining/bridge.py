@@ -28,6 +28,8 @@ _REPORTS = 500  # of each array; shared sounds are rare, so it takes a long memo
 _MOST_PIERS = 6  # on each side, nearest first
 _PIER_SCORE = 20.0  # a log-likelihood ratio; searches of a whole frame have found up to 16 by luck
 _MIN_PIERS = 3
+# The frames hinge at the bridge, so a longer guest needs more matches: with fewer, its far end swings 50 m.
+_SUPPORT_PER_M = 0.022
 # How far the first pier may put another out: it is itself up to 40 m and 3 degrees wrong.
 _PIER_BLUR = sigmas(40.0, 10.0, 0.04, 0.06, 0.1, DRIFT_SIGMA / 10)
 _FREE_PIER = 3 * _PIER_BLUR
@@ -43,6 +45,7 @@ class _Pier(NamedTuple):
     in_host: Guess
     sigma_m: float
     sigma_rad: float
+    support: float
 
     @property
     def shift_s(self) -> float:
@@ -118,6 +121,8 @@ class _Crossing:
             piers = self._fit_piers(arrays, book, self._join(piers), _FREE_PIER, blur)
             if len(piers) < _MIN_PIERS:
                 return None
+        if sum(pier.support for pier in piers) < _SUPPORT_PER_M * self._lever_m(first):
+            return None
         seam = self._join(piers)
         # An array fitted too far off has a clock that makes up for it, so the shift needs the poses held.
         held = self._fit_piers(arrays, book, seam, _FREE_CLOCK, _FREE_CLOCK / 4)
@@ -158,7 +163,13 @@ class _Crossing:
         own = self._own(array).about(found.guess.reference_array_time_s)
         poses = (own, found.guess) if self._frame_of[array] == self._guest else (found.guess, own)
         sigma_m = np.hypot(found.sigmas[:2].max(), _LEAST_SIGMA_M)
-        return _Pier(*poses, float(sigma_m), float(np.hypot(found.sigmas[3:6].max(), _LEAST_SIGMA_RAD)))
+        sigma_rad = np.hypot(found.sigmas[3:6].max(), _LEAST_SIGMA_RAD)
+        return _Pier(*poses, float(sigma_m), float(sigma_rad), found.support)
+
+    def _lever_m(self, pier: _Pier) -> float:
+        """Return how far the guest's arrays are from a pier, as a root mean square."""
+        places_m = self._chart.placements["position_m"][self._chart.members(self._guest)]
+        return float(np.sqrt(np.square(places_m - pier.in_guest.position_m).sum(axis=1).mean()))
 
     def _nearest(self, frame: int, pose: Guess) -> Ints:
         arrays = self.timed(frame)

@@ -23,6 +23,7 @@ from soundfix.model.arrays import Table
 _WAIT_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 10.0, 1.3, 100.0
 _WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
 _SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
+_BRIDGED_HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
 _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
@@ -96,7 +97,8 @@ class Merger:
         for max_lag_s in MAX_LAGS_S:
             if seam := find_seam(self._sounds(frame), self._sounds(host), scale, max_lag_s, effort):
                 return seam
-        if self._chart.sheets[frame].rough or self._chart.sheets[host].rough:
+        sheets = self._chart.sheets
+        if sheets[frame].rough or sheets[host].rough or host not in self._chart.frames()[:_BRIDGED_HOSTS]:
             return None
         return self._bridger.find(frame, host, scale, self._evidence.landmarks, effort)
 
