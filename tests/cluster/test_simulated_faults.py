@@ -18,7 +18,7 @@ from soundfix.cluster.serving import feed
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.history import Revision
-from soundfix.store.records import LEADER
+from soundfix.store.records import LEADER, decode_location
 from tests.cluster.simulation import Cluster
 from tests.site.feed_rules import check_order
 
@@ -188,7 +188,8 @@ def check_promises(cluster, world, radio, witness):
     assert received_s == sorted(received_s) and received_s[-1] <= cluster.wall_s
     assert lines[-1].location.published <= cluster.wall_s
     assert all(witness.shown[line.cursor] == line.json for line in lines)
-    newest = check_order(Revision(line.location, line.location.reports or []) for line in lines)
+    whole = [decode_location(line.json) for line in lines]
+    newest = check_order(Revision(location, location.reports or []) for location in whole)
     service = cluster.nodes[0].service
     for number in range(1, lines[-1].location.epoch + 1):
         epoch = cluster.call(cluster.nodes[0], service.calibration(number))

@@ -32,7 +32,7 @@ from soundfix.store.records import (
     Resign,
     SeatName,
     Step,
-    decode_location,
+    decode_outline,
     decode_step,
     unpack_reports,
 )
@@ -200,7 +200,7 @@ class Ledger:
     def _add_step(self, step: Step, outcome: Outcome) -> bool:
         state = self.state
         lines = [
-            Committed(cursor, entry, decode_location(entry.json))
+            Committed(cursor, entry, decode_outline(entry.json))
             for cursor, entry in enumerate(step.entries, state.cursor + 1)
         ]
         in_order = state.epoch <= step.epoch <= state.stored_epoch and step.published_s >= state.published_s

@@ -23,6 +23,7 @@ class Line(msgspec.Struct, frozen=True, gc=False):
     json: bytes
     """The location as it was published, with no line end."""
     location: Location
+    """It may lack its `reports`: only `json` is whole."""
     earlier: tuple[Location, ...] = ()
     """The event's earlier revisions, oldest first, so that a filter needs no memory of its own.
 

@@ -173,6 +173,11 @@ def decode_entry(data: bytes) -> list[Record]:
     return _decode_entry(memoryview(data)[1:])
 
 
+def decode_outline(line: bytes) -> Location:
+    """Return a line without its `reports`, which would be most of the memory that it takes."""
+    return msgspec.structs.replace(decode_location(line), reports=None)
+
+
 def encode_steps(batch: Batch) -> Iterator[bytes]:
     """Yield a batch in steps of about PART_BYTES. Regions and checkpoint take effect with the last.
 

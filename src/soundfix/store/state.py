@@ -87,7 +87,7 @@ class Setting(msgspec.Struct, frozen=True):
 
 
 class Committed(msgspec.Struct, frozen=True, gc=False):
-    """A line of the feed, both as it is stored and decoded."""
+    """A line of the feed, both as it is stored and in outline."""
 
     cursor: int
     entry: Entry

@@ -20,8 +20,8 @@ from soundfix.store.queries import Line
 from soundfix.store.records import Record
 from soundfix.store.state import Committed
 
-# Several seconds of the largest site's lines, so that an event's last revision finds its first here.
-_RECENT_LINES = 16_384
+# Twelve seconds of the largest site's lines, so that a late report's revision finds the earlier ones here.
+_RECENT_LINES = 32_768
 _CURSOR = re.compile(r"[0-9]{1,19}")
 
 
