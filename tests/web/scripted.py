@@ -104,7 +104,7 @@ class Node(Author):
     @contextlib.asynccontextmanager
     async def serving(self):
         self._loop, self._stop = asyncio.get_running_loop(), asyncio.Event()
-        self._core = _Child(lambda: Pulse(1 << 60))
+        self._core = _Child(lambda: Pulse(1 << 60, 1, {}))
         self._calibrator = _Child(lambda: Calibrated(None, False, 0.0))
 
         def start(module):
