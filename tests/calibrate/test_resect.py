@@ -11,11 +11,14 @@ POSITION_M, OFFSET_S = np.array([430.0, -210.0, 5.0]), 1.7
 ANY_CLOCK = Scope(RoughClock(0.0, 2.0))
 
 
-def scene(turn, seed=0, along_a_track=False, noise=0.0):
+def scene(turn, seed=0, along_a_track=False, noise=0.0, spots_m=None):
     """An array that reports every sound within 600 m."""
     rng, landmarks = np.random.default_rng(seed), np.zeros(900, LANDMARK)
     landmarks["time_s"] = np.sort(rng.uniform(0, 120, 900))
     landmarks["position_m"] = rng.uniform(-1, 1, (900, 3)) * [2000, 0 if along_a_track else 2000, 0]
+    if spots_m is not None:
+        landmarks["position_m"][:, :2] = rng.choice(spots_m, 900) + rng.normal(0, 15, (900, 2))
+        landmarks = landmarks[::8].copy()
     for name, value in {"speed_mps": 340, "onset_sigma_s": 0.003, "half_range_m": 600, "weight": 1}.items():
         landmarks[name] = value
     path_m = landmarks["position_m"] - POSITION_M
@@ -52,6 +55,28 @@ def test_its_sigmas_cover_its_errors():
 
 def test_sounds_along_one_track_leave_a_mirror_image_and_so_no_answer():
     assert seek(scene(Rotation.identity(), along_a_track=True, noise=1.0)) is None
+
+
+@pytest.mark.parametrize(("count", "placed"), [(3, False), (7, True)])
+def test_it_takes_several_spots_however_often_each_sounds(count, placed):
+    spots = np.linspace(250, 500, count) * np.exp(1j * np.linspace(0, 4.5, count))
+    case = scene(Rotation.identity(), noise=1.0, spots_m=POSITION_M[:2] + np.c_[spots.real, spots.imag])
+    assert (seek(case) is not None) == placed
+
+
+def test_a_clock_known_from_receipt_saves_nine_votes_in_ten_and_gives_the_same_place():
+    case, votes = scene(Rotation.identity(), noise=1.0), []
+    for scope in (ANY_CLOCK, Scope(RoughClock(OFFSET_S + 0.03, 0.03), upside_down=False)):
+        found = find_placement(case.heard, atlas := Atlas(case.landmarks), scope, 0.0)
+        assert np.abs(found.guess.position_m - POSITION_M)[:2].max() < 1.0
+        votes.append(atlas.num_votes)
+    assert votes[1] < votes[0] / 10
+
+
+def test_a_search_keeps_within_its_reach():
+    case = scene(Rotation.identity(), noise=1.0)
+    assert seek(case, ANY_CLOCK._replace(centre_m=POSITION_M + 300, reach_m=600.0)) is not None
+    assert seek(case, ANY_CLOCK._replace(centre_m=POSITION_M - 1500, reach_m=600.0)) is None
 
 
 @pytest.mark.parametrize("seed", range(5))

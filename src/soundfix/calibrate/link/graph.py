@@ -19,13 +19,17 @@ _HALF_WEIGHT_CHI2 = 10.0
 # The fewest and the most Gauss-Newton steps, and the most rounds of conjugate gradients in each.
 _STEPS, _MOST_STEPS, _ROUNDS_A_STEP = 4, 20, 20
 # A large map starts hundreds of metres out. If it is tested while it still moves, it tears.
-_SETTLED_S = 0.01
+_SETTLED_S, _SETTLED_SHARE = 0.01, 0.99
+# Of a step's residual, against its gradient; and what keeps the covariance of a pose with no link finite.
+_STEP_TOLERANCE, _UNLINKED_INFORMATION = 1e-6, 1e-3
 # A pose's links all use the same picks. Its errors are about this many times what their sum suggests.
 _SHARED_PICKS_FACTOR = 2.5
 # The start is reweighted this often, to shed wrong links before the graph is linearised.
 _START_ROUNDS = 3
 # There a link has half its weight when off by this angle, or by this share of the usual baseline.
 _START_HEADING_RAD, _START_SHARE = 0.15, 0.15
+# A link short of binding starts with e times less weight for each so many nats.
+_DOUBT_NATS = 2.0
 # Inverse iterations, which free the headings from the pose that they were first spread from.
 _SMOOTHINGS = 3
 
@@ -78,7 +82,7 @@ def start_poses(count: int, links: Table) -> Floats:
     ends, values = ends_of(links), links["value"]
     turn, length_s = np.exp(1j * values[:, HEADING]), np.median(np.abs(baselines(values)))
     # One false link between far places would twist the whole start, so doubtful links count for very little.
-    weight = trust = np.exp(np.minimum(links["evidence"] - BINDING_NATS, 0.0) / 2)
+    weight = trust = np.exp(np.minimum(links["evidence"] - BINDING_NATS, 0.0) / _DOUBT_NATS)
     pointer = np.eye(1, count, dtype=complex)[0]
     for _ in range(_START_ROUNDS):
         solve = _averager(count, ends, turn, weight)
@@ -114,7 +118,7 @@ def solve_poses(poses: Floats, links: Table) -> Floats:
         matrix, gradient = _normal_equations(poses, links)
         # The matrix changes little from step to step, so its factors precondition the next while they can.
         rough = rough or LinearOperator(matrix.shape, factor(matrix.tocsc()), dtype=np.float64)
-        step, unfinished = cg(matrix, gradient, M=rough, rtol=1e-6, maxiter=_ROUNDS_A_STEP)
+        step, unfinished = cg(matrix, gradient, M=rough, rtol=_STEP_TOLERANCE, maxiter=_ROUNDS_A_STEP)
         before, poses = poses, poses + step.reshape(poses.shape)
         if count >= _STEPS and _bent_s(before, poses) < _SETTLED_S:
             break
@@ -125,7 +129,7 @@ def solve_poses(poses: Floats, links: Table) -> Floats:
 def _bent_s(before: Floats, after: Floats) -> float:
     """Return how far nearly every pose has moved at most, but for a shift and a turn of the whole."""
     old, new = (places - places.mean() for places in (baselines(before), baselines(after)))
-    return float(np.quantile(np.abs(new - old * np.exp(1j * np.angle(np.vdot(old, new)))), 0.99))
+    return float(np.quantile(np.abs(new - old * np.exp(1j * np.angle(np.vdot(old, new)))), _SETTLED_SHARE))
 
 
 def _normal_equations(poses: Floats, links: Table) -> tuple[bsr_array, Floats]:
@@ -140,7 +144,7 @@ def _normal_equations(poses: Floats, links: Table) -> tuple[bsr_array, Floats]:
 def covariances(poses: Floats, links: Table) -> Floats:
     """Return each pose's covariance given its neighbours. It is vast for a pose with no link."""
     slope, information, _ = _linearise(poses, links)
-    own = np.tile(1e-3 * np.eye(UNKNOWNS), (len(poses), 1, 1))
+    own = np.tile(_UNLINKED_INFORMATION * np.eye(UNKNOWNS), (len(poses), 1, 1))
     for end, part in zip(ends_of(links).T, np.split(slope, 2, axis=2), strict=True):
         np.add.at(own, end, part.transpose(0, 2, 1) @ information @ part)
     return np.asarray(np.linalg.inv(own) * _SHARED_PICKS_FACTOR**2, np.float64)

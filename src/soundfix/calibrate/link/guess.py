@@ -25,7 +25,8 @@ from soundfix.model.jit import compiled
 # With a third of the likely pairs true, about ten of these triples are wholly true and well spread.
 # The same draws serve every link, so a link's fit does not depend on which job it falls in.
 DRAWS = np.random.default_rng(0).random((384, 3))
-_GUESSES = 64
+# So many triples that pass are scored. The urn that they are drawn from has this many slots for each pair.
+_GUESSES, _SLOTS_A_PAIR = 64, 4
 # Twice the area between three bearings on the unit circle. Below it, noise swamps the baseline.
 _MIN_SPREAD = 0.25
 # Arrays further apart than this many ranges share too few sounds.
@@ -68,7 +69,7 @@ def _urn(pairs: Table, lag_s: float, range_s: float) -> Ints:
         off = ((pairs[k]["apart_s"] - lag_s) / range_s) ** 2 + (2 * pairs[k]["half_sin"]) ** 2
         total += pairs[k]["weight"] * pairs[k]["prior_odds"] / (1 + off * off)
         appeal[k] = total
-    urn, k = np.empty(4 * len(pairs), np.int64), 0
+    urn, k = np.empty(_SLOTS_A_PAIR * len(pairs), np.int64), 0
     for slot in range(len(urn)):
         while appeal[k] < (slot + 0.5) / len(urn) * total:
             k += 1

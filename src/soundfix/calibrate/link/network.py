@@ -35,6 +35,7 @@ _IMPROVEMENT = 1.2
 _ARMS = 6
 # A neighbour's neighbour is tried up to this many ranges away.
 _REACH_RANGES = 1.4
+# Tried lags are remembered in whole ranges, modulo this.
 _LAG_KEYS = 256
 
 

@@ -21,11 +21,13 @@ from soundfix.model.jit import compiled
 # Three cells each way hold most sounds of a pair that stands half a hearing range apart.
 _HEADINGS = 16
 _CELLS_A_RANGE = 2.5
-_SIDE_WEIGHT = 0.8
+_SIDE_WEIGHT = 0.8  # of the cells beside the middle one
 # One row's counts against this many columns fit in a core's second-level cache.
 _COLUMNS = 256
-_ROWS = 2048
+_ROWS = 2048  # about a sixth of a second of work
 _TURN = 1 << 16
+# A node's best partners are spread over the tiles at random, so each keeps this many times its fair share.
+_SPARE = 3
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -66,9 +68,8 @@ def _tiles(picks: Picks, nodes: Ints, cell_s: float, lags: int, partners: int) -
     """Cover the comparisons. Two nodes that are both rows and columns meet about once."""
     standing = nodes % 2 == 0
     columns = np.concatenate([nodes[standing], np.setdiff1d(2 * np.arange(len(picks)), nodes)])
-    # A node's best partners are spread over the tiles at random: keep thrice a tile's fair share.
-    a_row = math.ceil(3 * partners * _COLUMNS / len(picks))
-    a_column = min(partners, math.ceil(3 * partners * _ROWS / len(picks)))
+    a_row = math.ceil(_SPARE * partners * _COLUMNS / len(picks))
+    a_column = min(partners, math.ceil(_SPARE * partners * _ROWS / len(picks)))
     for start in range(0, len(columns), _COLUMNS):
         block = columns[start : start + _COLUMNS]
         block_picks = picks.of_nodes(block)

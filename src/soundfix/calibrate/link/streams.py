@@ -29,15 +29,17 @@ _MAX_UNTHINNED = 10 * MAX_REPORTS
 MAX_SPAN_S = 6 * 3600.0
 # Sounds come from near the ground: most lie this close to the array's level plane.
 _ELEVATION_SPREAD_RAD = math.radians(8.0)
+# The plane is fitted once for each of these multiples of that. Its own plane weighs this share of a report.
+_LEVELLING_SPREADS, _UPRIGHT_WEIGHT = (3.0, 1.5, 1.0, 1.0), 0.05
 # Reports from one spot agree in bearing to within two or three of their errors.
 _SPOT_DEG = 7
 _SECTORS = (np.arange(360)[:, None] + np.arange(-_SPOT_DEG, _SPOT_DEG + 1)) % 360
-# A spot's reports share the weight of this many, or of the usual number in so wide a sector.
-_SPOT_WEIGHT = 3.0
+# A spot's reports share the weight of this many, or of so many times the usual number in as wide a sector.
+_SPOT_WEIGHT, _USUAL_SECTORS = 3.0, 1.5
 # A sector's share of reports is drawn toward an even one, as if by this many.
 _EVEN_REPORTS = 5.0
 # A report this many median elevations from level is half as likely to be a direct sound.
-_STRAY_ELEVATIONS = 3.0
+_STRAY_ELEVATIONS, _LEAST_STRAY_RAD = 3.0, math.radians(1.0)
 # Reports lighter than this are dropped for whole slots of time, the same slots on every array.
 _LIGHTEST = 0.3
 _SLOT_S = 20.0
@@ -45,7 +47,9 @@ _SLOT_S = 20.0
 _RATE_REPORTS = 10
 # The quicker half of a backlog's delays vary by half its length in time, and a live radio's by far less.
 _BACKLOG_SHARE = 0.2
-_STREAMS_A_JOB = 100
+# The median of so many newest times stands for the present, so that one absurd time cannot move it.
+_PRESENT_REPORTS = 5
+_STREAMS_A_JOB = 100  # about a thirtieth of a second of work
 _GOLDEN = (math.sqrt(5.0) - 1) / 2
 
 Singles = NDArray[np.float32]
@@ -152,8 +156,7 @@ def _usable_rows(reports: Table, rows: Ints) -> Ints:
     rows = rows[-_MAX_UNTHINNED:]
     boots, boot_of, counts = np.unique(reports["boot"][rows], return_inverse=True, return_counts=True)
     rows = rows[boot_of == len(boots) - 1 - np.argmax(counts[::-1])]
-    # The median of the last to arrive stands for the present: one absurd time cannot move it.
-    present_s = np.median(reports["array_time_s"][rows[-5:]])
+    present_s = np.median(reports["array_time_s"][rows[-_PRESENT_REPORTS:]])
     time_s, first = np.unique(reports["array_time_s"][rows].round(3), return_index=True)
     return np.asarray(rows[first[np.abs(time_s - present_s) <= MAX_SPAN_S]])
 
@@ -190,7 +193,7 @@ def _pick(reports: Table, origin_s: float) -> tuple[Floats, Table]:
     picks["elevation_rad"] = np.arctan2(z, np.hypot(x, y))
     picks["kind"] = reports["kind"]
     kept = _weigh(picks)
-    stray = picks["elevation_rad"] / (_STRAY_ELEVATIONS * np.median(np.abs(z)) + _ELEVATION_SPREAD_RAD / 8)
+    stray = picks["elevation_rad"] / (_STRAY_ELEVATIONS * np.median(np.abs(z)) + _LEAST_STRAY_RAD)
     direct = 1 / (1 + stray**2)
     picks["odds"] *= direct / direct.mean()
     return level_from_array, picks[kept][-MAX_REPORTS:]
@@ -201,7 +204,7 @@ def _weigh(picks: Table) -> Mask:
     count, time_s = len(picks), picks["time_s"]
     degree = np.floor(np.degrees(picks["bearing_rad"])).astype(np.int64) % 360
     around = np.bincount(degree, minlength=360)[_SECTORS].sum(axis=1)
-    weight = max(_SPOT_WEIGHT, 1.5 * np.median(around)) / around[degree]
+    weight = max(_SPOT_WEIGHT, _USUAL_SECTORS * np.median(around)) / around[degree]
     kept_share = np.minimum(1.0, weight / _LIGHTEST)
     picks["weight"] = np.clip(weight, _LIGHTEST, 1.0)
 
@@ -216,10 +219,10 @@ def _weigh(picks: Table) -> Mask:
 def levelling(doa: Floats) -> Floats:
     """Return the least turn that lays flat the plane near which most directions lie."""
     top = np.array([0.0, 0.0, 1.0])
-    # Directions all one way leave the plane free to roll. One report's worth of doubt then keeps it upright.
-    upright = 0.05 * np.diag([1.0, 1.0, 0.0])
+    # Directions all one way leave the plane free to roll. A little doubt then keeps it upright.
+    upright = _UPRIGHT_WEIGHT * np.diag([1.0, 1.0, 0.0])
     weight = np.ones(len(doa))
-    for spread in (3.0, 1.5, 1.0, 1.0):
+    for spread in _LEVELLING_SPREADS:
         top = np.linalg.eigh((doa.T * weight) @ doa + upright)[1][:, 0]
         weight = 1 / (1 + (doa @ top / (spread * _ELEVATION_SPREAD_RAD)) ** 2) ** 2
     x, y, z = top if top[2] >= 0 else -top

@@ -33,6 +33,7 @@ from soundfix.calibrate.link.link import (
 from soundfix.calibrate.link.streams import Picks
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 
+# Each pose is refitted against this many nearest; and searched against this many, to reach across a slit.
 _NEIGHBOURS, _SLIT_NEIGHBOURS = 8, 32
 # Without a search, chance seldom gives a fit this much evidence.
 _CONFIRMED_NATS = 10.0

@@ -40,6 +40,9 @@ _HOPELESS_NATS, _HOPELESS_STEP = 3.0, 2
 _NEGLIGIBLE_ODDS = 0.01
 # No link's sounds are taken to be more than this many times further than the site's.
 _MAX_RANGES = 10.0
+# Keeps the secant finite where a step of heading takes a parallax near half a turn.
+_LEAST_HALF_COS = 0.1
+# Of bearing, in which a link's poorest side is sought.
 _SECTORS = 24
 
 # Sums over the pairs, each weighted by the belief in it.
@@ -90,7 +93,7 @@ def _expect(pairs: Table, turn_rad: float, noise: float, link: Table, gradient: 
     bearing_var, onset_var = (BEARING_SIGMA_RAD * noise) ** 2, (ONSET_SIGMA_S * noise) ** 2
     for pair in pairs:
         half_sin = pair["half_sin"] * turn_cos + pair["half_cos"] * turn_sin
-        half_cos = max(pair["half_cos"] * turn_cos - pair["half_sin"] * turn_sin, 0.1)
+        half_cos = max(pair["half_cos"] * turn_cos - pair["half_sin"] * turn_sin, _LEAST_HALF_COS)
         secant = 1 / half_cos
         toward_s = (value[BASE_X] * pair["cos"] + value[BASE_Y] * pair["sin"]) * secant
         side_s = value[BASE_X] * pair["sin"] - value[BASE_Y] * pair["cos"]

@@ -47,10 +47,11 @@ POSITION, TURN, OFFSET, DRIFT = slice(0, 3), slice(3, 6), 6, 7
 
 # However quiet the forest, a report follows its sound within about 2 s, wherever the array is.
 _MIN_CHANCE_HZ = 0.5
-_BURST_S = 2.0
+_BURST_S = 2.0  # a volley's rate is counted this far each way
 _DAY_S = 86_400.0  # a longer gap between two reports is a jump of the clock
 _HORIZON_SR = 5.0  # the band of directions that sounds come from
-_SAME_WAY_RAD = 0.15
+_SAME_WAY_RAD = 0.15  # two or three of a direction's errors
+_EVEN_REPORTS = 10  # a few reports that agree in direction are no habit: this many are assumed to scatter
 
 _Times = TypeVar("_Times", float, Floats)
 
@@ -113,7 +114,7 @@ def tabulate_heard(reports: Table, noise: Noise, wander: float) -> Table:
     )
     rate_hz = np.maximum(in_burst / (2 * _BURST_S), _MIN_CHANCE_HZ)
     same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)).sum(axis=1) - 1
-    density = np.maximum(same_way / (len(doa) + 10) / (np.pi * _SAME_WAY_RAD**2), 1 / _HORIZON_SR)
+    density = np.maximum(same_way / (len(doa) + _EVEN_REPORTS) / (np.pi * _SAME_WAY_RAD**2), 1 / _HORIZON_SR)
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
     return heard
 

@@ -17,19 +17,19 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 
 EARSHOT = 2.0  # in half ranges; hardly any array hears a sound from further off
-_LONGEST_FLIGHT_S = 6.0
-_DOF = 4.0
+_LONGEST_FLIGHT_S = 6.0  # of any sound in earshot
+_DOF = 4.0  # of the Student-t laws of all errors, whose tails hold late onsets and near echoes
 _TIME_PEAK = 0.375  # the density of a Student-t law with _DOF degrees of freedom at its centre
 _GATE, _WIDEST_GATE_S = 8.0, 1.2  # in sigmas; and in seconds
 _DIRECT_SHARE = 0.8  # of sounds in earshot, those reported by the direct path and delivered
 _STRAY_SHARE = 0.5  # of reports, those that no located sound explains
 _FADE = 5  # the power of range with which detection fades
-_SOUND_HEIGHT_SIGMA_M = 10.0
+_SOUND_HEIGHT_SIGMA_M = 10.0  # arrays on near-level ground tell a sound's height no better
 _OUTAGE_GAPS = 12.0  # a gap this many times the usual one between reports is an outage
 _COOLING = 0.3  # the share of the blur's variance that one step passes on
-_MAX_STEPS = 16
+_MAX_STEPS = 16  # the widest blur has cooled to a sharp fit's in about eight
 _SETTLED = 1.3  # the blur's variance over the fit's, times (1 - _COOLING)
-_LIKELY_MATCH = 0.3
+_LIKELY_MATCH = 0.3  # a probability; below it a report has no one landmark
 _SPOT_RAD, _SPOT_RANGE_SHARE = 0.2, 0.3  # sounds this near in bearing and range check each other little
 
 _Ranges = TypeVar("_Ranges", float, Floats)

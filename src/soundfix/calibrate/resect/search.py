@@ -5,6 +5,7 @@ The few best piles are then fitted, and an answer is given only if one is far be
 its rivals.
 """
 
+import itertools
 import math
 
 import numpy as np
@@ -39,6 +40,7 @@ _SAME_PLACE_M = 25.0
 # The errors of a pile: in position and height, then in tilt and heading.
 _VOTE_CELLS, _VOTE_RAD = (0.7, 0.15), (0.1, 0.12)
 _MIRROR_BLUR_SHARE = 1 / 3  # an image of a fit starts nearer its answer than a pile does
+_MIRROR_ROUNDS = 3  # of reweighting, by which the line passes through most sounds, not between them
 _FIT_OVERHEAD_REPORTS = 100  # a fit of no reports costs as much as this many
 
 
@@ -68,7 +70,7 @@ def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | None:
 def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m: float) -> Fit | None:
     """Return the placement and clock that explain an array's `HEARD` rows, if the sounds leave no doubt."""
     prior = FREE_PLACEMENT.copy()
-    prior[OFFSET] = scope.clock.sigma_s
+    prior[OFFSET] = atlas.clock_sigma_s(scope)
     position_m, height_m = (cells * atlas.cell_m for cells in _VOTE_CELLS)
     blur = sigmas(position_m, height_m, *_VOTE_RAD, atlas.cell_s / 2, DRIFT_SIGMA)
 
@@ -77,11 +79,11 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
         case = Case(heard, atlas.near(guess.position_m), path_sigma_s_per_m)
         return fit(case, guess, prior, share * np.minimum(blur, prior), sigmas())
 
-    guesses, luck = atlas.guesses(heard, scope, _NUM_RIVALS), atlas.luck(scope)
-    if not guesses or not is_pinned(first := settle(guesses[0]), luck):
+    guesses, luck = itertools.islice(atlas.guesses(heard, scope), _NUM_RIVALS), atlas.luck(scope)
+    if (first := next(map(settle, guesses), None)) is None or not is_pinned(first, luck):
         return None
     # Sounds from two spots, or along one track, fit a mirror image just as well.
-    fits = [first, settle(_mirrored(first), _MIRROR_BLUR_SHARE), *map(settle, guesses[1:])]
+    fits = [first, settle(_mirrored(first), _MIRROR_BLUR_SHARE), *map(settle, guesses)]
     best = max(fits, key=lambda found: found.varied_score)
     rivals = [
         found for found in fits if math.dist(found.guess.position_m, best.guess.position_m) > _SAME_PLACE_M
@@ -110,7 +112,7 @@ def _mirrored(found: Fit) -> Guess:
     """Roll the array over, about the line that its sounds lie nearest to."""
     sounds_m = found.case.landmarks["position_m"][found.verdict.landmarks]
     weights = found.verdict.matched * found.verdict.weights
-    for _ in range(3):
+    for _ in range(_MIRROR_ROUNDS):
         middle_m = weights @ sounds_m / weights.sum()
         along = np.linalg.eigh(np.cov(sounds_m.T, aweights=weights, ddof=0))[1][:, -1]
         aside_m = np.linalg.norm(np.cross(sounds_m - middle_m, along), axis=1)

@@ -6,12 +6,12 @@ is charged for every sound that an array there should have heard, so a busy dist
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 from scipy.signal import fftconvolve
 from scipy.spatial import KDTree
-from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.link.streams import levelling
 from soundfix.calibrate.resect.case import Guess, RoughClock
@@ -79,28 +79,29 @@ class Atlas:
         cells = self._audible.size if scope.centre_m is None else (1 + 2 * scope.reach_m / self.cell_m) ** 2
         return math.log(cells * len(self._lags_s(scope.clock)))
 
-    def guesses(self, heard: Table, scope: Scope, most: int) -> list[Guess]:
-        """Return the placements and clocks of the highest piles, best first."""
+    def guesses(self, heard: Table, scope: Scope) -> Iterator[Guess]:
+        """Yield the placements and clocks of the piles, highest first."""
         heard = heard[heard["doa"].any(axis=1)]
         if not len(heard):
-            return []
+            return
         level_from_array = levelling(heard["doa"])
         piles = self._vote(heard, heard["doa"] @ level_from_array.T, scope)
         cells = np.argwhere(piles["score"] > _LEAST_SCORE)
         if scope.centre_m is not None:
             away = np.abs(cells - self._cells(scope.centre_m[:2])).max(axis=1, initial=0)
             cells = cells[away <= scope.reach_m / self.cell_m + 1]
-        cells, guesses = cells[np.argsort(-piles["score"][tuple(cells.T)], kind="stable")], list[Guess]()
-        while len(cells) and len(guesses) < most:
-            pile = piles[tuple(cells[0])]
-            turn = Rotation.from_euler("xz", [np.pi * (pile["side"] < 0), pile["heading_rad"]]).as_matrix()
-            middle_s, offset_s = (
-                float(np.median(heard["array_time_s"])),
-                scope.clock.offset_s + float(pile["lag_s"]),
-            )
-            guesses.append(Guess(self._on_ground(cells[0]), turn @ level_from_array, middle_s, offset_s, 0.0))
+        cells = cells[np.argsort(-piles["score"][tuple(cells.T)], kind="stable")]
+        while len(cells):
+            _, heading_rad, lag_s, side = piles[tuple(cells[0])].tolist()
+            cos, sin = math.cos(heading_rad), math.sin(heading_rad)
+            turn = np.array([[cos, -sin, 0], [sin, cos, 0], [0, 0, 1]]) * [1, side, side]
+            clock = float(heard["array_time_s"][len(heard) // 2]), scope.clock.offset_s + lag_s, 0.0
+            yield Guess(self._on_ground(cells[0]), turn @ level_from_array, *clock)
             cells = cells[np.linalg.norm(cells - cells[0], axis=1) > _APART_CELLS]
-        return guesses
+
+    def clock_sigma_s(self, scope: Scope) -> float:
+        """Return how far a guess's clock may be out. One of several that were tried is a step out at best."""
+        return math.hypot(scope.clock.sigma_s, self.cell_s * (len(self._lags_s(scope.clock)) > 1))
 
     def _vote(self, heard: Table, level: Floats, scope: Scope) -> Table:
         """Return each cell's highest `_PILE`."""

@@ -1,0 +1,49 @@
+import numpy as np
+import pytest
+
+from soundfix.calibrate.growing import found
+from soundfix.calibrate.link import link_arrays
+from soundfix.simulator.truth import make_world
+from tests.calibrate.driving import Drive, calibrated, central, errors_m, grove
+
+
+def grown_from_the_middle(world, reports, monkeypatch, end_s):
+    """The linker is shown only twelve arrays, so resection must place the rest."""
+    seed = central(world, 12)
+
+    def link_seed(reports, *given, **named):
+        return link_arrays(reports[np.isin(reports["array"], seed)], *given, **named)
+
+    monkeypatch.setattr(found, "link_arrays", link_seed)
+    return Drive(world, reports).until(end_s).last
+
+
+def no_receipt(reports):
+    reports["received_s"] = reports["array_time_s"]
+    reports = np.sort(reports, order="received_s")
+    reports["id"] = np.arange(len(reports))
+    return reports
+
+
+def odd_ones_out(reports):
+    """A tenth of the arrays lie on their tops, and a tenth are behind a slow relay."""
+    reports["doa"][reports["array"] % 10 == 0] *= [1, -1, -1]
+    reports["received_s"][reports["array"] % 10 == 1] += 0.8
+    reports = np.sort(reports, order="received_s")
+    reports["id"] = np.arange(len(reports))
+    return reports
+
+
+@pytest.mark.parametrize("spoil", [lambda reports: reports, no_receipt, odd_ones_out])
+def test_a_whole_site_grows_from_a_dozen_arrays(spoil, monkeypatch):
+    last = grown_from_the_middle(grove(), spoil(grove().reports.copy()), monkeypatch, 240)
+    assert len(calibrated(last)) >= 57
+    assert np.abs(errors_m(grove(), last)).max() < 20
+
+
+def test_a_slow_site_has_a_map_before_most_arrays_can_be_linked():
+    world = make_world("quiet", 1, duration_s=400.0, silence_s=0.0)
+    assert np.median(np.bincount(world.reports["array"])) < 30
+    last = Drive(world).until(400).last
+    assert len(calibrated(last)) >= 20
+    assert np.abs(errors_m(world, last)).max() < 50
