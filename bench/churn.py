@@ -116,7 +116,12 @@ def calibrate(world: World, reports: Table) -> Epochs:
 
 
 def num_clocks(calibration: Calibration, num_arrays: int) -> Ints:
-    return np.bincount(calibration.clocks["array"], minlength=num_arrays)
+    """Stand-ins and void rows are left out."""
+    clocks = calibration.clocks
+    real = (clocks["from_array_time_s"] < clocks["until_array_time_s"]) & (
+        calibration.arrays["clock"][clocks["array"]] != NO_ROW
+    )
+    return np.bincount(clocks["array"][real], minlength=num_arrays)
 
 
 def relearned_s(trial: Trial, epochs: Epochs) -> Floats:

@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from soundfix.locate.batch import associate
 from soundfix.model.calibration import NO_ROW, ClockIndex, Reason, State
+from soundfix.site.epoch import Epoch
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
 
 CHANGE_S = 240.0
@@ -78,6 +80,32 @@ def test_a_district_or_the_whole_site_reboots_together(count, within_s):
         reports["received_s"] < grove().header.start + drive.now_s
     )
     assert np.nanmedian(np.abs(clock_errors_s(drive.last, reports, rows))) < 0.01
+
+
+def test_the_first_sound_after_a_power_cut_is_located_on_stand_in_clocks():
+    world, reports = grove(), reboot(np.arange(60), np.random.default_rng(0).uniform(-3, 3, 60))
+    later = np.flatnonzero(world.events["time_s"] > world.header.start + CHANGE_S + 5)[:10]
+    shot = later[world.num_direct()[later].argmax()]
+    of_shot = world.origins["event"] == shot
+    last = spoiled(reports[~after(world, reports, np.arange(60), CHANGE_S) | of_shot], CHANGE_S + 50).last
+    heard = np.unique(reports["array"][of_shot])
+    assert (last.arrays["state"][heard] == State.CALIBRATING).all() and Epoch(1, last).usable[heard].all()
+    calm = associate(world.reports[of_shot], _settled().last).sounds
+    sounds = associate(reports[of_shot], last).sounds
+    found, expected = (each[each["support"].argmax()] for each in (sounds, calm))
+    off_m = (found["position_m"] - expected["position_m"])[:2]
+    assert np.hypot(*off_m) < 60 and off_m @ np.linalg.solve(found["covariance_m2"], off_m) < 6
+
+
+def test_an_array_that_is_turned_while_it_is_off_loses_its_stand_in_and_is_placed_anew():
+    array = central(grove(), 1)
+    reports = reboot(array, [1.0])
+    rows = after(grove(), reports, array, CHANGE_S)
+    reports["doa"][rows] = Rotation.from_rotvec([0, 0, 2.0]).apply(reports["doa"][rows])
+    drive = spoiled(reports, CHANGE_S + 120)
+    assert drive.last.arrays["state"][array] == State.CALIBRATED
+    placements = drive.last.clocks["placement"][ClockIndex(drive.last.clocks).read(reports[rows])[0]]
+    assert (placements == drive.last.arrays["placement"][array]).all()
 
 
 @pytest.mark.parametrize(

@@ -97,7 +97,7 @@ class Calibrator:
             steps = self._listen(now_s, effort)
         if not self._refiner.busy:
             self._merger.merge(effort)
-        self._mender.mend(self._tracker.newest, effort)
+        self._mender.mend(self._tracker.newest, now_s, effort)
         self._recruiter.recruit(self._tracker.newest, effort)
         self._surveyor.welcome_newcomers()
         calibration = self._publisher.publish(now_s, self._merger.on_probation(now_s))

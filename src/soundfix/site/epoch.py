@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Frame, State
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Frame
 
 
 class Epoch:
@@ -27,9 +27,11 @@ class Epoch:
     @cached_property
     def usable(self) -> Mask:
         """By array: whether what it reports now can be located."""
-        arrays = self.calibration.arrays
-        trusted = (arrays["state"] == State.CALIBRATED) | (arrays["state"] == State.SILENT)
-        return np.asarray(trusted & (arrays["clock"] != NO_ROW))
+        arrays, clocks = self.calibration.arrays, self.calibration.clocks
+        running = (clocks["until_array_time_s"] == np.inf) & (
+            clocks["boot"] == arrays["boot"][clocks["array"]]
+        )
+        return np.asarray(np.bincount(clocks["array"][running], minlength=len(arrays)) > 0)
 
     @cached_property
     def ground_m(self) -> np.ndarray:

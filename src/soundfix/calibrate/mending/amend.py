@@ -58,6 +58,9 @@ class Amender:
         chart, clock = self._chart, np.zeros(1, TRACKED)
         clock["array"], clock["boot"] = array, chart.arrays["boot"][array]
         earlier = (chart.clocks["array"] == array) & (chart.clocks["boot"] == clock["boot"])
+        earlier &= ~chart.stand_ins() & (
+            chart.clocks["from_array_time_s"] < chart.clocks["until_array_time_s"]
+        )
         from_s = clock["from_array_time_s"] = _first_match_s(found) if earlier.any() else -np.inf
         # Where a clock has stepped back, the times that it lives twice are read as the later ones.
         ends_s = chart.clocks["until_array_time_s"]

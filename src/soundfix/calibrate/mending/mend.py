@@ -8,20 +8,29 @@ import numpy as np
 
 from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit
-from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, guess_of
-from soundfix.calibrate.mending.district import district_landmarks, has_interior, stepped_district
+from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, Dossier, guess_of
+from soundfix.calibrate.mending.district import (
+    district_landmarks,
+    has_interior,
+    inherit_doubt,
+    stepped_district,
+)
+from soundfix.calibrate.mending.stand_in import provide_stand_ins
+from soundfix.calibrate.resect.case import Case, Guess
+from soundfix.calibrate.resect.fit import expected_matches
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Reason
 
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
 _PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
 _DEPTH_REPORTS, _POLISH_REPORTS = 250, 160  # how far back an audit looks, and a young placement's second fit
+_UNHEARD_SOUNDS = 12.0  # an array that was still in its place would have been timed by so many
 _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 # So many arrays waiting for clocks are a district. It is heard again this often in a round, and only until
 # they have sent this many reports.
@@ -44,8 +53,12 @@ class Mender:
         delivering = self._intake.last_id - arrays["last_id"] < PLACEMENT_REPORTS * len(arrays)
         return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
 
-    def mend(self, newest: Table, effort: Effort) -> None:
+    def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
+        self._work_on_due(newest, effort)
+        provide_stand_ins(self._chart, self._intake, now_s)
+
+    def _work_on_due(self, newest: Table, effort: Effort) -> None:
         chart, arrays, sent = self._chart, self._chart.arrays, self._sent()
         due, timed = arrays["num_reports"] >= arrays["due_reports"], arrays["clock"] != NO_ROW
         alarmed = due & timed & ((arrays["misfit"] > MISFIT_ALARM) | leaning(arrays).any(axis=1))
@@ -91,7 +104,7 @@ class Mender:
             (self._chart.arrays["placement"] != NO_ROW) & (self._chart.arrays["clock"] == NO_ROW)
         )
 
-    def _retime(self, arrays: Ints, book: Casebook) -> bool:
+    def _retime(self, arrays: Ints, book: Casebook, shared_s: float = 0.0) -> bool:
         """Seek clocks for arrays that may well be where they were. Return whether any was found."""
         chart, frames = self._chart, self._chart.frame_of_arrays()
         for array in arrays.tolist():
@@ -100,7 +113,13 @@ class Mender:
                 case = book.case(dossier, frames[array], placement["position_m"]).part(dossier.run)
                 if found := book.search_clock(case, dossier, placement):
                     self._amender.retime(array, found)
-        return bool((chart.arrays["clock"][arrays] != NO_ROW).any())
+                elif chart.arrays["reason"][array] == Reason.REBOOTED and _is_elsewhere(
+                    case, dossier, placement
+                ):
+                    chart.arrays["reason"][array] = Reason.RESIDUALS
+        retimed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
+        inherit_doubt(retimed, shared_s, chart)
+        return len(retimed) > 0
 
     def _retime_district(self, begun: bool, effort: Effort) -> None:
         """Inside a district that rebooted together no sound was located. Each ring locates the next one's."""
@@ -111,20 +130,21 @@ class Mender:
             )
             if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, chart)):
                 return
-            landmarks = district_landmarks(waiting, chart, self._intake, effort)
-            if not self._retime(
-                waiting, Casebook(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
-            ):
+            landmarks, shared_s = district_landmarks(waiting, chart, self._intake, effort)
+            book = Casebook(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
+            if not self._retime(waiting, book, shared_s):
                 return
 
     def _audit_district(self, effort: Effort) -> None:
         """Inside a district whose clocks stepped together no sound was located either, so none was missed."""
         chart = self._chart
         if len(stepped := stepped_district(chart, self._intake)):
-            landmarks = district_landmarks(stepped, chart, self._intake, effort)
+            landmarks, shared_s = district_landmarks(stepped, chart, self._intake, effort)
             book = Casebook(stepped, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
+            first_new = len(chart.clocks)
             for array in stepped.tolist():
                 audit(array, chart, book, self._amender, effort)
+            inherit_doubt(stepped[chart.arrays["clock"][stepped] >= first_new], shared_s, chart)
 
     def _polish(self, array: int, book: Casebook) -> None:
         chart = self._chart
@@ -155,3 +175,9 @@ class Mender:
             if found := book.search(dossier, frame, position_m, CARRY_M):
                 self._amender.settle(array, frame, found)
                 return
+
+
+def _is_elsewhere(run: Case, dossier: Dossier, placement: Table) -> bool:
+    """Whether an array whose clock cannot be found has had ample sounds to find it by."""
+    rough = Guess(placement["position_m"].copy(), np.eye(3), 0.0, dossier.rough_offset_s, 0.0)
+    return expected_matches(run, rough) > _UNHEARD_SOUNDS

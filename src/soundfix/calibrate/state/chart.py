@@ -203,13 +203,34 @@ class Chart:
     def start_clocks(self, clocks: Table) -> None:
         """Add open-ended `TRACKED` rows, for their arrays' present placements and boots."""
         arrays = clocks["array"]
-        clocks["id"], clocks["placement"] = self._new_ids(len(clocks)), self.arrays["placement"][arrays]
-        clocks["until_array_time_s"], clocks["wander"] = np.inf, WANDER
-        clocks["updated_array_time_s"] = clocks["reference_array_time_s"]
+        replaced = np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays))
         self.arrays["clock"][arrays] = len(self.clocks) + np.arange(len(clocks))
         self.arrays["reason"][arrays] = Reason.NONE
-        self.clocks = joined(self.clocks, clocks)
+        self.clocks = joined(self.clocks, self._opened(clocks))
+        self.void_clocks(replaced)
         self.clear_watch(arrays)
+
+    def stand_ins(self) -> Mask:
+        """Return the clock rows that only stand in for a present one: see `mending.stand_in`."""
+        arrays = self.clocks["array"]
+        untimed = (self.arrays["clock"][arrays] == NO_ROW) & (
+            self.arrays["boot"][arrays] == self.clocks["boot"]
+        )
+        return np.asarray(untimed & (self.clocks["until_array_time_s"] == np.inf))
+
+    def set_stand_ins(self, clocks: Table) -> None:
+        """Make `TRACKED` rows their arrays' stand-ins, in the rows of any that they have already."""
+        known = np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], clocks["array"]))
+        rows = np.full(len(self.arrays), NO_ROW)
+        rows[self.clocks["array"][known]] = known
+        rows = rows[self._opened(clocks)["array"]]
+        self.clocks[rows[rows != NO_ROW]] = clocks[rows != NO_ROW]
+        self.clocks = joined(self.clocks, clocks[rows == NO_ROW])
+
+    def void_clocks(self, rows: Ints) -> None:
+        """Make some clock rows cover nothing."""
+        for name in ("from_array_time_s", "until_array_time_s"):
+            self.clocks[name][rows] = self.clocks["reference_array_time_s"][rows]
 
     def clear_watch(self, arrays: Ints | int) -> None:
         """Forget the signs that these arrays have changed."""
@@ -279,6 +300,15 @@ class Chart:
         points_m = np.column_stack([xy_m, _FRAMES_APART_M * self.frame_of_arrays()])
         ranks = range(1, min(count, len(among)) + 1)
         return np.asarray(among[KDTree(points_m[among]).query(points_m[arrays], ranks)[1]])
+
+    def _opened(self, clocks: Table) -> Table:
+        clocks["id"], clocks["placement"] = (
+            self._new_ids(len(clocks)),
+            self.arrays["placement"][clocks["array"]],
+        )
+        clocks["until_array_time_s"], clocks["wander"] = np.inf, WANDER
+        clocks["updated_array_time_s"] = clocks["reference_array_time_s"]
+        return clocks
 
     def _add_region(self, air: Table) -> int:
         air["number"] = self.regions["number"].max(initial=0) + 1

@@ -59,6 +59,13 @@ class Intake:
         reports = self.since(first_id)
         return reports.compress(arrays[reports["array"]])
 
+    def since_change(self, arrays: Mask) -> Table:
+        """Return the reports that some arrays have made in their present boots, each from its `since_id`."""
+        watched = self._chart.arrays
+        reports = self.of(arrays, int(watched["since_id"][arrays].min(initial=self.last_id + 1)))
+        own = reports["boot"] == watched["boot"][reports["array"]]
+        return reports.compress(own & (reports["id"] >= watched["since_id"][reports["array"]]))
+
     def silent(self, now_s: float) -> Mask:
         """Return, by array, whether it has stayed silent while others delivered."""
         arrays = self._chart.arrays

@@ -49,7 +49,7 @@ class Radio:
     def offsets_s(self, reports: Table, arrays: Ints) -> Floats:
         """Return each array's clock less the site's, by the receipt of its reports among these."""
         ahead_s, of_report = reports["array_time_s"] - reports["received_s"], reports["array"]
-        promptest_s = np.full(of_report.max() + 1, -np.inf)
+        promptest_s = np.full(of_report.max(initial=0) + 1, -np.inf)
         np.maximum.at(promptest_s, of_report, ahead_s)
         prompt = ahead_s > promptest_s[of_report] - _HELD_UP_SIGMAS * self.sigma_s
         return np.asarray(ndimage.median(ahead_s[prompt], of_report[prompt], arrays) + self.usual_s)
