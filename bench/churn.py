@@ -14,6 +14,7 @@ from itertools import pairwise, product
 from pathlib import Path
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model.arrays import Floats, Ints, Table
@@ -57,6 +58,20 @@ def steps(trial: Trial) -> None:
         trial.shift(f"{1000 * step_s:.0f} ms", arrays, step_s * trial.rng.choice([-1, 1], count))
 
 
+def nudges(trial: Trial) -> None:
+    """Some arrays are moved 10 m east and keep their heading, and others are turned by 10 degrees."""
+    count, order = round(STEPPED_SHARE * trial.num_arrays), trial.rng.permutation(trial.num_arrays)
+    moved, turned = trial.groups["10 m"], trial.groups["10 degrees"] = order[:count], order[count : 2 * count]
+    world, reports = trial.world, trial.reports
+    rows = trial.after & np.isin(reports["array"], moved) & world.direct
+    events, origins = world.events[world.origins["event"][rows]], world.origins[rows]
+    path_m = events["position_m"] - world.placements["position_m"][origins["placement"]]
+    longer_m = np.linalg.norm(path_m - (10, 0, 0), axis=1) - np.linalg.norm(path_m, axis=1)
+    reports["array_time_s"][rows] += longer_m / events["speed_mps"]
+    rows = trial.after & np.isin(reports["array"], turned)
+    reports["doa"][rows] = Rotation.from_euler("z", 10, degrees=True).apply(reports["doa"][rows])
+
+
 def wander(trial: Trial) -> None:
     since_s = trial.world.origins["time_s"] - trial.world.origins["time_s"].min()
     tick_s = since_s.max() / 4000
@@ -89,6 +104,7 @@ def silence(trial: Trial, days: float) -> None:
 TRIALS: dict[str, Callable[[Trial], None]] = {
     "calm": lambda trial: None,
     "steps": steps,
+    "nudges": nudges,
     "wander": wander,
     "blackout": partial(together, share=1.0, reboot=True),
     "district": partial(together, share=0.4, reboot=True),

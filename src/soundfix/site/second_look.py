@@ -45,7 +45,8 @@ _CLOCK_SLACK_S = 4.0
 _SCAN_REPORTS = 10_000  # a megabyte at a time
 _GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
 _SOUNDS_A_PARCEL = 50  # a few milliseconds of the core's time
-_AS_LIVE = LocatorOptions()  # a late sound needs no more evidence than a prompt one
+# All the evidence is in and this is its last chance, so a sound need only be likelier than not.
+_OPTIONS = LocatorOptions(publish_odds=0.0, closing_odds=0.0)
 
 Opener = Callable[[], History]
 
@@ -202,7 +203,7 @@ class _Past:
             return []
         wanted_ids = set(self.reports["id"][wanted].tolist())
         sounds = associate_in_slices(
-            self.reports.compress(chosen), self._epoch.calibration, self._workers, options=_AS_LIVE
+            self.reports.compress(chosen), self._epoch.calibration, self._workers, options=_OPTIONS
         )
         return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
