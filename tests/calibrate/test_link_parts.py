@@ -7,7 +7,7 @@ from soundfix.calibrate.link import graph, screen
 from soundfix.calibrate.link.bind import BINDING_NATS, LIKELY_NATS, SURE_NATS, bind
 from soundfix.calibrate.link.link import BASE_Y, HEADING, LINK, UNKNOWNS, ends_of, reread
 from soundfix.calibrate.link.streams import PICK, Picks, make_streams, starts_of
-from soundfix.calibrate.link.survey import map_candidates
+from soundfix.calibrate.link.survey import Sketch, sketch, slit_candidates
 from soundfix.calibrate.link.triangles import misclosures
 from soundfix.model.report import REPORT
 
@@ -155,9 +155,20 @@ def test_a_solved_map_offers_the_pairs_across_a_slit_but_not_those_already_joine
     near = np.argwhere(np.triu(np.hypot(row[:, None] - row, column[:, None] - column) < 1.5, 1))
     west = column < 10
     slit = (west[near[:, 0]] != west[near[:, 1]]) & (row[near].max(axis=1) > 2)
-    found = map_candidates(links_between(poses, near[~slit]), solved=True)
+    links = links_between(poses, near[~slit])
+    found = slit_candidates(links, sketch(links))
     first, second = found["first"], found["second"]
     across = west[first] != west[second]
     hops = np.maximum(np.abs(row[first] - row[second]), np.abs(column[first] - column[second]))
     assert set(range(6, 20)) <= set(row[first[across]].tolist())
     assert (hops[~across] > 4).all()
+
+
+def test_a_sketch_carries_on_from_an_earlier_one_in_its_axes_and_fills_in_new_nodes():
+    rng, (row, column) = np.random.default_rng(0), np.divmod(np.arange(400), 20)
+    poses = np.column_stack([rng.uniform(-3, 3, 400), column, row, rng.normal(size=400), np.zeros(400)])
+    near = np.argwhere(np.triu(np.hypot(row[:, None] - row, column[:, None] - column) < 1.5, 1))
+    links, known = links_between(poses, near), np.flatnonzero((row < 16) | (column < 16))
+    solved = sketch(links, Sketch(known, poses[known]))
+    assert np.abs(solved.poses - poses)[:, 1:].max() < 1e-6
+    assert solved.misses_s(links).max() < 1e-6

@@ -10,9 +10,9 @@ import numpy as np
 from scipy.sparse import bsr_array, coo_array, csc_array
 from scipy.sparse.linalg import LinearOperator, cg, splu
 
-from soundfix.calibrate.link.bind import BINDING_NATS
+from soundfix.calibrate.link.bind import BINDING_NATS, best_of_each
 from soundfix.calibrate.link.link import BASE_X, BASE_Y, DRIFT, HEADING, LAG, UNKNOWNS, baselines, ends_of
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # A link has half its weight at this chi-squared on five unknowns.
 _HALF_WEIGHT_CHI2 = 10.0
@@ -21,7 +21,7 @@ _STEPS, _MOST_STEPS, _ROUNDS_A_STEP = 4, 20, 20
 # A large map starts hundreds of metres out. If it is tested while it still moves, it tears.
 _SETTLED_S, _SETTLED_SHARE = 0.01, 0.99
 # Of a step's residual, against its gradient; and what keeps the covariance of a pose with no link finite.
-_STEP_TOLERANCE, _UNLINKED_INFORMATION = 1e-6, 1e-3
+_STEP_TOLERANCE, _UNLINKED_INFORMATION = 1e-4, 1e-3
 # A pose's links all use the same picks. Its errors are about this many times what their sum suggests.
 _SHARED_PICKS_FACTOR = 2.5
 # The start is reweighted this often, to shed wrong links before the graph is linearised.
@@ -101,6 +101,20 @@ def start_poses(count: int, links: Table) -> Floats:
         misfit = (slip / _START_HEADING_RAD) ** 2 + (gap_s / (_START_SHARE * length_s)) ** 2
         weight = trust / (1 + misfit)
     return np.column_stack([heading, rest])
+
+
+def extend_poses(poses: Floats, known: Mask, links: Table) -> Floats:
+    """Return the poses with the unknown ones filled in, each along its best link from a known one."""
+    poses, known = poses.copy(), known.copy()
+    ends = np.concatenate([ends_of(links), ends_of(links)[:, ::-1]])
+    values, evidence = np.concatenate([links["value"], -links["value"]]), np.tile(links["evidence"], 2)
+    while len(steps := np.flatnonzero(known[ends[:, 0]] & ~known[ends[:, 1]])):
+        steps = steps[best_of_each(ends[steps, 1], evidence[steps])]
+        (tails, heads), step = ends[steps].T, values[steps]
+        baseline = baselines(step) * np.exp(1j * (poses[tails, HEADING] + step[:, HEADING] / 2))
+        step[:, BASE_X], step[:, BASE_Y] = baseline.real, baseline.imag
+        poses[heads], known[heads] = poses[tails] + step, True
+    return poses
 
 
 def _averager(count: int, ends: Ints, turn: Table, weight: Floats) -> Callable[[Table], Table]:

@@ -13,7 +13,14 @@ from soundfix.calibrate.link.network import Network
 from soundfix.calibrate.link.screen import screen
 from soundfix.calibrate.link.sides import choose_sides
 from soundfix.calibrate.link.streams import Picks, make_streams
-from soundfix.calibrate.link.survey import make_frame, map_candidates, survey
+from soundfix.calibrate.link.survey import (
+    Sketch,
+    make_frame,
+    near_candidates,
+    sketch,
+    slit_candidates,
+    survey,
+)
 from soundfix.model.arrays import Ints, Mask, Table
 
 # How far apart two clocks may be after centring on receipt; and, where receipt says nothing, two
@@ -34,8 +41,10 @@ _RANKS = (0, 2, 4, 8, 16, 32)
 # share, the streams outside it get further partners, in proportion to the site.
 _STREAMS_A_PARTNER, _MAIN_SHARE, _MOST_PARTNERS = 80, 0.25, 256
 # A large map may have a part that hangs by one edge, beside a long slit that no link crosses. It swings
-# out by hundreds of metres, and no later step can tell. A round that finds fewer sure links closed none.
-_LARGE_SITE_STREAMS, _SLIT_ROUNDS, _LINKS_A_SLIT = 2000, 4, 20
+# out by hundreds of metres, and no later step can tell. About 2,000 arrays have this many links.
+_LARGE_CLUSTER_LINKS, _SLIT_ROUNDS = 10_000, 4
+# A round has closed a slit if this many new and sure links miss the map by this share of the range.
+_LINKS_A_SLIT, _SLIT_RANGES = 5, 0.07
 # A cluster this large is the right way up, and its clocks are centred as well as they can be.
 _SETTLED_STREAMS = 30
 # A fit copes with a range that is wrong by a factor of two, so these cover about 30 m to 3 km.
@@ -61,11 +70,11 @@ def link_arrays(reports: Table, speed_mps: float, *, map_jobs: MapJobs = map) ->
         hearing = _seek(network, 2 * _unsettled(network) + turned, hearing, max_lag_s, partners)
         if not deepened and (deepened := bool(_in_largest(network).mean() >= _MAIN_SHARE)):
             _seek_deeper(network, hearing, max_lag_s)
-    _close_loops(network, hearing)
+    earlier = _close_loops(network, hearing)
     frames = [
         make_frame(streams, picks, solved, speed_mps)
         for links in _cluster_links(network)
-        for solved in survey(picks, links, hearing, map_jobs)
+        for solved in survey(picks, links, sketch(links, earlier), hearing, map_jobs)
     ]
     return sorted(frames, key=lambda frame: -len(frame.arrays))
 
@@ -107,15 +116,24 @@ def _seek_deeper(network: Network, hearing: Hearing, max_lag_s: float) -> None:
         network.add(found[due & ~_in_largest(network)[found["first"] // 2]], hearing)
 
 
-def _close_loops(network: Network, hearing: Hearing) -> None:
-    """Fit the pairs that the map puts near. On a large one, each round zips its slits further up."""
-    large = len(network.picks) >= _LARGE_SITE_STREAMS
-    for _ in range(_SLIT_ROUNDS if large else 1):
-        found = [map_candidates(links, solved=large) for links in _cluster_links(network)]
-        before = np.count_nonzero(network.links["evidence"] >= SURE_NATS)
-        network.add_untried(np.concatenate([np.zeros(0, CANDIDATE), *found]), hearing)
-        if np.count_nonzero(network.links["evidence"] >= SURE_NATS) - before < _LINKS_A_SLIT:
-            return
+def _close_loops(network: Network, hearing: Hearing) -> Sketch | None:
+    """Fit the pairs that the map puts near. Return a sketch of a large cluster, if one still holds.
+
+    In a large cluster, each round zips the slits further up.
+    """
+    small = [links for links in _cluster_links(network) if len(links) < _LARGE_CLUSTER_LINKS]
+    network.add_untried(np.concatenate([np.zeros(0, CANDIDATE), *map(near_candidates, small)]), hearing)
+    for _ in range(_SLIT_ROUNDS):
+        large = [links for links in _cluster_links(network) if len(links) >= _LARGE_CLUSTER_LINKS]
+        if not (sketches := [sketch(links) for links in large]):
+            return None
+        before = len(network.links)
+        network.add_untried(np.concatenate(list(map(slit_candidates, large, sketches))), hearing)
+        sure = network.links[before:][network.links["evidence"][before:] >= SURE_NATS]
+        misses_s = np.concatenate([drawn.misses_s(sure) for drawn in sketches])
+        if np.count_nonzero(misses_s > _SLIT_RANGES * hearing.range_s) < _LINKS_A_SLIT:
+            return max(sketches, key=lambda drawn: len(drawn.nodes))
+    return None
 
 
 def _in_largest(network: Network) -> Mask:

@@ -6,6 +6,7 @@ search, and an array stays only if enough of its neighbours bear it out.
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import coo_array, eye_array
@@ -15,7 +16,14 @@ from scipy.spatial.transform import Rotation
 from soundfix.calibrate.link.bind import bind, split
 from soundfix.calibrate.link.fit import refit_links
 from soundfix.calibrate.link.frame import LINKED, LinkedFrame
-from soundfix.calibrate.link.graph import covariances, misfits, predict, solve_poses, start_poses
+from soundfix.calibrate.link.graph import (
+    covariances,
+    extend_poses,
+    misfits,
+    predict,
+    solve_poses,
+    start_poses,
+)
 from soundfix.calibrate.link.heights import solve_heights
 from soundfix.calibrate.link.jobs import MapJobs
 from soundfix.calibrate.link.link import (
@@ -26,7 +34,9 @@ from soundfix.calibrate.link.link import (
     HEADING,
     LAG,
     LINK,
+    UNKNOWNS,
     Hearing,
+    baselines,
     candidates,
     ends_of,
 )
@@ -43,6 +53,8 @@ _MAX_MISFIT = 25.0
 _MAX_SIGMA_RANGES = 0.03
 # Onsets are too rough to ask for more than this, however small the site.
 _FINE_SIGMA_S = 0.015
+# With more new nodes than this leaves, chains of them would start far out.
+_KNOWN_SHARE = 0.95
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -55,20 +67,45 @@ class Survey:
     matches: Table
 
 
-def map_candidates(links: Table, *, solved: bool = False) -> Table:
-    """Return a `CANDIDATE` for each pair that a map of a cluster puts near, to close its long loops.
+class Sketch(NamedTuple):
+    """A cluster's rising nodes and their poses, before any is tested."""
 
-    A `solved` map is slower than a rough one, and its candidates reach across what slits are still open.
-    """
+    nodes: Ints
+    poses: Floats
+
+    def misses_s(self, links: Table) -> Floats:
+        """Return how far the baseline of each link between two of its nodes is from the one that it gives."""
+        links = links[np.isin(ends_of(links), self.nodes).all(axis=1)]
+        drawn = predict(self.poses, np.searchsorted(self.nodes, ends_of(links)), links["value"][:, HEADING])
+        return np.asarray(np.abs(baselines(links["value"] - drawn)))
+
+
+def sketch(links: Table, earlier: Sketch | None = None) -> Sketch:
+    """Solve a cluster's links: from an earlier sketch if that has nearly all its nodes, which is quicker."""
+    nodes, links = _renumber(links)
+    if earlier is None or (known := np.isin(nodes, earlier.nodes)).mean() < _KNOWN_SHARE:
+        return Sketch(nodes, solve_poses(start_poses(len(nodes), links), links))
+    poses = np.zeros((len(nodes), UNKNOWNS))
+    poses[known] = earlier.poses[np.searchsorted(earlier.nodes, nodes[known])]
+    return Sketch(nodes, solve_poses(extend_poses(poses, known, links), links))
+
+
+def near_candidates(links: Table) -> Table:
+    """Return a `CANDIDATE` for each pair that a rough map of a cluster puts near, to close its long loops."""
     nodes, links = _renumber(links)
     if len(nodes) <= _NEIGHBOURS:
         return np.zeros(0, CANDIDATE)
-    poses = start_poses(len(nodes), links)
-    if solved:
-        near = _near_links(solve_poses(poses, links), links, _SLIT_NEIGHBOURS)
-        near = near[~_few_hops_apart(len(nodes), links, ends_of(near))]
-    else:
-        near = _near_links(poses, links)
+    return _candidates(nodes, _near_links(start_poses(len(nodes), links), links))
+
+
+def slit_candidates(links: Table, solved: Sketch) -> Table:
+    """Return a `CANDIDATE` for each pair that is fairly near on a solved map, yet many links apart."""
+    nodes, links = _renumber(links)
+    near = _near_links(solved.poses, links, _SLIT_NEIGHBOURS)
+    return _candidates(nodes, near[~_few_hops_apart(len(nodes), links, ends_of(near))])
+
+
+def _candidates(nodes: Ints, near: Table) -> Table:
     first, second = nodes[ends_of(near).T]
     return candidates(first, second, near["value"][:, LAG], near["value"][:, HEADING])
 
@@ -81,11 +118,12 @@ def _few_hops_apart(count: int, links: Table, pairs: Ints) -> Mask:
     return np.asarray((two @ two)[pairs[:, 0], pairs[:, 1]])
 
 
-def survey(picks: Picks, links: Table, hearing: Hearing, map_jobs: MapJobs) -> Iterator[Survey]:
-    """Solve a cluster's connected links, and yield each part that stands."""
-    nodes, links = _renumber(links)
-    poses = solve_poses(start_poses(len(nodes), links), links)
-    near = _near_links(poses, links)
+def survey(
+    picks: Picks, links: Table, solved: Sketch, hearing: Hearing, map_jobs: MapJobs
+) -> Iterator[Survey]:
+    """Test the sketch of a cluster's connected links, and yield each part that stands."""
+    nodes, poses = solved
+    near = _near_links(poses, _renumber(links)[1])
     near["first"], near["second"] = nodes[ends_of(near).T]
     near, matches = refit_links(picks, near, hearing, map_jobs)
     near["first"], near["second"] = np.searchsorted(nodes, ends_of(near).T)
