@@ -38,3 +38,14 @@ def test_a_dead_or_stuck_worker_costs_one_call(pool, fault, monkeypatch):
         pool.call(operator.neg, [()] * 2)
     pool.host([3, 4])
     assert pool.call(operator.neg, [()] * 2) == [-3, -4]
+
+
+def test_a_job_started_aside_leaves_the_pool_free():
+    pool = ProcessPool(1)
+    try:
+        wait = pool.start(sum, [1, 2])
+        pool.host([[3, 4]])
+        assert pool.call(sum, [()]) == [7]
+        assert wait() == 3
+    finally:
+        pool.close()

@@ -9,7 +9,7 @@ from soundfix.calibrate.solve.descent import advanced
 from soundfix.calibrate.solve.priors import priors
 from soundfix.calibrate.solve.steps import joint_weighting, refine, refine_system
 from soundfix.calibrate.solve.system import System, count_unknowns, split
-from soundfix.calibrate.solve.uncertainty import settle
+from soundfix.calibrate.solve.uncertainty import NUM_SAMPLES, settle
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.pool import ProcessPool
 from tests.calibrate.solve.scene import START_S, clean_scene, noisy, square
@@ -119,3 +119,14 @@ def test_leverages_add_up_to_each_sounds_unknowns(problem):
     solution = refine(replace(problem, outdoors=False))
     total = np.bincount(problem.observations["sound"], solution.residuals["leverage"].sum(axis=1))
     assert total == pytest.approx(4, abs=0.01)
+
+
+def test_lanes_are_solved_as_each_would_be_alone(problem):
+    system, rng = System(problem), np.random.default_rng(0)
+    settle(system)
+    gradients = np.column_stack([system.draw_gradient(rng) for _ in range(NUM_SAMPLES)])
+    gradients[:, 1] = 0
+    together, alone = system.solve(gradients, 1e-7, 0.0), system.solve(gradients[:, 0], 1e-7, 0.0)
+    apart = together[:, 0] - alone
+    assert apart @ system.multiply(apart) < 1e-9 * alone @ system.multiply(alone)
+    assert not together[:, 1].any()

@@ -109,7 +109,7 @@ class System:
             if (cost <= goal).all():
                 break
             change = self.multiply(direction)
-            length = cost / _dots(direction, change)
+            length = (cost > goal) * cost / _dots(direction, change)
             step += length * direction
             left -= length * change
             guess = self.approximate(left)
@@ -212,7 +212,7 @@ class System:
 
 
 def _dots(one: Floats, other: Floats) -> Floats:
-    """By lane, and never zero, since a lane that is solved exactly goes on with the rest."""
+    """By lane, and never zero, since a lane may have nothing to solve."""
     return np.asarray(np.einsum("i...,i...->...", one, other) + _NEGLIGIBLE_COST)
 
 

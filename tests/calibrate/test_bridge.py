@@ -1,0 +1,31 @@
+import numpy as np
+
+from soundfix.calibrate.joining import merge
+from tests.calibrate.driving import Drive, after, calibrated, errors_m, grove, true_xy
+
+
+def two_parts(half_gap_m):
+    world = grove(2, 480.0, num_arrays=160)
+    x_m = true_xy(world, np.arange(160)).real
+    away_m = np.abs(x_m - np.median(x_m))
+    # The strip's arrays come late, or the linker would join the parts itself.
+    late = np.isin(world.reports["array"], np.flatnonzero(away_m < 750))
+    arrived = after(world, world.reports, np.flatnonzero(away_m > half_gap_m), 130)
+    return world, Drive(world, world.reports[~late | arrived])
+
+
+def test_frames_are_joined_with_no_sound_that_both_locate(monkeypatch):
+    monkeypatch.setattr(merge, "find_seam", lambda *_: None)
+    world, drive = two_parts(150)
+    assert len(drive.until(130).last.frames) == 2
+    last = drive.until(400).last
+    assert len(last.frames) == 1
+    assert np.abs(errors_m(world, last)).max() < 20
+
+
+def test_parts_out_of_earshot_stay_two_frames_and_both_are_published_at_once():
+    _, drive = two_parts(750)
+    drive.until(400)
+    first_s, whole = drive.epochs[0][0], len(calibrated(drive.last))
+    assert len(drive.last.frames) == 2
+    assert drive.first_time_s(lambda found: len(calibrated(found)) > 0.8 * whole, 0) < first_s + 150

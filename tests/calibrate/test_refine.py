@@ -1,0 +1,32 @@
+import numpy as np
+
+from soundfix.calibrate.growing import refine
+from soundfix.model.calibration import ClockIndex
+from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
+
+
+def test_a_reboot_is_mended_and_published_while_a_solve_runs_aside(monkeypatch):
+    monkeypatch.setattr(refine, "_ASIDE_OBSERVATIONS", 0)
+    monkeypatch.setattr(refine, "_SLOWNESS_ALLOWED", 400.0)
+    world = grove()
+    drive = Drive(world, world.reports.copy())
+    refiner = drive.calibrator._refiner
+    while not refiner.busy or drive.now_s < 150:
+        drive.until(drive.now_s + 1)
+    before, array = drive.last, central(world, 1)
+    rebooted = after(world, drive.reports, array, drive.now_s)
+    drive.reports["boot"][rebooted] += 1
+    drive.reports["array_time_s"][rebooted] += 1.7
+
+    meanwhile = drive.until(drive.now_s + 30).last
+    assert refiner.busy
+    assert array in calibrated(meanwhile)
+    assert meanwhile.arrays["boot"][array] == before.arrays["boot"][array] + 1
+
+    last = drive.until(420).last
+    assert not refiner.busy
+    assert np.median(last.placements["position_sigma_m"]) < np.median(before.placements["position_sigma_m"])
+    assert np.median(np.abs(errors_m(world, last))) < 1.5
+    rows = np.arange(len(drive.reports) - 500, len(drive.reports))
+    error_s = ClockIndex(last.clocks).read(drive.reports[rows])[1] - world.origins["time_s"][rows]
+    assert np.nanquantile(np.abs(error_s - np.nanmedian(error_s)), 0.9) < 0.01
