@@ -37,6 +37,7 @@ _NEWCOMER_SHARE = 0.04  # of a frame; fewer newcomers seldom reach sounds that i
 _WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (6, 300)
 # For so long a clock keeps to a straight line within about 2 ms, and so many reports take seconds to hear.
 _YOUNG_S, _YOUNG_REPORTS = 3600.0, 400_000
+_MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -108,9 +109,7 @@ class Surveyor:
         for frame in self.due:
             sheet = self._chart.sheets[frame]
             self._chart.regroup(frame)
-            area = self._area(frame)
-            outcasts = self._hear_again(frame, area, self._window(frame, area, now_s), settled_s, effort)
-            self._drop(outcasts, now_s)
+            self._drop(self._hear_again(frame, now_s, settled_s, effort), now_s)
             sheet.passes_due, sheet.num_newcomers = sheet.passes_due - 1, 0
             assessed = not sheet.passes_due and self._wants_sigmas(frame)
             taken = self._refiner.refine(frame, now_s, effort, rough=sheet.rough, assessed=assessed)
@@ -154,37 +153,38 @@ class Surveyor:
         listeners = chart.frame_of_arrays() == frame
         listeners[listeners] = area.hears(chart.placements[chart.members(frame)])
         if sheet.window_id is not None:
-            return intake.of(listeners, sheet.window_id)
+            return intake.of(listeners, sheet.window_id, _MAX_PASS_REPORTS)
         count = max(_FOLLOWED_WINDOW_REPORTS * len(chart.members(frame)), _CHEAP_PASS_REPORTS)
-        reports = intake.of(listeners, intake.first_id_after(now_s - _FOLLOWED_WINDOW_S))
-        return reports[-count:]
+        first_id = intake.first_id_after(now_s - _FOLLOWED_WINDOW_S)
+        return intake.of(listeners, first_id, min(count, _MAX_PASS_REPORTS))
 
-    def _hear_again(self, frame: int, area: _Area, reports: Table, settled_s: float, effort: Effort) -> Ints:
+    def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
-        chart, evidence = self._chart, self._evidence
-        hearing = Hearing.of(reports[-_MAX_PASS_REPORTS:], chart, effort, self._workers)
+        chart, area = self._chart, self._area(frame)
+        hearing = Hearing.of(self._window(frame, area, now_s), chart, effort, self._workers)
         hearing = hearing.part(hearing.settled(settled_s) & (hearing.matches["clock"] != NO_ROW))
-        trusted = hearing.trusted()
-        if not len(trusted.sounds):
-            return np.zeros(0, np.int64)
+        sent = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
         # In part of a frame, the sounds from outside would pass for clutter.
-        if chart.sheets[frame].published is None and area.hears(chart.placements[chart.members(frame)]).all():
-            learn(hearing, chart, effort)
+        whole = area.hears(chart.placements[chart.members(frame)]).all()
+        lesson = hearing.part(np.arange(len(hearing.reports))[::-1] < _MAX_LESSON_REPORTS)
+        if not len((hearing := hearing.trusted()).sounds):
+            return np.zeros(0, np.int64)
+        if whole and chart.sheets[frame].published is None:
+            learn(lesson, chart, effort)
+        matched = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
+        self._replace_evidence(frame, area, hearing)
+        members = chart.members(frame)
+        outcast = matched < _OUTCAST_SHARE * matched.sum() / sent.sum() * sent
+        return np.asarray(members[outcast[members] & (chart.placements["num_observations"][members] == 0)])
+
+    def _replace_evidence(self, frame: int, area: _Area, trusted: Hearing) -> None:
+        chart, evidence = self._chart, self._evidence
+        evidence.forget_span(frame, float(trusted.sounds["time_s"][0]), area.holds)
         inside = trusted.part(area.holds(trusted.sounds)[trusted.matches["sound"]])
         landmarks = inside.landmarks(chart)
-        evidence.forget_span(frame, float(trusted.sounds["time_s"][0]), area.holds)
         evidence.weigh(landmarks)
         evidence.remember(landmarks, chart)
         evidence.add(inside, landmarks, chart, followed=False)
-        members = chart.members(frame)
-        members = members[chart.placements["num_observations"][members] == 0]
-        matched, sent = (
-            np.bincount(part.placements(chart), minlength=len(chart.placements))[members]
-            for part in (trusted, hearing)
-        )
-        share = matched / np.maximum(sent, 1)
-        usual = len(trusted.reports) / len(hearing.reports)
-        return np.asarray(members[(share < _OUTCAST_SHARE * usual) & (sent > 0)])
 
     def _conclude(self, frame: int, now_s: float) -> None:
         """Hand a frame to the tracker, or give its arrays back to the linker if none is sharp."""

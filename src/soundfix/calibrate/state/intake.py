@@ -54,10 +54,11 @@ class Intake:
         row = _bisect(self.reports["received_s"], received_s)
         return int(self.reports["id"][row]) if row < len(self.reports) else self.last_id + 1
 
-    def of(self, arrays: Mask, first_id: int) -> Table:
-        """Return the reports of some arrays from this id on."""
+    def of(self, arrays: Mask, first_id: int, most: int | None = None) -> Table:
+        """Return the reports of some arrays from this id on, or only the newest so many."""
         reports = self.since(first_id)
-        return reports.compress(arrays[reports["array"]])
+        rows = np.flatnonzero(arrays[reports["array"]])
+        return reports.take(rows if most is None else rows[max(len(rows) - most, 0) :])
 
     def since_change(self, arrays: Mask) -> Table:
         """Return the reports that some arrays have made in their present boots, each from its `since_id`."""

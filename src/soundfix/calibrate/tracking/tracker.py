@@ -1,6 +1,6 @@
 """Follows a calibrated site from one round to the next: clocks, air, noise laws, and signs of change.
 
-Every timely report is settled exactly once: as part of a sound, or as a stray. That happens when the rest
+Each timely report that it reads is settled once: as part of a sound, or as a stray. That is when the rest
 of its sound has had time to arrive. Until then it is associated again each round.
 """
 
@@ -29,6 +29,7 @@ from soundfix.model.tables import joined
 _FLIGHT_SPREAD_S = 2.2  # from the first array that hears a sound to all but the last few
 _LEAST_RADIO_WAIT_S = 0.3
 _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this often in a long stretch
+_MOST_OWED_REPORTS = 400_000  # further behind, the oldest are passed over, or it might never catch up
 _LESSON_REPORTS_PER_ARRAY, _MAX_LESSON_REPORTS = 40, 400_000
 
 
@@ -53,7 +54,8 @@ class Tracker:
         """Settle what can be settled. Frames with fresh clocks are left to their survey."""
         chart = self._chart
         followed = np.append(~chart.clocks["fresh"], False)[chart.arrays["clock"]]
-        reports, self._next_id = self._intake.of(followed, self._next_id), self._intake.last_id + 1
+        reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
+        self._next_id = self._intake.last_id + 1
         while True:
             received_s = reports["received_s"]
             count = int(np.searchsorted(received_s, received_s[:1].sum() + _LONGEST_STRIDE_S))
