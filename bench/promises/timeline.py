@@ -14,6 +14,7 @@ from bench.promises.record import Fault, Record
 from bench.promises.safety import first_seen_s
 
 _SILENCE_S = 0.25  # at peak, lines and acknowledgements come many times as often
+_TOLD_S = 2.0  # of a long stall; the rest is the same refusals again
 _BEFORE_S, _AFTER_S = 2.5, 12.0
 
 Entries = Iterator[tuple[float, str]]
@@ -48,7 +49,7 @@ def _worst_client(record: Record, since_s: float, until_s: float) -> Entries:
     stall_s, began_s, number = max(stalls)
     yield began_s, f"client {number}, the worst, gets no line for {stall_s:.2f} s"
     for stream in record.followers[number].streams:
-        if began_s <= stream.ended_s <= began_s + stall_s:
+        if began_s <= stream.ended_s <= began_s + min(stall_s, _TOLD_S):
             yield stream.ended_s, f"  it leaves {stream.node}, which answered {stream.status}"
         if began_s <= stream.opened_s <= began_s + stall_s:
             yield (
@@ -58,7 +59,8 @@ def _worst_client(record: Record, since_s: float, until_s: float) -> Entries:
 
 
 def tell(record: Record, fault: Fault, entries: list[tuple[float, str]]) -> None:
-    since_s, until_s = fault.start_s - _BEFORE_S, fault.end_s + _AFTER_S
+    next_s = min((each.start_s for each in record.faults if each.start_s > fault.start_s), default=np.inf)
+    since_s, until_s = fault.start_s - _BEFORE_S, min(fault.end_s + _AFTER_S, next_s - _BEFORE_S)
     clock = time.strftime("%T", time.gmtime(fault.start_s)) + f"{fault.start_s % 1:.2f}"[1:]
     print(f"{fault.kind} {' '.join(fault.nodes)}, from {clock} UTC, for {fault.end_s - fault.start_s:.0f} s")
     for time_s, text in sorted([*entries, *_worst_client(record, since_s, until_s)]):
