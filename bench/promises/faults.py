@@ -23,6 +23,7 @@ from bench.promises.site import Site
 
 DOWN_S = 8.0
 LONG_S = 20.0  # a full disk or a wrong clock needs time to show
+SLOW_S = 15.0
 SKEW_S = 300.0
 _AGREE_S = 2.0  # every machine has asked for the roles before any acts
 _LAG_S = 4.0
@@ -42,6 +43,7 @@ _UNDONE_BY = {
     "cut": ("cut", "heal", DOWN_S),
     "mute": ("mute", "heal", DOWN_S),
     "deaf": ("deafen", "heal", DOWN_S),
+    "slow": ("slow_disk", "restore_disk", SLOW_S),
     "full": ("fill", "free", LONG_S),
     "ahead": ("put_clock_on", "put_clock_back", LONG_S),
     "behind": ("put_clock_back", "put_clock_on", LONG_S),
@@ -100,6 +102,8 @@ class Machine:
         # A running node may remove a file meanwhile.
         with contextlib.suppress(shutil.Error):
             shutil.copytree(self._data, self._old_copy, dirs_exist_ok=True)
+        # Or a power loss would turn the old disk into a damaged one.
+        subprocess.run(["sync", *self._old_copy.rglob("*")], check=True)
 
     def put_back(self) -> None:
         self.wipe()

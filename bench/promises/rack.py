@@ -15,10 +15,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 from bench.promises.faults import Machine, fill_disk
 from bench.promises.site import Site
 
 _DISK_MB = 1500
+_SLOW_SYNC_MS = 400
 _CORES = 2  # for each node; the recorder has those that are left, and as many at least
 
 
@@ -80,6 +83,18 @@ class RackMachine(Machine):
 
     def fill(self) -> None:
         fill_disk(self.filler)
+
+    def slow_disk(self) -> None:
+        """Tracing slows the node's other calls too, so this is somewhat worse than a slow disk."""
+        node = psutil.Process(self.pid)
+        traced = [node, *(child for child in node.children() if child.name() == "etcd")]
+        delay = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_exit={_SLOW_SYNC_MS}ms"]
+        attach = [f"--attach={process.pid}" for process in traced]
+        self._tracer = subprocess.Popen(["strace", "-fqq", "-o/dev/null", *delay, *attach])
+
+    def restore_disk(self) -> None:
+        self._tracer.terminate()
+        self._tracer.wait()
 
     def put_clock_on(self) -> None:
         os.kill(self.pid, signal.SIGUSR1)
