@@ -19,6 +19,7 @@ NUM_SHARDS = 4
 
 
 def run(options, scenario):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = options.folder
     folder.mkdir(parents=True)
     with contextlib.ExitStack() as laying_out:
@@ -51,11 +52,13 @@ def run(options, scenario):
             start(*SOUNDFIX, "simulate", scenario.name, *world, *sharing, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
         recorder = start(*BENCH, "record", *watching, f"--scenario={scenario.name}", *world)
-        if options.kill_at:
-            time.sleep(start_s + options.kill_at - time.time())
-            leader = next(node for node in cluster.nodes if is_leading(node, cluster.tokens["admin"]))
-            print(f"{time.time() - start_s:.1f} s: killing the leader, {leader['name']}", flush=True)
-            end(leader["process"])
+        if options.lose_at:
+            time.sleep(start_s + options.lose_at - time.time())
+            leading = [is_leading(node, cluster.tokens["admin"]) for node in cluster.nodes]
+            victim = cluster.nodes[leading.index(options.victim == "leader")]
+            print(f"{time.time() - start_s:.1f} s: losing the {options.victim} {victim['name']}", flush=True)
+            # A machine that is lost closes no connection, so its processes are stopped and not killed.
+            os.killpg(victim["process"].pid, signal.SIGSTOP)
         recorder.wait()
     print((folder / "players.log").read_text())
     for node in cluster.nodes:

@@ -5,12 +5,15 @@
             print(news)
 
 A call goes to the node that answered last. If that node is silent for a moment the next one is asked as
-well, and the first answer counts, so a paused node costs that moment and no timeout.
+well, and the first answer counts, so a paused node costs that moment and no timeout. The moment
+grows while the nodes that do answer are slow, so that an overloaded site is not asked everything many times.
 """
 
 import asyncio
 import contextlib
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
@@ -29,6 +32,8 @@ _RETRY_S = 0.1
 _KEEPALIVE_S = 0.2
 _READ_TIMEOUT_S = 30.0
 _MAX_EVENT_BYTES = 1 << 22
+# Patience is at least this many usual answers. The newest answer has the other weight in what is usual.
+_PATIENT_ANSWERS, _NEWEST_WEIGHT = 2.0, 0.2
 _NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 
@@ -72,6 +77,8 @@ class Client:
             raise ValueError("a client needs at least one URL")
         self._urls = [url.rstrip("/") for url in urls]  # the one to ask first comes first
         self._options = options or ClientOptions()
+        self._usual_s: defaultdict[str, float] = defaultdict(float)
+        """By method: how long the node that answered has lately taken."""
         self._session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {token}"},
             timeout=aiohttp.ClientTimeout(sock_read=_READ_TIMEOUT_S),
@@ -170,13 +177,15 @@ class Client:
             (await self._ask("GET", "/readyz", {})).release()
         race = _Race(method, path, {name: value for name, value in params.items() if value is not None}, body)
         asking = []
+        patience_s = max(self._options.patience_s, _PATIENT_ANSWERS * self._usual_s[method])
+        patience_s = min(patience_s, self._options.give_up_s / 2)
         try:
             async with asyncio.timeout(self._options.give_up_s):
                 for url in self._urls[: 1 if alone else None]:
                     race.stirred.clear()
                     asking.append(asyncio.create_task(race.keep_asking(self._session, url)))
                     with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(self._options.patience_s):
+                        async with asyncio.timeout(patience_s):
                             await race.stirred.wait()
                     if race.won.done():
                         break
@@ -186,6 +195,7 @@ class Client:
         finally:
             for task in asking:
                 task.cancel()
+        self._usual_s[method] += _NEWEST_WEIGHT * (race.took_s - self._usual_s[method])
         self._urls.sort(key=lambda other: other != url)
         if response.status >= 300:
             raise Refused(response.status, race.causes[url])
@@ -201,6 +211,8 @@ class _Race:
         self.stirred = asyncio.Event()
         """Set when any node answers or fails."""
         self.causes: dict[str, str] = {}
+        self.took_s = 0.0
+        """How long the winning request took."""
 
     async def keep_asking(self, session: aiohttp.ClientSession, url: str) -> None:
         """Ask one node again and again, until the race is won."""
@@ -215,6 +227,7 @@ class _Race:
 
     async def _ask_once(self, session: aiohttp.ClientSession, url: str) -> float:
         """Return how long to wait before asking this node again."""
+        asked_s = time.monotonic()
         response = await session.request(
             self._method, url + self._path, params=self._query, data=self._body, allow_redirects=False
         )
@@ -226,6 +239,7 @@ class _Race:
         if self.won.done():
             response.close()
         elif response.status < 500 and response.status != 408:
+            self.took_s = time.monotonic() - asked_s
             self.won.set_result((url, response))
         return _RETRY_S
 

@@ -1,5 +1,6 @@
 """Several locators must give the feed that one gives, however their borders move."""
 
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -25,13 +26,21 @@ def finished(run):
     return run
 
 
+def count_doubled(run):
+    """Return how many true sounds have ever been published under two ids."""
+    events = defaultdict(set)
+    for line in run.feed:
+        for sound, count in Counter(run.true_events[line.report_ids].tolist()).most_common(1):
+            if sound >= 0 and 2 * count > len(line.report_ids):
+                events[sound].add(line.location.event)
+    return sum(len(ids) > 1 for ids in events.values())
+
+
 def assert_as_good(parted, whole):
     found, wanted = parted.located().keys(), whole.located().keys()
     assert len(wanted) > 1000
     assert len(found ^ wanted) <= 0.002 * len(wanted)
-    assert len({line.location.event for line in parted.feed}) <= 1.002 * len(
-        {line.location.event for line in whole.feed}
-    )
+    assert count_doubled(parted) <= count_doubled(whole) + 0.001 * len(wanted)
     assert len(parted.feed) <= 1.005 * len(whole.feed)
 
 

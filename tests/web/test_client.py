@@ -178,3 +178,21 @@ def test_a_token_can_be_revoked_by_its_secret(node, soundfix, monkeypatch):
     monkeypatch.setattr(node.service, "revoke_token", revoke)
     assert soundfix("token", "revoke", "sf_leaked").exit_code == 0
     assert revoked == [new_token(hash_token("sf_leaked"), "viewer", "", 0.0).id]
+
+
+def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
+    asked, submit = [], node.service.submit
+
+    async def slow(reports):
+        asked.append(reports[0].seq)
+        await asyncio.sleep(0.1)
+        return await submit(reports)
+
+    async def send_each(client):
+        for report in heartbeats(12):
+            await client.send([report])
+
+    monkeypatch.setattr(node.service, "submit", slow)
+    run([node.url, relay.url], "device", send_each, ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S))
+    assert asked.count(0) == 2
+    assert min(asked.count(seq) for seq in range(8, 12)) == 1

@@ -3,7 +3,7 @@ import random
 import pytest
 
 from soundfix.store.queries import Line
-from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents
+from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
 from tests.web.scripted import Author, region
 
 
@@ -58,3 +58,14 @@ def test_a_delayed_line_from_before_the_node_knew_its_region_is_hidden_from_no_a
     extents.learn([region(published=100.0)])
     assert extents.touches(Author().line(status="delayed", published=99.0), elsewhere)
     assert not extents.touches(Author().line(status="delayed", published=100.0), elsewhere)
+
+
+def test_a_shortlist_holds_the_lines_in_the_area():
+    rng, author, shortlists, lines = random.Random(5), Author(), Shortlists(), []
+    for cursor in range(200):
+        places = [(rng.randrange(-40, 40), rng.randrange(-40, 40)) for _ in range(rng.randint(1, 3))]
+        *earlier, newest = [author.line(x, y, lon=x % 360 - 180, lat=y) for x, y in places]
+        lines.append(Line(cursor, b"", newest, tuple(earlier)))
+    for wanted in (random_filter(rng)._replace(kinds=frozenset()) for _ in range(300)):
+        passing = [line for line in lines if naive_passes(wanted, (*line.earlier, line.location))]
+        assert shortlists.of(lines, wanted) == passing

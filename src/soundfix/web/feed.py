@@ -107,18 +107,20 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
             hub.go_live(stream)
             await stream.left.wait()
         else:
-            await _catch_up(stream, service, index)
+            await _catch_up(stream, service, hub, index)
         async with asyncio.timeout(STALL_S):
             await request.writer.drain()
 
 
-async def _catch_up(stream: Stream, service: Service, index: FilterIndex) -> None:
-    """Send one batch of past lines."""
+async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
+    """Send one batch of past lines. Batches end at round numbers, so that clients read the same ones."""
     await asyncio.sleep(0)  # Live clients come first.
-    lines = await service.lines_after(stream.cursor, BATCH_LINES)
+    lines = await service.lines_after(stream.cursor, BATCH_LINES - stream.cursor % BATCH_LINES)
     stream.cursor = lines[-1].cursor if lines else service.cursor
-    events = b"".join(location_event(line) for line in lines if index.passed_by(line))
-    stream.write(events or keepalive(stream.cursor), asyncio.get_running_loop().time())
+    shortlist, now_s = hub.shortlists.of(lines, stream.wanted), asyncio.get_running_loop().time()
+    events = b"".join(location_event(line) for line in shortlist if index.passed_by(line))
+    if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
+        stream.write(events or keepalive(stream.cursor), now_s)
 
 
 def _keepalive_of(request: web.Request) -> float:

@@ -9,10 +9,14 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
+from cachetools import LRUCache
+
 from soundfix.model.location import Location, RegionState
 from soundfix.store.queries import Box, Line, halves, overlap
 
 _MIN_CELL = 1e-4  # degrees or metres; only keeps a box with no area from making cells of no size
+_RUNS_KEPT = 256  # 20 s of the largest site's feed, in 6 MB
 
 
 class FeedFilter(NamedTuple):
@@ -104,6 +108,34 @@ class FilterIndex:
                 for wanted in cells.get((east // size, north // size), ()):
                     if wanted.box and _holds(wanted.box, east, north):
                         yield wanted
+
+
+class Shortlists:
+    """Narrows a run of lines down to those that may pass a filter, in a fiftieth of the time of trying each.
+
+    When a node fails, hundreds of clients resume on another at once. They read the same runs, and share them.
+    """
+
+    def __init__(self) -> None:
+        self._runs: LRUCache[tuple[int, int], np.ndarray] = LRUCache(_RUNS_KEPT)
+
+    def of(self, lines: Sequence[Line], wanted: FeedFilter) -> Sequence[Line]:
+        """Return at least the lines that pass. They must be consecutive lines of the feed."""
+        if wanted.box is None or not lines:
+            return lines
+        if (run := (lines[0].cursor, lines[-1].cursor)) not in self._runs:
+            rows = [
+                (row, each.status == "delayed", each.x, each.y, each.lon, each.lat)
+                for row, line in enumerate(lines)
+                for each in (*line.earlier, line.location)
+            ]
+            self._runs[run] = np.array(rows, float).T.copy()
+        row, delayed, *places = self._runs[run]
+        east, north = places[:2] if wanted.frame else places[2:]
+        near = delayed > 0
+        for west_end, south_end, east_end, north_end in halves(wanted.box):
+            near |= (west_end <= east) & (east <= east_end) & (south_end <= north) & (north <= north_end)
+        return [lines[int(each)] for each in dict.fromkeys(row[near].tolist())]
 
 
 def _cells(wanted: FeedFilter) -> Iterator[tuple[tuple[str | None, float], tuple[float, float]]]:

@@ -16,7 +16,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
 from soundfix.store.queries import Line
-from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents
+from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
@@ -90,6 +90,7 @@ class Hub:
         self._loop = asyncio.get_running_loop()
         self.streams: set[Stream] = set()
         self.extents = RegionExtents()
+        self.shortlists = Shortlists()
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex(self.extents)

@@ -86,6 +86,7 @@ class Presence:
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(self._beat())
                 self._round_trips_s.append(time.monotonic() - sent_s)
+                self._replica.round_trip_s = self.round_trip_s
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
                 self._confirmed_s = sent_s

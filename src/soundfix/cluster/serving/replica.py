@@ -31,6 +31,8 @@ _MAX_RELAYED_BYTES = 32 * 1024
 # A relayed record that is not back by then is appended directly, and so are those of the next while.
 _RELAY_PATIENCE_S = 0.1
 _DISTRUST_S = 2.0
+# Patience grows by this many round trips: a slow log must not be given every node's entries.
+_PATIENT_ROUND_TRIPS = 2
 
 
 class Replica:
@@ -51,6 +53,8 @@ class Replica:
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
+        self.round_trip_s = 0.0
+        """How long a write has lately taken, as the node's beats find."""
         self._bundler = bundler
         self._relay = relay
         self._reported_s = self._distrust_s = -math.inf
@@ -105,7 +109,7 @@ class Replica:
         worthwhile = busy and len(data) <= _MAX_RELAYED_BYTES and leader.origin not in (NOBODY, self.origin)
         if not (relay and worthwhile and now_s > self._distrust_s and relay.send(leader.node, data)):
             return False
-        await asyncio.wait([applied], timeout=_RELAY_PATIENCE_S)
+        await asyncio.wait([applied], timeout=_RELAY_PATIENCE_S + _PATIENT_ROUND_TRIPS * self.round_trip_s)
         if not applied.done():
             self._distrust_s = time.monotonic() + _DISTRUST_S
             relay.drop_link()
