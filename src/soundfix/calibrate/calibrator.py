@@ -9,12 +9,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from soundfix.calibrate.growing.found import Founder
-from soundfix.calibrate.growing.recruit import Recruiter
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor
 from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.mending.mend import Mender
+from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
 from soundfix.calibrate.state.chart import Chart
