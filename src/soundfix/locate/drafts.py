@@ -27,11 +27,11 @@ _HOPE, _HOPE_PER_BLIND = 1.0, 4.0
 # Two tracks would otherwise trade a report back and forth.
 _STEAL_MARGIN = 1.0
 # Taking reports that a track has shown costs a line on the feed, so it needs a clearer gain.
-_UPSET_MARGIN = 3.0
+_UPSET_MARGIN = 4.0
 # Two good reports carry a third with a gain down to this, which is usually a true one with a wild direction.
-_LEAST_THIRD = -1.0
+_LEAST_THIRD = -2.5
 # Two sounds at one place and time are rarer than the rate of sounds suggests, by about these log odds.
-_UNION_FAVOUR = 1.0
+_UNION_FAVOUR = 1.5
 # Two views of one sound, each from a few reports of which one is wrong, lie within this of each other.
 _TWIN_M, _TWIN_S, _TWIN_SIGMAS = 100.0, 0.3, 3
 # A report is considered this far from its predicted time, which leaves room for late onsets.

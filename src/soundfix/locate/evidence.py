@@ -32,7 +32,7 @@ _SPOT_VAR_M2 = 4.0**2
 # This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
 _CAMP_SHARE, _CAMP_M = 0.5, 30.0
 # A source that has just sounded, within these squared sigmas of a place, cannot sound again so soon.
-_SAME_SPOT, _SAME_MOMENT_S = 16.0, 0.15
+_SAME_SPOT, _SAME_MOMENT_S = 16.0, 0.1
 ECHO_WINDOW_S = 2.0
 # The images of each kind that a sound has, counting only those that several arrays report.
 _CRAGS, _WALLS, _STRAGGLERS = 0.2, 0.015, 0.1

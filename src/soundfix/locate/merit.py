@@ -13,8 +13,6 @@ from soundfix.locate.scene import REACH, Scene
 
 Triple = tuple[Record, Record, Record]
 
-# A direction that is out by more squared sigmas than this does not support a start.
-_START_GATE = 16.0
 # What hills, paths and the air add to the error of a range, at the least.
 _ROUGH_M = 3.0
 # Keeps the step finite when the reports leave a direction free.
@@ -48,12 +46,7 @@ def weigh_start(
         _look(triple[1], region, triple[0]["time_s"], x_m, y_m, var_m2),
         _look(triple[2], region, triple[0]["time_s"], x_m, y_m, var_m2),
     )
-    astray = 0
-    for sight in sights:
-        astray += sight.across_m**2 > _START_GATE * sight.across_var
-        if sight.range_m > REACH * laws["typical_half_range_m"]:
-            return 0.0, x_m, y_m
-    if astray >= 2:
+    if max(sights[0].range_m, sights[1].range_m, sights[2].range_m) > REACH * laws["typical_half_range_m"]:
         return 0.0, x_m, y_m
     east_m, north_m, area_m2, misfit = _step(sights, var_m2)
     merit = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family] * area_m2

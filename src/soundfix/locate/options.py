@@ -19,9 +19,9 @@ class LocatorOptions:
     """Enough to keep a track unpublished, for later reports to join."""
     withdraw_odds: float = -4.0
     """Well under `publish_odds`, so that a slow radio does not make a sound come and go."""
-    join_odds: float = 0.5
+    join_odds: float = 0.8
     """A report joins a track that explains it this much better than chance does."""
-    firm_odds: float = 4.0
+    firm_odds: float = 5.0
     """A report that its track explains less well than this may also start another. Higher costs time."""
     reprieve_s: float = 0.6
     """A new track is kept this long, however it looks, so that a better view can inherit its number."""

@@ -21,6 +21,7 @@ from soundfix.locate.merit import weigh_start
 from soundfix.locate.scene import REACH, Scene, find_near
 from soundfix.locate.starts import (
     can_share_sound,
+    count_astray,
     cross_rays,
     cross_times,
     directions_agree,
@@ -86,7 +87,8 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
     slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
     limit_m, count = REACH * laws["typical_half_range_m"], 0
     num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
-    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near)
+    # A report that a track holds is worth taking only for a sound on which all the directions agree.
+    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if new["track"] == NOBODY else 0.0
     veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
     for index in range(num_near):
         post = scene.posts[desk["near"][index]]
@@ -108,7 +110,9 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
                 continue
             var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
             agrees = _may_agree(new, other, var_m2, speed_mps)
-            if (agrees or (close and not firm)) and can_share_sound(new, other, var_m2, speed_mps):
+            if (agrees or (close and other["track"] == NOBODY)) and can_share_sound(
+                new, other, var_m2, speed_mps
+            ):
                 count = _add_partner(desk, count, serial, apart_m, agrees)
     return count
 
@@ -160,7 +164,7 @@ def _choose_starts(scene: Scene, memory: Memory, new: Record, num_partners: int)
 def _try_triple(
     scene: Scene, memory: Memory, new: Record, first: Record, second: Record, agreeing: int, num_partners: int
 ) -> None:
-    """Start where the rays cross if all three agree, and otherwise where the times fit."""
+    """Start where the rays cross if they mostly agree, and where the times fit unless all three do."""
     laws, speed_mps = scene.laws, scene.regions[new["region"]]["speed_mps"]
     var_m2 = timing_var_m2(first, second, laws["widest_onset_sigma_s"], speed_mps)
     if first["array"] == second["array"] or not can_share_sound(first, second, var_m2, speed_mps):
@@ -168,14 +172,14 @@ def _try_triple(
     if agreeing != 1:
         agreeing += int(_may_agree(first, second, var_m2, speed_mps))
     aimed = int(new["aimed"]) + int(first["aimed"]) + int(second["aimed"])
-    if agreeing == 3 and aimed == 3:
+    if agreeing >= 2 and aimed >= 2:
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
         merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
         _keep_start(memory.desk, merit, first, second, x_m, y_m)
-    elif agreeing > 0:
+    if agreeing > 0 and agreeing + aimed < 6:
         for root in (1.0, -1.0):
             x_m, y_m = cross_times(new, first, second, speed_mps, root)
-            if math.isnan(x_m):
+            if math.isnan(x_m) or count_astray((new, first, second), x_m, y_m, var_m2) >= 2:
                 continue
             merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
             if merit > 0 and aimed < 2:

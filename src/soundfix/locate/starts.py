@@ -5,7 +5,7 @@ import math
 from soundfix.locate.kernel import Record, kernel
 
 # Wide, because direction errors have heavy tails and the full fit judges afterwards.
-_GATE_SIGMAS = 3.5
+_GATE_SIGMAS, _ASTRAY_SIGMAS = 3.5, 4.0
 # About a direction's variance: rays that are parallel within their noise meet at the usual range.
 _PARALLEL = 0.003
 
@@ -53,9 +53,11 @@ def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> b
 
 @kernel
 def cross_rays(a: Record, b: Record, c: Record, usual_range_m: float) -> tuple[float, float]:
-    """Return the point nearest to three aimed reports' rays, of which two may be the same."""
+    """Return the point nearest to the rays of those reports that are aimed. Two may be the same."""
     xx, xy, yy, x_sum, y_sum = 0.0, 0.0, 0.0, 0.0, 0.0
     for heard in (a, b, c):
+        if not heard["aimed"]:
+            continue
         east, north = heard["east"], heard["north"]
         x_m, y_m = heard["x_m"] + usual_range_m * east, heard["y_m"] + usual_range_m * north
         ray_xx, ray_xy, ray_yy = north * north + _PARALLEL, -east * north, east * east + _PARALLEL
@@ -63,6 +65,19 @@ def cross_rays(a: Record, b: Record, c: Record, usual_range_m: float) -> tuple[f
         x_sum, y_sum = x_sum + ray_xx * x_m + ray_xy * y_m, y_sum + ray_xy * x_m + ray_yy * y_m
     determinant = xx * yy - xy * xy
     return (yy * x_sum - xy * y_sum) / determinant, (xx * y_sum - xy * x_sum) / determinant
+
+
+@kernel
+def count_astray(reports: tuple[Record, Record, Record], x_m: float, y_m: float, var_m2: float) -> int:
+    """Return how many of the reports point clearly away from a point, whose own variance is given."""
+    astray = 0
+    for heard in reports:
+        east_m, north_m = x_m - heard["x_m"], y_m - heard["y_m"]
+        ahead_m = heard["east"] * east_m + heard["north"] * north_m
+        range_m2 = east_m**2 + north_m**2
+        wide_m2 = range_m2 - max(ahead_m, 0.0) ** 2
+        astray += heard["aimed"] & (wide_m2 > _ASTRAY_SIGMAS**2 * (heard["bearing_var"] * range_m2 + var_m2))
+    return astray
 
 
 @kernel

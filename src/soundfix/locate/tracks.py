@@ -45,7 +45,7 @@ _FADING = 0.7
 _LOYALTY = 1.0
 # Among this few reports a stranger counts. One is shown only if its gain reaches these, in a track's first
 # line and in later ones. It stays free for another sound, and is asked for again when the track closes.
-_FEW, _SURE_AT_FIRST, _SURE_LATER = 6, 4.0, 2.0
+_FEW, _SURE_AT_FIRST, _SURE_LATER = 6, 5.0, 3.5
 # Odds that no silence could undo, so they need not be worked out again.
 _CERTAIN_ODDS = 60.0
 
