@@ -89,6 +89,44 @@ def test_a_crag_that_several_arrays_hear_is_not_a_second_sound():
     assert len({each.track for each in proposals}) == 1
 
 
+def test_a_crag_that_arrays_have_often_pointed_at_is_known_for_one():
+    def after(strays):
+        locator = seasoned()
+        locator.step(numbered(*strays), START_S + 1000)
+        return standing(play(locator, numbered(hear(SITE, 0, 0, 1000, count=20), echoes)))
+
+    # The arrays nearest to the crag answer together, just as they would to a real sound there.
+    echoes = hear(SITE, 420, 300, 1000 + np.hypot(420, 300) / SPEED_MPS, count=5)
+    singly = [hear(SITE, 420, 300, 8 * n, count=5)[[n % 5]] for n in range(120)]
+    elsewhere = [each.copy() for each in singly]
+    for each in elsewhere:
+        each["doa"] *= -1
+    assert (len(after(singly)), len(after(elsewhere))) == (1, 2)
+
+
+def test_a_third_report_with_no_direction_is_enough():
+    reports = hear(SITE, 100, -70)
+    reports[2:3] = blinded(reports[2:3])
+    assert play(seasoned(), reports)[0].report_ids == [0, 1, 2]
+
+
+def test_a_located_track_that_loses_a_report_to_its_owner_keeps_its_name():
+    first, second = hear(SITE, 100, -70, count=6), hear(SITE, 100, 500, count=49)
+    # One array hears both at once, and reports only the second. The first sound's other reports are slow.
+    second = second[(np.arange(49) < 4) | (second["array"] == first["array"][2])]
+    second["array_time_s"] += (lag_s := first["array_time_s"][2] - second["array_time_s"][-1])
+    second["received_s"] = np.append(first["received_s"][2] + np.arange(1, 5) / 100, first["received_s"][2])
+    first["received_s"][3:] += 0.3
+    proposals = play(seasoned(), numbered(np.delete(first, 2), second))
+    own = [each for each in proposals if each.track == proposals[0].track]
+    assert [len(each.report_ids) for each in own[:3]] == [3, 2, 3]
+    assert all(sigmas2(each, 100, -70) < SIGMAS_95**2 for each in own)
+    assert sorted(each.time_s - START_S for each in standing(proposals)) == pytest.approx(
+        [lag_s, 0], abs=1e-3
+    )
+    assert len({each.track for each in proposals}) == 2
+
+
 def test_each_shot_of_a_volley_keeps_its_own_reports():
     reports = numbered(*(hear(SITE, 100, -70, 0.25 * shot) for shot in range(5)))
     shots = standing(play(seasoned(), reports))
@@ -248,7 +286,7 @@ def test_a_simulated_grove_gets_right_answers_without_waiting(grove):
     assert row["twin"] <= 1
     assert row["recall3"] >= 99
     assert row["wait50"] == 0
-    assert row["wait99"] <= 400
+    assert row["wait99"] <= 150
     assert row["err/orc"] <= 1.3
     assert row["area/orc"] <= 5
 

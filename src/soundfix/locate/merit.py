@@ -1,4 +1,4 @@
-"""Rough odds on three reports being one sound, at a thirtieth of the cost of fitting and judging them.
+"""Rough odds on three reports being one sound, at a fraction of the cost of fitting and judging them.
 
 The ground is flat and the fit takes one linear step. The odds only rank starts, and err on the high side.
 """
@@ -9,7 +9,7 @@ from typing import NamedTuple
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import WILD_DIRECTION_SHARE, bearing_odds, cue_density, detection
 from soundfix.locate.memory import NOBODY, Memory, at
-from soundfix.locate.scene import REACH, Scene
+from soundfix.locate.scene import Scene
 
 Triple = tuple[Record, Record, Record]
 
@@ -46,8 +46,6 @@ def weigh_start(
         _look(triple[1], region, triple[0]["time_s"], x_m, y_m, var_m2),
         _look(triple[2], region, triple[0]["time_s"], x_m, y_m, var_m2),
     )
-    if max(sights[0].range_m, sights[1].range_m, sights[2].range_m) > REACH * laws["typical_half_range_m"]:
-        return 0.0, x_m, y_m
     east_m, north_m, area_m2, misfit = _step(sights, var_m2)
     merit = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family] * area_m2
     merit *= speed_mps**2 / (math.tau * math.sqrt(3) * var_m2) / (1 + misfit / 4) ** 3

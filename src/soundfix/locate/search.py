@@ -74,20 +74,24 @@ def _begin(draft: Record, new: Record, first: int, second: int) -> None:
 
 
 @kernel
-def _is_firm(scene: Scene, heard: Record) -> bool:
-    return bool(heard["track"] != NOBODY and heard["gain"] >= scene.options["firm_odds"])
+def _is_open(scene: Scene, memory: Memory, heard: Record) -> bool:
+    if heard["track"] == NOBODY or heard["gain"] < scene.options["firm_odds"]:
+        return True
+    return bool(at(memory.tracks, heard["track"])["count"] <= YOUNG)
 
 
 @kernel
 def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
-    """Put on the desk the open reports of near arrays that could be of the same sound."""
+    """Put on the desk the open reports of near arrays that could be of the same sound.
+
+    One whose direction disagrees with the report's is kept only if it is close, and no track holds either.
+    """
     desk, laws, point = memory.desk, scene.laws, memory.desk["point"]
     point[0], point[1], point[3] = new["x_m"], new["y_m"], new["time_s"]
     speed_mps, onset_sigma_s = scene.regions[new["region"]]["speed_mps"], laws["widest_onset_sigma_s"]
     slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
     limit_m, count = REACH * laws["typical_half_range_m"], 0
     num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
-    # A report that a track holds is worth taking only for a sound on which all the directions agree.
     close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if new["track"] == NOBODY else 0.0
     veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
     for index in range(num_near):
@@ -103,16 +107,12 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
         for place in heard_between(listener, from_s, until_s):
             serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
-            firm = _is_firm(scene, other)
-            if (firm and at(memory.tracks, other["track"])["count"] > YOUNG) or not is_readable(
-                other, serial, new["frame"]
-            ):
+            if not is_readable(other, serial, new["frame"]) or not _is_open(scene, memory, other):
                 continue
             var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
             agrees = _may_agree(new, other, var_m2, speed_mps)
-            if (agrees or (close and other["track"] == NOBODY)) and can_share_sound(
-                new, other, var_m2, speed_mps
-            ):
+            wanted = agrees or (close and other["track"] == NOBODY)
+            if wanted and can_share_sound(new, other, var_m2, speed_mps):
                 count = _add_partner(desk, count, serial, apart_m, agrees)
     return count
 
@@ -172,16 +172,18 @@ def _try_triple(
     if agreeing != 1:
         agreeing += int(_may_agree(first, second, var_m2, speed_mps))
     aimed = int(new["aimed"]) + int(first["aimed"]) + int(second["aimed"])
+    triple, reach_m = (new, first, second), REACH * laws["typical_half_range_m"]
     if agreeing >= 2 and aimed >= 2:
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
-        merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
-        _keep_start(memory.desk, merit, first, second, x_m, y_m)
+        if count_astray(triple, x_m, y_m, var_m2, reach_m) < 2:
+            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
+            _keep_start(memory.desk, merit, first, second, x_m, y_m)
     if agreeing > 0 and agreeing + aimed < 6:
         for root in (1.0, -1.0):
             x_m, y_m = cross_times(new, first, second, speed_mps, root)
-            if math.isnan(x_m) or count_astray((new, first, second), x_m, y_m, var_m2) >= 2:
+            if math.isnan(x_m) or count_astray(triple, x_m, y_m, var_m2, reach_m) >= 2:
                 continue
-            merit, x_m, y_m = weigh_start(scene, memory, (new, first, second), x_m, y_m)
+            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
             if merit > 0 and aimed < 2:
                 merit *= _backing(memory, new, num_partners, x_m, y_m, var_m2, speed_mps)
             _keep_start(memory.desk, merit, first, second, x_m, y_m)

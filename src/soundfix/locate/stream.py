@@ -14,6 +14,7 @@ from soundfix.locate.memory import (
     expected_between,
     pop_deadline,
 )
+from soundfix.locate.reference import by_reference
 from soundfix.locate.scene import Scene
 from soundfix.locate.search import search
 from soundfix.locate.tracks import adopt, check, join, move_frame, set_aside
@@ -34,6 +35,13 @@ def advance(
     Stop early if the proposals need emptying. Return the next report to take, or one more than their
     number when all is done.
     """
+    return _advance(by_reference(scene), by_reference(memory), reports, clock_rows, times_s, first, now_s)
+
+
+@kernel
+def _advance(
+    scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, times_s: Floats, first: int, now_s: float
+) -> int:
     desk, index = memory.desk, first
     while desk["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
         next_s = reports[index]["received_s"] if index < len(reports) else now_s
@@ -87,6 +95,11 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
 @compiled
 def read_again(scene: Scene, memory: Memory, slots: Ints, clock_rows: Ints, times_s: Floats) -> None:
     """Read the reports in these slots with a new calibration, and set aside any with no clock."""
+    _read_again(by_reference(scene), by_reference(memory), slots, clock_rows, times_s)
+
+
+@kernel
+def _read_again(scene: Scene, memory: Memory, slots: Ints, clock_rows: Ints, times_s: Floats) -> None:
     for index in range(len(slots)):
         heard = memory.heard[slots[index]]
         if clock_rows[index] == NO_ROW:
