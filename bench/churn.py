@@ -186,11 +186,13 @@ def run(folder: Path, name: str) -> str:
     line = "{} {}: false {}, {} suspect".format(folder.name, name, *false_alarms(trial, epochs))
     line += f"; clocks {1000 * clock_error_s(trial, epochs):.1f} ms; wander {last.clocks['wander'].max():.0e}"
     line += f"; calibrated {np.mean(last.arrays['clock'] != NO_ROW):.1%}"
+    replaced = last.placements["array"][np.isfinite(last.placements["until_s"])]
     for group, arrays in trial.groups.items():
         median_s, most_s = np.quantile(taken_s[arrays], [0.5, 0.9], method="lower")
         line += (
             f"; {group}: {np.isfinite(taken_s[arrays]).sum()}/{len(arrays)} in {median_s:.0f}, {most_s:.0f} s"
         )
+        line += f", {np.isin(arrays, replaced).sum()} placed anew"
     return line
 
 

@@ -68,6 +68,7 @@ class _Trial:
         placement, clock = chart.placements[watched["placement"]], chart.clocks[watched["clock"]]
         self._dossier, self._book, self._placement = dossier, book, placement
         self._frame, self._held = int(chart.regions["frame"][placement["region"]]), guess_of(placement, clock)
+        self._just_stepped = clock["from_array_time_s"] > -np.inf and len(dossier.reports) < _AUDITED_REPORTS
         self._case = book.case(dossier, self._frame, placement["position_m"], CARRY_M)
         self._diagnosis = Diagnosis(self._case, self._held, blur_of(placement, clock))
 
@@ -110,8 +111,12 @@ class _Trial:
         aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
         if change.reason == Reason.CLOCK_STEPPED or not (near and aligned):
             return False
-        young = self._placement["num_observations"] < _SETTLED_OBSERVATIONS
-        return young or change.last_before < 0 or self._diagnosis.one_placement_fits(change)
+        if self._placement["num_observations"] < _SETTLED_OBSERVATIONS:
+            return True
+        # A small move may first be taken for a step, which leaves no report from before it to compare with.
+        return not self._just_stepped and (
+            change.last_before < 0 or self._diagnosis.one_placement_fits(change)
+        )
 
     def apply(self, change: Change, amender: Amender) -> None:
         """An array that has surely changed, but is not yet pinned anew, stays aside."""
