@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.calibrate.link.jobs import MapJobs, run_jobs
+from soundfix.calibrate.resect.level import levelling
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # Fewer reports cannot tell a link from chance. More add cost and little else.
@@ -27,10 +28,6 @@ _MAX_SITE_PICKS, _AMPLE_REPORTS = 2_400_000, 120
 _MAX_UNTHINNED = 10 * MAX_REPORTS
 # Over a longer time a clock wanders from a straight line by more than an onset's error.
 MAX_SPAN_S = 6 * 3600.0
-# Sounds come from near the ground: most lie this close to the array's level plane.
-_ELEVATION_SPREAD_RAD = math.radians(8.0)
-# The plane is fitted once for each of these multiples of that. Its own plane weighs this share of a report.
-_LEVELLING_SPREADS, _UPRIGHT_WEIGHT = (3.0, 1.5, 1.0, 1.0), 0.05
 # Reports from one spot agree in bearing to within two or three of their errors.
 _SPOT_DEG = 7
 _SECTORS = (np.arange(360)[:, None] + np.arange(-_SPOT_DEG, _SPOT_DEG + 1)) % 360
@@ -214,17 +211,3 @@ def _weigh(picks: Table) -> Mask:
     density = (last - first) / (time_s[last] - time_s[first]) / math.tau * crowding
     picks["odds"] = density**-0.5
     return np.asarray(np.floor(time_s / _SLOT_S) * _GOLDEN % 1.0 < kept_share)
-
-
-def levelling(doa: Floats) -> Floats:
-    """Return the least turn that lays flat the plane near which most directions lie."""
-    top = np.array([0.0, 0.0, 1.0])
-    # Directions all one way leave the plane free to roll. A little doubt then keeps it upright.
-    upright = _UPRIGHT_WEIGHT * np.diag([1.0, 1.0, 0.0])
-    weight = np.ones(len(doa))
-    for spread in _LEVELLING_SPREADS:
-        top = np.linalg.eigh((doa.T * weight) @ doa + upright)[1][:, 0]
-        weight = 1 / (1 + (doa @ top / (spread * _ELEVATION_SPREAD_RAD)) ** 2) ** 2
-    x, y, z = top if top[2] >= 0 else -top
-    k = 1 / (1 + z)
-    return np.array([[1 - k * x * x, -k * x * y, -x], [-k * x * y, 1 - k * y * y, -y], [x, y, z]])

@@ -14,7 +14,7 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 2.5, 5e-4  # of searching in one round
@@ -22,9 +22,11 @@ _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 _PATIENCE, _MAX_WAIT_REPORTS = 0.08, 2000  # after a failure, wait for this share more reports
 # A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
-_THOROUGH_REPORTS = 60
+_THOROUGH_REPORTS, _THOROUGH_BUDGET_S = 60, 1.0
 _RINGS = 4  # in one round; the map must be solved before it grows much further
 _RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
+# An array on the rim has under this share of the neighbours that one at this quantile has.
+_RIM_SHARE, _INNER_QUANTILE = 0.8, 0.75
 _SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far out, along the range
 
 
@@ -36,6 +38,7 @@ class Recruiter:
         self._amender = Amender(chart, evidence)
         self._thorough_at: dict[int, int] = {}
         """By array: how many reports it had sent at its last thorough search."""
+        self._next_array = 0
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
 
@@ -47,28 +50,33 @@ class Recruiter:
         for _ in range(_RINGS):
             if not len(placed := self._ring(newest, stop_s, effort)):
                 return
-            self._hear_around(placed, newest, effort)
+            self._hear_around(placed, effort)
             if effort.spent_s > stop_s:
                 break
             arrays["due_reports"][arrays["placement"] == NO_ROW] = 0
         self.behind = True
 
     def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
-        """Seek the arrays that are due, the longest overdue first. Return those that were placed."""
+        """Seek the arrays that are due, in turn. Return those that were placed."""
         chart, arrays = self._chart, self._chart.arrays
-        sent, overdue = (arrays["num_reports"] - arrays[name] for name in ("since_reports", "due_reports"))
-        due = np.flatnonzero((arrays["placement"] == NO_ROW) & (overdue >= 0) & (sent >= _LEAST_REPORTS))
+        sent, ready = (
+            arrays["num_reports"] - arrays["since_reports"],
+            arrays["num_reports"] >= arrays["due_reports"],
+        )
+        due = np.flatnonzero((arrays["placement"] == NO_ROW) & ready & (sent >= _LEAST_REPORTS))
         if not len(due) or not len(self._evidence.landmarks):
             return due[:0]
         landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), chart.frames()
         book = Casebook(due, chart, self._intake, landmarks, effort, 2 * _MOST_REPORTS)
-        due = due[np.argsort(-overdue[due] / sent[due], kind="stable")]
+        due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
                 wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
                 arrays["due_reports"][array] = arrays["num_reports"][array] + wait
                 self._seek(array, book, frames, thorough=False)
+                self._next_array = array + 1
         if (arrays["placement"][due] == NO_ROW).all():
+            stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
             for array in due.tolist():
                 wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
                 if effort.spent_s < stop_s and sent[array] >= wanted:
@@ -83,10 +91,12 @@ class Recruiter:
                     self._amender.settle(array, frame, found)
                     return
 
-    def _hear_around(self, newcomers: Ints, newest: Table, effort: Effort) -> None:
+    def _hear_around(self, newcomers: Ints, effort: Effort) -> None:
         """Add the landmarks that newcomers make, and sharpen those that they heard."""
         chart, evidence = self._chart, self._evidence
         reach_m = _RING_HALF_RANGES * float(evidence.landmarks["half_range_m"].mean())
+        if not len(newcomers := self._on_the_rim(newcomers, reach_m)):
+            return
         first_id = self._intake.first_id_after(float(evidence.landmarks["time_s"][0]))
         reports = self._intake.of(chart.arrays_near(newcomers, reach_m), first_id)
         found = Hearing.of(reports, chart, effort).trusted().landmarks(chart)
@@ -100,8 +110,17 @@ class Recruiter:
         evidence.weigh(found := found[new])
         evidence.remember(found, chart)
 
+    def _on_the_rim(self, arrays: Ints, reach_m: float) -> Ints:
+        """Return those with few placed neighbours. The sounds round the others were located without them."""
+        chart = self._chart
+        apart = 2 * reach_m * chart.frame_of_placements()
+        places_m = np.column_stack([chart.placements["position_m"][:, :2], apart])
+        crowd = KDTree(places_m).query_ball_point(places_m, reach_m, return_length=True)
+        rim = crowd < _RIM_SHARE * np.quantile(crowd, _INNER_QUANTILE)
+        return np.asarray(arrays[rim[chart.arrays["placement"][arrays]]])
 
-def _keys(landmarks: Table) -> Table:
+
+def _keys(landmarks: Table) -> Floats:
     """Return points that are under 1 apart for two fixes of one sound."""
     return np.column_stack(
         [

@@ -13,9 +13,9 @@ import numpy as np
 from scipy.signal import fftconvolve
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.link.streams import levelling
 from soundfix.calibrate.resect.case import Guess, RoughClock
 from soundfix.calibrate.resect.fit import EARSHOT, heard_share
+from soundfix.calibrate.resect.level import levelling
 from soundfix.locate.kernel import kernel
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import compiled
