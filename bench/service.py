@@ -45,6 +45,7 @@ VARIANTS = "bench.alternatives.node_variant"
 WARM_UP_S = 5.0  # of the run, left out of the figures
 FAULT_EVERY_S, DOWN_S = 15.0, 3.0
 RESEND_S = 0.3
+RESUMING_CLIENTS, MISSED_LINES = 70, 60
 
 
 def parse_arguments():
@@ -62,7 +63,9 @@ def parse_arguments():
     parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS}")
     parser.add_argument("--fault", choices=("kill", "pause"))
     parser.add_argument("--slow-disk-ms", type=int, help="added to each sync on n1; needs strace")
-    parser.add_argument("--disturb", choices=("history", "backlog"), help="done without rest on one node")
+    parser.add_argument(
+        "--disturb", choices=("history", "backlog", "resume"), help="done again and again on n1"
+    )
     parser.add_argument("--keep", type=Path, help="keep the site in this new folder")
     return parser.parse_args()
 
@@ -160,7 +163,7 @@ class Run:
     def __init__(self, site, session):
         self.site, self.session = site, session
         self.acks, self.lines, self.faults_s, self.restarts_s = [], {}, [], []
-        self.statuses = Counter()
+        self.statuses, self.resumes_s = Counter(), []
 
     async def send(self, due_s, body, turn):
         for attempt in itertools.count(turn):
@@ -197,7 +200,23 @@ class Run:
                                 self.lines.setdefault(text, time.time())
             await asyncio.sleep(0.1)
 
+    async def resume_crowd(self, url):
+        """Time a failed node's clients, which all come at once, until the last has a line."""
+
+        async def resume(cursor):
+            async with self.session.get(f"{url}/v1/feed?after={cursor}") as answer:
+                await answer.content.readuntil(b"\nid: ")
+
+        while True:
+            await asyncio.sleep(1)
+            cursor = int(json.loads(next(reversed(self.lines))[6:])["cursor"]) - MISSED_LINES
+            began_s = time.time()
+            await asyncio.gather(*(resume(cursor) for _ in range(RESUMING_CLIENTS)))
+            self.resumes_s.append(time.time() - began_s)
+
     async def disturb(self, kind, url):
+        if kind == "resume":
+            await self.resume_crowd(url)
         paths = itertools.cycle(["reports", "incidents?limit=1000", "events?limit=1000", "calibration"])
         for turn in itertools.count():
             if kind == "history":
@@ -277,6 +296,8 @@ def print_waits(run, due_of, received_of, crowd, span_s):
     parts = ("request and batching", "log and locating", "commit and delivery")
     for part, waits_s in zip(parts, np.diff(times_s).T, strict=True):
         print(f"  {part:<32}", quantiles_ms(waits_s))
+    if run.resumes_s:
+        print(f"{'the last of a crowd to resume':<34}", quantiles_ms(run.resumes_s))
     came_s = np.sort(list(run.lines.values()))
     gaps_s, ends_s = np.diff(came_s), came_s[1:]
     if run.faults_s:

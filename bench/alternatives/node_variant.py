@@ -9,6 +9,7 @@ warm      A standby's process is up and compiled, but reads no reports until it 
 home      A node talks to its own etcd member, and not to etcd's leader.
 stay      etcd's lead is put on n1, and left there.
 turn-US   A thread that reads history holds Python's lock for US microseconds at a time.
+accept-N  N handles accept connections on the port.
 patient   Lines wait for the gap between entries, as reports do.
 beside    Locating beside the durable write: see beside_the_write.py.
 two       Two live locators: see two_leaders.py.
@@ -95,6 +96,8 @@ def choose(variant):
         case ["turn", turn_us]:
             shorten = service.shorten_pauses
             service.shorten_pauses = lambda: (shorten(), sys.setswitchinterval(float(turn_us) / 1e6))
+        case ["accept", count]:
+            node._ACCEPTORS = int(count)
         case ["patient"]:
             put = Bundler.put
             Bundler.put = lambda *arguments, urgent=False: put(*arguments)

@@ -1,14 +1,22 @@
 """The service's face, on nodes in virtual time."""
 
 import asyncio
+import contextlib
+import itertools
 import json
+import select
+import socket
 import sqlite3
 from pathlib import Path
 
 import pytest
+import uvloop
+from aiohttp import web
 
 from soundfix.cluster import backups
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
+from soundfix.cluster.node import _Port
+from soundfix.cluster.ports import listen
 from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.report import HEARTBEAT_KIND
@@ -303,3 +311,18 @@ def test_a_leader_that_has_just_died_is_not_listed_beside_the_new_one(cluster):
     cluster.run(0.3)
     leaders = [node.name for node in cluster.leader().service.health() if "leader" in node.roles]
     assert leaders == [cluster.leader().name] != [dead.name]
+
+
+def test_all_the_clients_of_a_failed_node_get_in_within_a_few_turns_of_the_loop():
+    async def test():
+        app, turns = web.Application(), itertools.count()
+        with listen("127.0.0.1", 0) as listener, contextlib.ExitStack() as clients:
+            async with _Port(listener, None).serving(app):
+                for _ in range(70):
+                    clients.enter_context(socket.create_connection(listener.getsockname()))
+                while select.select([listener], [], [], 0)[0]:
+                    next(turns)
+                    await asyncio.sleep(0)
+        return next(turns)
+
+    assert uvloop.run(test()) < 10

@@ -32,6 +32,9 @@ from soundfix.store.log import Trimmed
 # Feeds never finish by themselves, so a stop waits for open requests only this long.
 _SHUTDOWN_S = 0.5
 _RESTART_S = 1.0
+# libuv takes one connection from a socket in each turn of the loop, and a busy node's turns last milliseconds.
+# With this many handles on the port, all the clients of a failed node get in within a few.
+_ACCEPTORS = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -50,7 +53,8 @@ class _Port:
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
         await runner.setup()
         try:
-            await web.SockSite(runner, self.listener.dup(), ssl_context=self.tls, backlog=BACKLOG).start()
+            for _ in range(_ACCEPTORS):
+                await web.SockSite(runner, self.listener.dup(), ssl_context=self.tls, backlog=BACKLOG).start()
             yield
         finally:
             await runner.cleanup()

@@ -1,7 +1,7 @@
 """One node's service: the single face that the web layer, the connectors and the node's assembly see.
 
 It puts the parts together and owns none of their logic. Every coroutine may raise `Unavailable`. Every
-read but `lines_after` first passes the barrier, so none is older than one that any node has answered.
+read but the feed's first passes the barrier, so none is older than one that any node has answered.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
@@ -174,6 +174,10 @@ class Service(SettingsDesk):
 
     async def resolve_cursor(self, text: str | None) -> int:
         """Return where a feed resumes: "0" is the start and None the present end. Raises `CursorGone`."""
+        # From a cursor that this node has reached, the stream brings everything later whenever it is applied.
+        if text is not None and self.ready:
+            with contextlib.suppress(CursorGone):
+                return self._feed.resolve(text)
         await self.barrier()
         return self.cursor if text is None else self._feed.resolve(text)
 
