@@ -32,8 +32,8 @@ from soundfix.store.log import Trimmed
 # Feeds never finish by themselves, so a stop waits for open requests only this long.
 _SHUTDOWN_S = 0.5
 _RESTART_S = 1.0
-# libuv takes one connection from a socket in each turn of the loop, and a busy node's turns last milliseconds.
-# With this many handles on the port, all the clients of a failed node get in within a few.
+# libuv accepts one connection on a handle in each turn of the loop, and a busy node's turns are long.
+# With this many handles on the port, all the clients of a failed node get in within a few turns.
 _ACCEPTORS = 32
 
 _logger = logging.getLogger(__name__)
