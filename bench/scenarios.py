@@ -4,7 +4,8 @@
     python bench/scenarios.py grove camps --seeds 3 --generator second
 
 Each run is `soundfix simulate`, `replay` and `score`, as a user would type them. A cell holds the median
-over seeds, and after it how many seeds missed the target, if any did. Seeds below 100 are for tuning.
+over seeds, and after it how many seeds missed the target, if any did. `rollout`, the longest, gets
+at most five seeds. Seeds below 100 are for tuning.
 """
 
 import argparse
@@ -28,6 +29,8 @@ SOUNDFIX = (sys.executable, "-m", "soundfix")
 GENERATORS = {"first": (*SOUNDFIX, "simulate"), "second": (sys.executable, "-m", "bench.second_world")}
 TIES = {"both": (False, True), "without": (False,), "with": (True,)}
 COST_ROWS = (Row("replay.cpu_s", "Replay, CPU time", "s"), Row("replay.memory_mb", "  peak memory, MB", ""))
+MISSES = ("misses.all", "misses.first", "misses.final", "misses.worst_kind")
+MOST_SEEDS = {"rollout": 5}
 ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 
 
@@ -49,6 +52,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ties", choices=TIES, default="both")
     parser.add_argument("--duration", help="seconds of sound, in place of each scenario's own")
     parser.add_argument("--arrays", help="arrays, in place of each scenario's own")
+    parser.add_argument(
+        "--uneven", action="store_true", help="busy and quiet districts; first generator only"
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--keep", type=Path, help="keep the worlds and results in this folder")
     parser.add_argument("--json", type=Path, help="write every run's figures here, one line a run")
@@ -81,7 +87,16 @@ def replay_and_score(world: Path, tied: bool) -> dict[str, float] | None:
 def run_world(generator: str, scenario: str, seed: int, folder: Path, args: argparse.Namespace) -> list[Run]:
     world = folder / f"{generator}-{scenario}-{seed}"
     sizes = [f"--{name}={vars(args)[name]}" for name in ("duration", "arrays") if vars(args)[name]]
-    call(*GENERATORS[generator], scenario, "--seed", seed, "--out", world, *sizes)
+    call(
+        *GENERATORS[generator],
+        scenario,
+        "--seed",
+        seed,
+        "--out",
+        world,
+        *sizes,
+        *(["--uneven"] if args.uneven else []),
+    )
     runs = [Run(generator, scenario, seed, tied, replay_and_score(world, tied)) for tied in TIES[args.ties]]
     if not args.keep:
         shutil.rmtree(world)
@@ -97,6 +112,12 @@ def cell(row: Row, runs: list[Run]) -> str:
     return row.show(statistics.median(values)) + (f" ({missed} missed)" if missed else "")
 
 
+def worst_misses(runs: list[Run]) -> str:
+    return (
+        f"{max((run.figures.get(name, 0) for run in runs if run.figures for name in MISSES), default=0):.2%}"
+    )
+
+
 def table(runs: list[Run]) -> str:
     """Markdown, with a column for each scenario."""
     columns = {run.scenario: [other for other in runs if other.scenario == run.scenario] for run in runs}
@@ -107,6 +128,8 @@ def table(runs: list[Run]) -> str:
         if any(cells):
             binds = any(row.binds(scenario, runs[0].tied) for scenario in columns)
             rows.append([row.label, row.target if binds else "", *cells])
+        if row.figure == MISSES[-1]:
+            rows.append(["  the worst of these in any seed", "", *map(worst_misses, columns.values())])
     return markdown(rows)
 
 
@@ -120,14 +143,20 @@ def main() -> None:
     args = parse_arguments()
     generators = list(GENERATORS) if args.generator == "both" else [args.generator]
     seeds = range(args.first_seed, args.first_seed + args.seeds)
-    worlds = [(each, scenario, seed) for each in generators for scenario in args.scenarios for seed in seeds]
+    worlds = [
+        (generator, scenario, seed)
+        for number, seed in enumerate(seeds)
+        for generator in generators
+        for scenario in args.scenarios
+        if number < MOST_SEEDS.get(scenario, args.seeds)
+    ]
+    runs = []
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.jobs) as pool:
         folder = Path(args.keep or scratch).resolve()
-        runs = [
-            run for done in pool.map(lambda world: run_world(*world, folder, args), worlds) for run in done
-        ]
-    if args.json:
-        args.json.write_text("".join(json.dumps(asdict(run)) + "\n" for run in runs))
+        for done in pool.map(lambda world: run_world(*world, folder, args), worlds):
+            runs += done
+            if args.json:
+                args.json.write_text("".join(json.dumps(asdict(run)) + "\n" for run in runs))
     for generator in generators:
         for tied in TIES[args.ties]:
             ties = "with" if tied else "without"
