@@ -34,7 +34,7 @@ mark would move the doubt and not remove it. A stopped process acknowledges noth
 disk would look like a partition, and a caller with no token could make the site write. The bug needs a leader that has
 been replaced, and so a gap of an election timeout since the last good read, and each stale answer uses up an old
 heartbeat. Asking twice after a gap is cheap and makes it much rarer. It is no proof, and the bug was not reproduced:
-the test uses a scripted member.
+the test uses a scripted member. The write has since been built, with both objections met: see [store.md](store.md).
 
 ## What held
 
@@ -55,10 +55,8 @@ the test uses a scripted member.
 
 - The order of syncs was read, and not tested on a disk that drops writes. etcd 3.6 is accepted and was not run.
 - A power cut just after a member's removal, with another disk lost, needs the operator.
-- An etcd leader with a slow disk keeps the lead. That costs time and no data. Handing over by measured sync times could
-  flap where replicas share a disk, and was not built.
-- aiomqtt [cannot delay an acknowledgement](https://github.com/empicano/aiomqtt/issues/345), so the broker forgets an
-  uplink before it is durable. Every node subscribes, but a single node that crashes loses what it holds.
+- Two faults were left for later, and are mended: an etcd leader with a slow disk kept the lead
+  ([takeover.md](takeover.md)), and MQTT uplinks were acknowledged before they were durable ([delivery.md](delivery.md)).
 - The feed gives its place in comments, which a standard SSE client ignores. One that began with no cursor, and is cut off
   before its first line, resumes from the present. soundfix's own client reads the comments.
 - The Things Stack's envelope was not checked again.

@@ -55,6 +55,12 @@ would be a second store with its own format and its own full disk, for a case th
 node restarted. A shared MQTT subscription would save the repeats, but gives each uplink to one node, which may be the one
 that is dying.
 
+At QoS 1 the broker does resend, but aiomqtt acknowledges on receipt, so a node that crashed lost what it held. The library
+under it, paho, can acknowledge later, and the node now does so in order, once the reports are durable. That alone would have
+traded one loss for another: mosquitto sends 20 unacknowledged messages and by default queues 1,000 more, where a node used
+to hold 200,000 reports through an outage of the log. So the node speaks MQTT 5 and asks for a window of 65,535. The test holds
+1,200 uplinks, stops the node, and finds them all after a restart.
+
 ## Measured
 
 One run, on a shared machine: three nodes, `grove` seed 1000 for 150 s through mosquitto, four tools of which one always

@@ -78,4 +78,3 @@ Two drills with throwaway scripts covered some of the rest, on whole nodes:
 - With no majority, a member resumes from its own database. Damage there is caught by etcd, or by each record's own
   checksum. Damage that changed only etcd's revision count would not be.
 - A machine resumed from a snapshot of its memory never passes through any of this.
-- An etcd leader whose disk is slow, but faster than the election timeout, keeps the lead and slows everyone.

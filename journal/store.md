@@ -34,7 +34,7 @@ timed every copy. It now times first copies only, and `Log` states the rule.
 The prototype sent each write to the next member every 100 ms. Without idempotent transactions, that would triple
 the load just when a disk is slow. So a write is resent on evidence: an error, a new Raft term, or another member
 having become the one that answers. One linearizable read, repeated every 100 ms, supplies that evidence. It is also
-the read barrier and the detector of partitions. A doubling timer covers writes that vanish with no sign.
+the detector of partitions. A doubling timer covers writes that vanish with no sign.
 
 | Election timeout | Leader killed, median / worst | Leader paused |
 |---|---|---|
@@ -43,6 +43,22 @@ the read barrier and the detector of partitions. A doubling timer covers writes 
 
 The default is 200 ms. It is inside the budget, and the leader's heartbeats wait behind its fsync, so 100 ms would
 turn every slow write on a cheap disk into an election.
+
+## The read barrier is an empty write
+
+A read must be no older than any that was answered. The barrier used to be etcd's linearizable read, which
+[can be stale after a pause](https://github.com/etcd-io/etcd/issues/20418) in the versions that Debian and conda-forge ship.
+
+| Barrier | Proof | Cost |
+|---|---|---|
+| Read, and read again after a gap (commit 4a556ab) | None: it makes the fault rarer | No disk |
+| A record of our own through the log (not built) | Raft's order | An entry, which every node must apply |
+| **Deleting a key that is never there** | Raft's order | A sync on the members. It makes no revision, so no node sees it. |
+
+The request is made after the call begins, so Raft puts it after every entry that was committed by then, and the answer carries
+the revision at which it was applied. A deposed leader cannot commit it. Callers share one write in flight, and those with
+unknown tokens share one every 0.1 s. The detector of partitions stays a read, so a slow disk does not pass for a cut.
+The etcd fault itself was never reproduced here: the test has a scripted member whose reads are stale.
 
 ## Catching up
 

@@ -97,6 +97,19 @@ def test_a_revoked_first_token_stays_revoked_and_no_secret_is_stored(cluster):
     assert not any(secret.encode() in record for record in cluster.records)
 
 
+def test_callers_with_unknown_tokens_make_the_log_write_only_ten_times_a_second(cluster, monkeypatch):
+    node, asked_s, calls = cluster.nodes[0], set(), []
+    head = node.log.head
+    monkeypatch.setattr(node.log, "head", lambda: asked_s.add(cluster.now_s) or head())
+    for _ in range(100):
+        calls.append(node.loop.create_task(node.service.authenticate("?")))
+        cluster.step()
+    cluster.until(lambda: all(call.done() for call in calls))
+    assert [call.result() for call in calls] == [None] * 100
+    # The simulation's steps can split one instant in two.
+    assert 0 < len(asked_s) <= 22
+
+
 def test_only_the_leader_runs_side_tasks_and_writes_named_values(new_cluster):
     running = set()
 

@@ -1,5 +1,7 @@
 """Reading and writing the ledger's settings: tokens, marks, ties and named values."""
 
+import asyncio
+import time
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
@@ -30,6 +32,8 @@ MAX_VALUE_BYTES = 64 * 1024
 _MAX_TIES_BYTES = 900_000  # they must fit one record
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
+# A barrier is a write on every replica. Callers with unknown tokens wait to share one this often.
+_STRANGERS_EVERY_S = 0.1
 
 _Value = TypeVar("_Value")
 _encode = msgspec.msgpack.encode
@@ -56,6 +60,7 @@ class SettingsDesk:
         """Return the token, or None if it is unknown or revoked. A known one costs no round trip."""
         key = TOKEN_PREFIX + hash_token(secret)
         if key not in self._replica.ledger.settings:
+            await asyncio.sleep(_STRANGERS_EVERY_S - time.monotonic() % _STRANGERS_EVERY_S)
             await self._replica.barrier()
             if key not in self._replica.ledger.settings and not self._presence.ready:
                 raise Unavailable("this node is not ready")
