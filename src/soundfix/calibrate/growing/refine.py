@@ -33,6 +33,9 @@ Step = tuple[str, Ints, Floats]
 _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
 # To be published, a placement needs sigmas of which four fit inside 50 m.
 _SHOWN_SIGMA_M, _SHOWN_BENDING_M = 7.5, 10.0
+# Reports were matched with the map as it was. A placement that bent this much, with this many times its
+# new variance, may have been matched wrongly, so it waits for another solve.
+_MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
 _SHOWN_BENDING_SHARE = 1e-3  # of the way from the middle: the rim of a vast site is never surer than that
 _SHOWN_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
 _WITHDRAWN_SIGMA_M = 15.0
@@ -198,6 +201,11 @@ class Refiner:
         for name in SIGMAS:
             placements[name][own] = getattr(found, name)[own]
         placements["num_observations"][own] = counts[own]
+        was_m2, now_m2 = (
+            np.trace(m2, axis1=1, axis2=2) / 2
+            for m2 in (placements["bending_covariance_m2"], found.bending_covariance_m2)
+        )
+        misheard = was_m2 > np.maximum(_MISHEARD_M**2, _MISHEARD_RATIO * now_m2)
         if own.all():
             placements["bending_covariance_m2"] = found.bending_covariance_m2
         else:
@@ -210,7 +218,7 @@ class Refiner:
             moved_m * (placements["shown"] & own)[:, None]
         )
         sharp = (counts >= SHOWN_OBSERVATIONS) & (found.position_sigma_m < _SHOWN_SIGMA_M)
-        sharp &= _is_stiff(placements, found.bending_covariance_m2)
+        sharp &= _is_stiff(placements, found.bending_covariance_m2) & ~(misheard & own)
         if (placements["shown"] | sharp).sum() >= _MIN_SHOWN:
             placements["shown"] |= sharp
         placements["shown"] &= placements["position_sigma_m"] < _WITHDRAWN_SIGMA_M
