@@ -16,7 +16,7 @@ _RISE_PER_VAPOUR = 0.16  # the relative rise in speed for each mole fraction of 
 _AIR_PRESSURE_PA = 101_325.0
 # Humidity is unknown, and only ever raises the speed. Saturated air is put this many sigmas
 # above dry, which is far enough inside a 95% ellipse to leave room for a fix's own error.
-_SATURATED_SIGMAS = 2.15
+_SATURATED_SIGMAS = 2.0
 _HIGHEST_DEW_POINT_C = 27.0  # a rainforest's; hotter air is not saturated
 
 

@@ -17,6 +17,7 @@ from soundfix.calibrate.growing.scale import beyond_the_unseen, measure_scale
 from soundfix.calibrate.solve import steps
 from soundfix.calibrate.solve.gauge import pin_space, size_ratio
 from soundfix.calibrate.solve.problem import TIMEBASE, Problem, Uncertainty
+from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
@@ -57,6 +58,8 @@ class _Order:
     problem: Problem
     rough: bool
     assessed: bool
+    slow: bool
+    """Its clocks were tracked from few sounds."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -97,7 +100,8 @@ class Refiner:
         self._evidence.prune(chart)
         if (job := pose_frame(frame, chart, self._evidence)) is None:
             return None
-        order = _Order(job.problem, rough, assessed)
+        slow = _lasting(job.reports["clock_sigma_s"], job.problem.observations) > 1
+        order = _Order(job.problem, rough, assessed, slow)
         if len(job.reports) > _ASIDE_OBSERVATIONS and chart.sheets[frame].published is not None:
             _charge(alone := Effort(), order, _USUAL_ITERATIONS)
             due_s = now_s + _SLOWNESS_ALLOWED * alone.spent_s
@@ -232,7 +236,7 @@ class Refiner:
     def _restate_fresh_clocks(self, job: Job, fitted: Problem, found: Uncertainty) -> None:
         """Give them the solve's sigmas, which hold at the middle of their reports."""
         chart = self._chart
-        fresh = job.problem.clocks["drift_sigma"] > 0
+        fresh = np.flatnonzero(job.problem.clocks["drift_sigma"] > 0)
         rows = chart.arrays["clock"][chart.placements["array"][job.placements[fresh]]]
         clocks = chart.clocks[rows]
         middle_s = fitted.clocks["reference_array_time_s"][fresh] + clocks["offset_s"]
@@ -266,7 +270,7 @@ class Refiner:
 
 
 def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
-    problem = order.problem
+    problem = in_shifts(order.problem) if order.slow else order.problem
     if order.rough:
         taken = steps.calibrate(problem, workers)
         solutions = {"directions": taken.directions, "timing": taken.timing, "refine": taken.joint}
@@ -281,7 +285,7 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         workers.host([])
     return _Answer(
         {name: solution.fitted.poses["position_m"] for name, solution in solutions.items()},
-        fitted,
+        out_of_shifts(order.problem, fitted),
         uncertainty,
         sum(solution.num_iterations + 1 for solution in solutions.values()),
     )
