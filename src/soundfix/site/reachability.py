@@ -19,7 +19,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
 
 _MISSED_BEATS = 2.5  # one lost heartbeat is normal on a lossy radio; two in a row are rare
-_BEAT_SLACK_S = 2.0
+_BEAT_SLACK_S = 2.0  # for the radio's delay
 _WRONG_BEATS = 10.0  # a gap this much longer doubles the estimate, which may have come from a burst at boot
 # A sound counts against a silent array only once its report would have arrived.
 _GRACE_S = 3.0
@@ -27,15 +27,15 @@ _GRACE_S = 3.0
 _CAUGHT_NATS = 4.0
 _SUREST_HEARING = 0.8  # even beside a sound, an array may be shadowed, busy or unlucky
 _FALL_OFF = 4.0  # the chance of hearing is taken as 1 / (1 + (range / half range)^this)
-_NEAREST_TO_SOUND = 12
+_NEAREST_TO_SOUND = 12  # farther arrays too seldom hear it for their silence to tell
 # Sounds from one spot are missed for one reason, so a cell of this size counts once in this time.
 _SPOT_M, _SPOT_S = 100.0, 20.0
-_NEIGHBOURS = 8
+_NEIGHBOURS = 8  # the ring round an array, through which a verdict spreads
 _WITNESS_NEIGHBOURS = 2  # caught out too; a lone dead array says nothing about its district
 # Silence is unusual at this many times the gap that a random moment falls in: e^-5 of steady traffic.
 _UNUSUAL_GAPS = 2.5
 _GAP_MEMORY = 0.05  # weight of the newest gap in an array's running mean
-_FIRST_GAP_S = 3.0
+_FIRST_GAP_S = 3.0  # taken for an array's usual gap until it has shown its own
 _SPREAD_S = 5.0  # arrays cut off together were last heard within their usual gaps and this of each other
 
 _ROW = np.dtype(

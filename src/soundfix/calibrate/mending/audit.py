@@ -21,12 +21,14 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
 from soundfix.model.calibration import Reason
 
+# An audit reads three minutes at peak. A slight change is first tried where the watch's fading sums begin.
 _AUDITED_REPORTS, _LEANING_REPORTS = 140, 40
 _AILING_SHARE = 0.45  # of the support that the array usually has
 # With no explanation, an array is set aside when it has sent this many reports and missed this many sounds.
 _DEAF_REPORTS, _DEAF_SOUNDS, _DEAF_SHARE = 14, 9.0, 0.12
 _HABIT_PRIOR = 3.0  # in sounds; with fewer behind it, an array is taken to hear as well as any
 _PATIENCE = 0.2  # an ailing array is examined again when its run has grown by this share
+# A placement that sounds from one side have fixed can be this far out.
 _CORRECTION_M, _CORRECTION_RAD = 25.0, math.radians(20.0)
 _SETTLED_OBSERVATIONS = 60  # with fewer, a small misfit is likelier the map's error than a change
 _ACQUITTAL = 0.6  # what is left of the symptoms of an array that shows no change

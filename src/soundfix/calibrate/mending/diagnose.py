@@ -31,6 +31,7 @@ class Kind:
     """The log-likelihood that it must gain. Paths' biases and gusts alone give up to about half of it."""
 
 
+# Sizes are in seconds, radians and metres. A cost rises with the number of unknowns that a kind frees.
 STEP = Kind(Reason.CLOCK_STEPPED, sigmas(offset_s=1.0, drift=DRIFT_CHANGE), sigmas(offset_s=0.012), 12.0)
 TURNING = Kind(
     Reason.TURNED, sigmas(tilt_rad=0.5, heading_rad=1.0), sigmas(tilt_rad=0.15, heading_rad=0.25), 22.0

@@ -29,9 +29,9 @@ _STEP_NATS, _NEIGHBOURS_FACTOR, _NEIGHBOURS = (8.0, 40.0), 3.0, 16
 _MOST_NATS_PER_REPORT = 2.5  # a volley that comes round a hill is not enough
 _SPENT_SHARE = 0.4  # of its step; a rival that has come this near to the steady one can gain little more
 _LEAST_STEP_S = 0.003  # paths' biases alone give as much
-_WANDER_MEMORY_REPORTS = 150.0  # for each array
+_WANDER_MEMORY_REPORTS = 150.0  # for each array: five minutes at peak
 _WANDER_NATS, _WANDER_NATS_PER_REPORT = 15.0, 0.002  # more wander must win by this, as biases mimic some
-_DOF = 4.0
+_DOF = 4.0  # the tails of onset errors, as in `follow`
 _NUM_STEADY = len(_WANDERS)
 
 _LINE = [("offset_s", "f8"), ("drift", "f8")]
@@ -110,7 +110,7 @@ class Rivals:
     def _choose_wander(self, scores: Floats, count: float) -> None:
         kept = math.exp(-count / (_WANDER_MEMORY_REPORTS * len(self._races)))
         self._scores, self._num_scored = kept * self._scores + scores, kept * self._num_scored + count
-        # The present level stands until another is clearly better, or a lower one is about as good.
+        # The lowest level that is about as good as the best is taken, once the reports can tell any apart.
         margin = _WANDER_NATS + _WANDER_NATS_PER_REPORT * self._num_scored
         if self._scores.max() - self._scores.min() > margin:
             self._level = int(np.argmax(self._scores > self._scores.max() - margin))

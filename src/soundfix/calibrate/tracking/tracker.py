@@ -27,7 +27,7 @@ from soundfix.model.report import REPORT
 from soundfix.model.tables import joined
 
 _FLIGHT_SPREAD_S = 2.2  # from the first array that hears a sound to all but the last few
-_LEAST_RADIO_WAIT_S = 0.3
+_LEAST_RADIO_WAIT_S = 0.3  # however quick the radio, site time may be this far from the service's
 _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this often in a long stretch
 _MOST_OWED_REPORTS = 400_000  # further behind, the oldest are passed over, or it might never catch up
 _LESSON_REPORTS_PER_ARRAY, _MAX_LESSON_REPORTS = 40, 400_000
