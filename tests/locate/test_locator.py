@@ -57,6 +57,23 @@ def test_two_reports_give_no_position():
     assert play(Locator(SITE), hear(SITE, 100, -70, count=2)) == []
 
 
+@pytest.mark.parametrize("late_s", [0.3, 0.6])
+@pytest.mark.parametrize("outliers", [[0, 1], [0, 3], [1, 2], [2, 3]])
+def test_four_reports_of_which_two_are_outliers_give_no_position(outliers, late_s):
+    reports = hear(SITE, 100, -70, count=4)
+    reports["array_time_s"][outliers] += [late_s, 2 * late_s]
+    reports["doa"][outliers] *= -1
+    assert play(seasoned(), reports) == []
+    assert associate(reports, SITE).proposals() == []
+
+
+def test_a_third_report_too_little_off_to_be_known_for_an_outlier_is_allowed_for_in_the_ellipse():
+    reports = hear(SITE, 100, -70, count=3)
+    reports["array_time_s"][2] += 0.1
+    reports["doa"][2] *= -1
+    assert sigmas2(play(seasoned(), reports)[0], 100, -70) < SIGMAS_95**2
+
+
 def test_two_reports_in_a_degraded_region_are_proposed_without_a_fix_until_a_third_comes():
     locator, reports = Locator(SITE), hear(SITE, 100, -70, count=3)
     reports["received_s"][2] += 5
@@ -110,7 +127,7 @@ def test_a_third_report_with_no_direction_is_enough():
     assert play(seasoned(), reports)[0].report_ids == [0, 1, 2]
 
 
-def test_a_located_track_that_loses_a_report_to_its_owner_keeps_its_name():
+def test_a_located_track_whose_third_report_is_another_sounds_keeps_its_name():
     first, second = hear(SITE, 100, -70, count=6), hear(SITE, 100, 500, count=49)
     # One array hears both at once, and reports only the second. The first sound's other reports are slow.
     second = second[(np.arange(49) < 4) | (second["array"] == first["array"][2])]
@@ -119,8 +136,8 @@ def test_a_located_track_that_loses_a_report_to_its_owner_keeps_its_name():
     first["received_s"][3:] += 0.3
     proposals = play(seasoned(), numbered(np.delete(first, 2), second))
     own = [each for each in proposals if each.track == proposals[0].track]
-    assert [len(each.report_ids) for each in own[:3]] == [3, 2, 3]
-    assert all(sigmas2(each, 100, -70) < SIGMAS_95**2 for each in own)
+    assert all(len(each.report_ids) >= 3 for each in proposals)
+    assert error_m(own[-1], 100, -70) < 1
     assert sorted(each.time_s - START_S for each in standing(proposals)) == pytest.approx(
         [lag_s, 0], abs=1e-3
     )
@@ -262,14 +279,12 @@ def test_a_report_is_freed_before_another_track_takes_it(scenario):
     holder, held, withdrawn = {}, {}, set()
     for proposal in proposals:
         assert proposal.track not in withdrawn
-        for report_id in held.get(proposal.track, []):
+        for report_id in held.pop(proposal.track, []):
             del holder[report_id]
         assert holder.keys().isdisjoint(proposal.report_ids)
         assert proposal.report_ids == sorted(set(proposal.report_ids))
         assert len(set(world.reports["array"][proposal.report_ids])) == len(proposal.report_ids)
-        assert (proposal.fix is not None) == (
-            len(proposal.report_ids) >= (2 if proposal.track in held else 3)
-        )
+        assert (proposal.fix is not None) == (len(proposal.report_ids) >= 3)
         assert proposal.merged_into is None or proposal.merged_into in held
         holder |= dict.fromkeys(proposal.report_ids, proposal.track)
         held[proposal.track] = proposal.report_ids

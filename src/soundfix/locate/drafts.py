@@ -28,8 +28,6 @@ _HOPE, _HOPE_PER_BLIND = 1.0, 4.0
 _STEAL_MARGIN = 1.0
 # Taking reports that a track has shown costs a line on the feed, so it needs a clearer gain.
 _UPSET_MARGIN = 4.0
-# Two good reports carry a third with a gain down to this, which is usually a true one with a wild direction.
-_LEAST_THIRD = -2.5
 # Two sounds at one place and time are rarer than the rate of sounds suggests, by about these log odds.
 _UNION_FAVOUR = 1.5
 # Two views of one sound, each from a few reports of which one is wrong, lie within this of each other.
@@ -100,17 +98,38 @@ def develop(scene: Scene, memory: Memory, draft: Record, x_m: float, y_m: float)
         serial, gain = best_report(scene, memory, draft, scene.posts[memory.desk["near"][index]])
         if serial != NOBODY:
             fold_in(scene.laws, draft, at(memory.heard, serial), gain)
-    if draft["count"] > seeded:
+    changed = draft["count"] > seeded
+    if _spare_fledglings(scene, memory, draft):
+        changed = True
+        if draft["count"] < 3:
+            return 0.0
+    if changed:
         _prune(scene, memory, draft)
         agreed = agreement(scene, memory, draft)
     weakest = weigh_members(scene, memory, draft)
-    if draft["count"] > 2 and not draft["gains"][weakest] >= _LEAST_THIRD:
+    if draft["count"] > 2 and not draft["gains"][weakest] >= options["leave_odds"]:
         return 0.0
     pass_verdict(scene, memory, draft, agreed)
     price = _price(scene, memory, draft)
     if not draft["odds"] > options["birth_odds"]:
         return 0.0
     return float(draft["support"] - (price if price else options["birth_odds"]))
+
+
+@kernel
+def _spare_fledglings(scene: Scene, memory: Memory, draft: Record) -> bool:
+    """Give up any report whose loss would retract a new track of three. Return whether there was one.
+
+    Its other two are likely to be a real sound, which would then be published twice.
+    """
+    before, since_s = draft["count"], memory.desk["now_s"] - scene.options["reprieve_s"]
+    for k in range(before - 1, -1, -1):
+        heard = at(memory.heard, draft["members"][k])
+        owner = at(memory.tracks, heard["track"])
+        fledgling = heard["shown"] and owner["count"] == 3 and owner["born_s"] > since_s
+        if fledgling and shared_members(memory, draft, heard["track"]) == 1:
+            remove_member(draft, k)
+    return bool(draft["count"] < before)
 
 
 @kernel
@@ -132,7 +151,7 @@ def _price(scene: Scene, memory: Memory, draft: Record) -> float:
         if heard["track"] != NOBODY:
             owner, taken = at(memory.tracks, heard["track"]), shared_members(memory, draft, heard["track"])
             whole = max(owner["support"], 0.0) / taken
-            ends = owner["count"] - taken < 2 or 2 * taken > owner["count"]
+            ends = owner["count"] - taken < 2 + (owner["number"] != NOBODY) or 2 * taken > owner["count"]
             price += whole if ends else min(max(heard["gain"], 0.0), whole)
             price += (_UPSET_MARGIN if heard["shown"] else _STEAL_MARGIN) / taken
     return price

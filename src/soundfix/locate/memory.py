@@ -106,8 +106,6 @@ TRACK = np.dtype(
         ("placement", "i4"),  # the nearest member's
         ("family", "i4"),
         ("kind", "i4"),
-        ("closed", "?"),  # it has no deadline left
-        ("located", "?"),  # its number has been published with a fix
         ("members", "i8", MAX_MEMBERS),
         ("gains", "f4", MAX_MEMBERS),
     ],

@@ -21,6 +21,8 @@ class LocatorOptions:
     """Well under `publish_odds`, so that a slow radio does not make a sound come and go."""
     join_odds: float = 0.8
     """A report joins a track that explains it this much better than chance does."""
+    leave_odds: float = -0.2
+    """A report that fits worse than this is an outlier. It leaves its track, and is no sound's third."""
     firm_odds: float = 5.0
     """A report that its track explains less well than this may also start another. Higher costs time."""
     reprieve_s: float = 0.6

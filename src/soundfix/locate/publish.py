@@ -14,8 +14,8 @@ from soundfix.locate.scene import Scene
 
 @kernel
 def can_be_located(memory: Memory, track: Record) -> bool:
-    """Return whether there are more measurements than unknowns, from three reports or from two of three."""
-    return bool((track["count"] >= 3 or track["located"]) and track["count"] + count_aimed(memory, track) > 3)
+    """Return whether there are three reports, and more measurements among them than unknowns."""
+    return bool(track["count"] >= 3 and track["count"] + count_aimed(memory, track) > 3)
 
 
 @kernel
@@ -48,9 +48,8 @@ def propose(scene: Scene, memory: Memory, track: Record) -> None:
     """Publish a track that has just been fitted and weighed. With two members it gets no fix."""
     if track["number"] == NOBODY:
         track["number"] = memory.desk["last_number"] = memory.desk["last_number"] + 1
-    track["located"] |= track["count"] > 2
     xx, xy, yy = (
-        honest_covariance(scene, memory, track) if track["located"] else (math.nan, math.nan, math.nan)
+        honest_covariance(scene, memory, track) if track["count"] > 2 else (math.nan, math.nan, math.nan)
     )
     track["shown_covariance"][0], track["shown_covariance"][1], track["shown_covariance"][2] = xx, xy, yy
     track["shown_at"][0], track["shown_at"][1] = track["source"][0], track["source"][1]

@@ -1,8 +1,7 @@
 """The life of a track: born from a draft, joined by reports, published, checked, and closed or dissolved.
 
 A report has at most one track, and a track has at most one report from each array. A live track has
-three members or more. It may have two in a degraded region, or if it was located and has lost one, since a
-retraction would bring the sound back under another name. Until it is closed it has exactly one deadline.
+three members or more, or two in a degraded region. Until it is closed it has exactly one deadline.
 """
 
 import math
@@ -41,8 +40,6 @@ _FIRST_CHECK_S = 0.12
 _PAIR_WAIT_S = 1.0
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
-# A member stays until it is this much less likely than it had to be to join.
-_LOYALTY = 1.0
 # Among this few reports a stranger counts. One is shown only if its gain reaches these, in a track's first
 # line and in later ones. It stays free for another sound, and is asked for again when the track closes.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 6, 5.0, 3.5
@@ -70,7 +67,6 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = desk["last_track"] = serial
     track["number"], track["born_s"], track["shown_count"] = number, desk["now_s"], 0
-    track["located"] = track["closed"] = False
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
@@ -98,14 +94,14 @@ def _take_from(scene: Scene, memory: Memory, owner: Record, draft: Record, numbe
             shown += _give_up(memory, owner, heard)
     if owner["number"] == NOBODY:
         return number
-    if 2 * shown <= owner["shown_count"] and owner["count"] >= 3 - (shown < 2):
+    if 2 * shown <= owner["shown_count"] and (owner["count"] >= 3 or shown < 2):
         _review(scene, memory, owner, shown > 0, -math.inf)
         return number
     if number == NOBODY and can_be_located(memory, draft):
         number = owner["number"]
     else:
         withdraw(memory, owner, number)
-    owner["number"], owner["shown_count"], owner["located"] = NOBODY, 0, False
+    owner["number"], owner["shown_count"] = NOBODY, 0
     for k in range(owner["count"]):
         at(memory.heard, owner["members"][k])["shown"] = False
     return number
@@ -186,9 +182,7 @@ def _conclude(scene: Scene, memory: Memory, track: Record, revise: bool, least_o
         viable = not published or can_be_located(memory, track)
     else:
         wanted = published or memory.degraded[track["region"]]
-        if track["located"]:
-            wanted = can_be_located(memory, track) and not track["closed"]
-        viable = track["count"] == 2 and wanted
+        viable = track["count"] == 2 and track["shown_count"] < 3 and wanted
     if not (viable and track["odds"] >= least_odds):
         withdraw(memory, track, NOBODY)
         _dissolve(memory, track)
@@ -220,7 +214,7 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> bool:
     while True:
         fit(scene, memory, track)
         weakest = weigh_members(scene, memory, track)
-        if track["count"] <= 3 or not track["gains"][weakest] < scene.options["join_odds"] - _LOYALTY:
+        if track["count"] <= 3 or not track["gains"][weakest] < scene.options["leave_odds"]:
             break
         owed |= _release(memory, track, weakest)
     _claim_members(memory, track)
@@ -241,7 +235,6 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
         _gather(scene, memory, track)
-        track["closed"] = True
         _review(scene, memory, track, False, options["closing_odds"])
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
