@@ -39,12 +39,14 @@ _SHOWN_SIGMA_M, _SHOWN_BENDING_M = 7.5, 10.0
 _MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
 _SHOWN_BENDING_SHARE = 1e-3  # of the way from the middle: the rim of a vast site is never surer than that
 _SHOWN_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
-_WITHDRAWN_SIGMA_M = 15.0
+_WITHDRAWN_SIGMA_M = 15.0  # twice the limit for showing, so that no array flickers
+# Of a frame's sigma of scale: an inherited one yields only below the first, and any other below the second.
+_SURER_SCALE, _VAGUER_SCALE = 0.5, 1.5
 _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale overrule it
 # A tracked clock's error lasts through about this many of its reports, and so does not average out.
 # The solver's own margin covers it while it is a small share of a report's variance, as on a busy site.
 _REPORTS_PER_CLOCK_ERROR, _MARGINAL_SHARE = 24.0, 0.04
-_MIN_SHOWN = 4
+_MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
 _USUAL_ITERATIONS = 6  # of a published frame's solve
@@ -238,6 +240,9 @@ class Refiner:
         chart = self._chart
         fresh = np.flatnonzero(job.problem.clocks["drift_sigma"] > 0)
         rows = chart.arrays["clock"][chart.placements["array"][job.placements[fresh]]]
+        # An array may have rebooted while the solve ran aside.
+        still = np.append(chart.clocks["fresh"], False)[rows]
+        fresh, rows = fresh[still], rows[still]
         clocks = chart.clocks[rows]
         middle_s = fitted.clocks["reference_array_time_s"][fresh] + clocks["offset_s"]
         clocks["offset_s"] += clocks["drift"] * (middle_s - clocks["reference_array_time_s"])
@@ -259,7 +264,10 @@ class Refiner:
         sigma = float(np.hypot(found.sigma, geometry_sigma))
         inherited = chart.placements["inherited"][job.placements].any()
         # Unless it is inherited, the frame's size is this solve's, and no earlier sigma holds for it.
-        vaguer = sigma > 0.5 * sheet.scale_sigma if inherited else found.sigma > 1.5 * sheet.scale_sigma
+        if inherited:
+            vaguer = sigma > _SURER_SCALE * sheet.scale_sigma
+        else:
+            vaguer = found.sigma > _VAGUER_SCALE * sheet.scale_sigma
         if vaguer and abs(found.factor - 1) < _REFUTING_SIGMAS * sigma:
             return
         centre_m = chart.placements["position_m"][job.placements].mean(axis=0)

@@ -22,8 +22,8 @@ from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
-NEW_FRAME_PASSES = 2
-MIN_FRAME_ARRAYS = 4
+NEW_FRAME_PASSES = 2  # the first matches sounds with a rough map, and the second with a sharp one
+MIN_FRAME_ARRAYS = 4  # fewer cannot check each other
 _FOLLOWED_WINDOW_S, _FOLLOWED_WINDOW_REPORTS = 3600.0, 100  # for a frame whose clocks the tracker has bent
 _CHEAP_PASS_REPORTS = 80_000  # a second of work; few sounds cross a thin strip, or come from beside a camp
 _AREA_HALF_RANGES = 1.5  # an array hears few sounds from further off

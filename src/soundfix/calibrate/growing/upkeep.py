@@ -12,7 +12,9 @@ from soundfix.calibrate.state.motion import Motion
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
 _HINGED_M, _HINGED_GROWTH = 12.0, 0.3  # a frame that may be bent by this much gains from less
 _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothing, so less will do
-_CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_TOLERANCE_S = 600.0, 30, 0.15
+# Crystals drift by 12 ms between checks. So many reports an array hold a prompt one, and more add nothing.
+_CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
+_CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 
 
 class Upkeep:
@@ -53,7 +55,7 @@ class Upkeep:
         wanted = _CLOCK_CHECK_REPORTS * len(chart.arrays)
         if now_s - self._clock_checked_s < _CLOCK_CHECK_S or intake.last_id - self._clock_checked_id < wanted:
             return False
-        first_id = max(self._clock_checked_id, intake.last_id - 4 * wanted)
+        first_id = max(self._clock_checked_id, intake.last_id - _CLOCK_READ_REPORTS * len(chart.arrays))
         self._clock_checked_s, self._clock_checked_id, shifted = now_s, intake.last_id, False
         for frame in chart.frames():
             shift_s = lag_s(intake.of(chart.frame_of_arrays() == frame, first_id), chart)

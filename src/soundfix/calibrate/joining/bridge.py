@@ -27,13 +27,13 @@ _TIPS = 5  # of each frame, in one try; in every bridge seen, a pier was among t
 _REPORTS = 500  # of each array; shared sounds are rare, so it takes a long memory
 _MOST_PIERS = 6  # on each side, nearest first
 _PIER_SCORE = 20.0  # a log-likelihood ratio; searches of a whole frame have found up to 16 by luck
-_MIN_PIERS = 3
+_MIN_PIERS = 3  # the first, and two that bear it out
 # The frames hinge at the bridge, so a longer guest needs more matches: with fewer, its far end swings 50 m.
 _SUPPORT_PER_M = 0.022
 # How far the first pier may put another out: it is itself up to 40 m and 3 degrees wrong.
 _PIER_BLUR = sigmas(40.0, 10.0, 0.04, 0.06, 0.1, DRIFT_SIGMA / 10)
-_FREE_PIER = 3 * _PIER_BLUR
-_FREE_CLOCK = sigmas(offset_s=0.2)
+_FREE_PIER = 3 * _PIER_BLUR  # wide, so that each pier speaks for itself
+_FREE_CLOCK, _CLOCK_BLUR = sigmas(offset_s=0.2), sigmas(offset_s=0.05)  # 70 m and 17 m of sound
 _LEAST_SIGMA_M, _LEAST_SIGMA_RAD = 2.0, 0.01  # an array's own frame knows it no better
 _HELD_BLUR = sigmas(8.0, 5.0, 0.03, 0.03)  # of an array that a finished bridge has carried over
 
@@ -125,7 +125,7 @@ class _Crossing:
             return None
         seam = self._join(piers)
         # An array fitted too far off has a clock that makes up for it, so the shift needs the poses held.
-        held = self._fit_piers(arrays, book, seam, _FREE_CLOCK, _FREE_CLOCK / 4)
+        held = self._fit_piers(arrays, book, seam, _FREE_CLOCK, _CLOCK_BLUR)
         if len(held) < _MIN_PIERS:
             return None
         return seam._replace(shift_s=float(np.median([pier.shift_s for pier in held])))

@@ -18,18 +18,22 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 
 _MAX_SIGMA_M = 50.0  # a vaguer sound is no use
-_MAX_CANDIDATES = 15_000
+_MAX_CANDIDATES = 15_000  # of twins; their cost is the square of this
+_MAX_COINCIDENCES = 150_000  # which are only counted
 # Twins may be this far apart, plus so many sigmas. A sound that is placed too far off is also too early.
 _SAME_PLACE_M, _SIGMAS, _SAME_LAG_S, _SLOWNESS = 12.0, 1.5, 0.12, 1 / 340
 _LONGEST_BASELINE_M = 2500.0  # over more, the maps bend
-_NUM_TURNS = 24
+_LEAST_BASELINE_SLACKS = 8**0.5  # over less, two twins do not give the turn to one bin
+_NUM_TURNS = 24  # bins of 15 degrees
+_TURN_SLACKS_RAD = (0.15, 0.05, 0.0, 0.0)  # how wrong the turn may be, at each refit
+_LEAST_CROWD = 0.01  # of sounds at a twin's place, so that no one twin is beyond all chance
 _MIN_SPOTS = 7.0  # of twins, with those from one spot counted as one
 _TWIN_SHARE, _NEARBY_M = 0.5, 300.0  # of sounds, where both frames locate as many within this range
 _SEAM_SCORE = 32.0  # a log-likelihood ratio; a seam has about e^20 ways in which to be lucky
-_MIN_SPREAD_M = 120.0
+_MIN_SPREAD_M = 120.0  # closer together, twins give no turn
 # Frames are on the service's clock to within the first. With no times of receipt, it is the second.
 MAX_LAGS_S = (0.4, 3.5)
-_SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500
+_SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500  # about one earshot; and the guest's newest
 _MIN_SHARED, _SHARED_SURPRISE = 4, 14.0  # in one pair of squares at one lag; in nats
 _CHANCE_LAGS = 10  # chance is counted over lags this many times those of twins
 _SHARED_SHARE = 0.03  # with fewer twins than this, setting arrays aside would lose more sounds than it saves
@@ -66,7 +70,7 @@ def find_seam(guest: Table, host: Table, scale: float, max_lag_s: float, effort:
     shift_m = np.append(twins["host_m"][anchor], 0) - rotation @ np.append(twins["guest_m"][anchor], 0)
     seam = Seam(Motion(1.0, rotation, shift_m), float(twins["lag_s"][anchor]))
     # The anchor's turn is rough, so it is trusted near the anchor first.
-    for slack in (0.15, 0.05, 0.0, 0.0):
+    for slack in _TURN_SLACKS_RAD:
         here, there = _agreeing(guest, host, seam, twins["guest_m"][anchor], slack)
         if here["weight"].sum() < _MIN_SPOTS / 2:
             return None
@@ -84,7 +88,7 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
     This needs no seam. It counts near coincidences by the square that each frame puts the sound in.
     """
     in_guest, in_host = coincidences(
-        guest := guest[-_MAX_SHARED_SOUNDS:], host, MAX_LAGS_S[-1], 10 * _MAX_CANDIDATES
+        guest := guest[-_MAX_SHARED_SOUNDS:], host, MAX_LAGS_S[-1], _MAX_COINCIDENCES
     )
     squares = (
         np.column_stack([guest["position_m"][in_guest, :2], host["position_m"][in_host, :2]]) // _SQUARE_M
@@ -93,7 +97,7 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
     lag_s, twinned = host["time_s"][in_host] - guest["time_s"][in_guest], np.zeros(len(pair), bool)
     num_bins = MAX_LAGS_S[-1] / _SAME_LAG_S
     for phase in (0.0, 0.5):
-        bins = pair * 1024 + np.floor(lag_s / (2 * _SAME_LAG_S) + phase).astype(np.int64)
+        bins = pair * 4 * math.ceil(num_bins) + np.floor(lag_s / (2 * _SAME_LAG_S) + phase).astype(np.int64)
         _, of_pair, counts = np.unique(bins, return_inverse=True, return_counts=True)
         count = counts[of_pair]
         chance = (np.bincount(pair)[pair] - count + 1) / num_bins
@@ -169,7 +173,7 @@ def _is_sure(guest: Table, host: Table, seam: Seam) -> bool:
     places_m = seam.motion.apply(guest["position_m"])[:, :2]
     ours, theirs = KDTree(places_m), KDTree(host["position_m"][:, :2])
     slack_m, twins_m = _slack_m(here, there), there["position_m"][:, :2]
-    crowd = np.maximum(theirs.query_ball_point(twins_m, slack_m, return_length=True) - 1, 0.01)
+    crowd = np.maximum(theirs.query_ball_point(twins_m, slack_m, return_length=True) - 1, _LEAST_CROWD)
     crowd = (
         crowd + theirs.query_ball_point(twins_m, _NEARBY_M, return_length=True) * (slack_m / _NEARBY_M) ** 2
     )
@@ -204,7 +208,7 @@ def _best_anchor(twins: Table) -> tuple[int, float]:
             # For nearly equal lengths this is the square of their difference, times four of either's.
             alike = (here - there) ** 2 < 2 * here * slack_m2
             alike &= (other["lag_s"] - one["lag_s"]) ** 2 < slack_m2 * _SLOWNESS**2
-            if alike and 8 * slack_m2 < here < _LONGEST_BASELINE_M**2:
+            if alike and _LEAST_BASELINE_SLACKS**2 * slack_m2 < here < _LONGEST_BASELINE_M**2:
                 turn = math.atan2(x * v - y * u, x * u + y * v) / (2 * math.pi) + 1
                 votes[int(turn * _NUM_TURNS) % _NUM_TURNS] += other["weight"]
         chance = 2 * votes.sum() / _NUM_TURNS

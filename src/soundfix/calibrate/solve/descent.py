@@ -17,14 +17,14 @@ from soundfix.calibrate.solve.region import BINS_PER_OCTAVE, shortened
 from soundfix.calibrate.solve.system import System, count_unknowns, split
 from soundfix.model.arrays import Floats, Ints
 
-_MAX_ITERATIONS = 40
+_MAX_ITERATIONS = 40  # a rough start takes about 13, and a published map about 5
 _LINEAR_TOLERANCE = 1e-3  # of the cost that a step could gain; reweighting changes more than that
 # The last step is solved to this share of one settled unknown's cost, because the preconditioner
 # underrates a hinge between two parts of a site a thousandfold.
 _LAST_COST = 0.1
 _STALE_ROUNDS = 30  # about what a new preconditioner costs
-_MAX_TURN_RAD = 0.5
-_NUM_NEIGHBOURS = 8
+_MAX_TURN_RAD = 0.5  # beyond it a linear step is no guide to a turn
+_NUM_NEIGHBOURS = 8  # their median step is what an array is carried by
 # Near the answer, steps fall short by about this factor: the loss is flatter than its weights say.
 _STRIDE = 1.25
 

@@ -38,7 +38,7 @@ NODE = np.dtype(
 # Beyond 120 degrees a direction says nothing, and near 180 its derivative has no bound.
 _MIN_COSINE = -0.5
 MIN_RANGE_M = 1e-3
-_GROUND_DOF = 4.0
+_GROUND_DOF = 4.0  # heavy tails, for cliffs and treetops
 
 _Vector = tuple[float, float, float]
 Singles = NDArray[np.float32]

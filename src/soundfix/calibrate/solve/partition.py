@@ -6,7 +6,7 @@ from scipy.spatial import KDTree
 from soundfix.model.arrays import Floats, Ints
 
 NEW = -1
-ARRAYS_PER_REGION = 200
+ARRAYS_PER_REGION = 200  # 4 km across, over which the air is much the same
 # A region is cut only well past its size, so that a few new arrays do not renumber a site.
 _SPLIT_AT = 1.5 * ARRAYS_PER_REGION
 

@@ -17,11 +17,11 @@ _DRIFT_DAMPING = 1e-3
 _AIR_DAMPING_MPS = 300.0
 # A sigma of 0 counts as this share of the damping's: micrometres and nanoseconds.
 _HELD = 1e-9
-_NUM_BRAKED = 24
+_NUM_BRAKED = 24  # poses at the middle; a row over all would fill the prior's matrix
 # Sigmas of x, y, z, tilt and heading. The tilt's is weak, since the arrays' tops and the wind tell of it.
 _POSE_BRAKES = (1.0, 1.0, 1.0, 1e-2, 1e-2, 1e-4)
-_OFFSET_BRAKE_S = 3e-3
-_CRYSTAL_DRIFT_SIGMA = 20e-6
+_OFFSET_BRAKE_S = 3e-3  # a metre of sound
+_CRYSTAL_DRIFT_SIGMA = 20e-6  # the tolerance of a cheap crystal
 # Arrays stand within about 30 degrees of upright. That stops a wide flat site from curling like a dish.
 _LEAN_SIGMA_RAD = 0.3
 _MIN_UPRIGHT = 0.7  # the cosine of 45 degrees: beyond it an array has fallen, and says nothing of up

@@ -22,7 +22,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 
 # Small patches save rounds, above all at a narrow neck, but the stitch's cost grows faster than their number.
 _ARRAYS_PER_PATCH, _FEW_PATCHES = (16, 28), 150
-_MAX_ROUNDS = 300
+_MAX_ROUNDS = 300  # a thin strip takes about 100
 _NEGLIGIBLE_COST = 1e-100
 
 _Vector = TypeVar("_Vector", Floats, Ints)

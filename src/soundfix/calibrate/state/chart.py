@@ -27,6 +27,10 @@ WANDER = 2e-8
 # A backlog is not expected to be older than this, so clocks that ended before it are forgotten.
 _CLOCK_MEMORY_S = 30 * 86_400.0
 _FRAMES_APART_M = 1e7  # wider than any site
+# A filter that resumed with no uncertainty would never learn.
+_LEAST_CLOCK_SIGMAS = {"offset_sigma_s": 1e-5, "drift_sigma": 1e-9, "wander": WANDER}
+_LEAST_AIR_SIGMA_MPS = 0.05
+_FIRST_STRAY_SHARE = 0.5  # amid the range of real arrays
 
 PLACED = extended(
     PLACEMENT,
@@ -120,7 +124,9 @@ class Chart:
         sigmas_mps = np.column_stack(
             [previous.regions["speed_sigma_mps"], *[previous.regions["wind_sigma_mps"]] * 2]
         )
-        chart.regions["variance"] = chart.regions["gust_variance"] = np.maximum(sigmas_mps, 0.05) ** 2 / 2
+        chart.regions["variance"] = chart.regions["gust_variance"] = (
+            np.maximum(sigmas_mps, _LEAST_AIR_SIGMA_MPS) ** 2 / 2
+        )
         chart.know_arrays(len(previous.arrays))
         for name in ARRAY.names or ():
             chart.arrays[name] = previous.arrays[name]
@@ -133,7 +139,7 @@ class Chart:
         chart.placements["shared_covariance_m2"] = 0
         chart.placements["shown"] = chart.placements["inherited"] = True
         chart.clocks["updated_array_time_s"] = chart.clocks["reference_array_time_s"]
-        for name, least in (("offset_sigma_s", 1e-5), ("drift_sigma", 1e-9), ("wander", WANDER)):
+        for name, least in _LEAST_CLOCK_SIGMAS.items():
             chart.clocks[name] = np.maximum(chart.clocks[name], least)
         for index, frame in enumerate(previous.frames):
             chart.transform(index, Motion(1 / frame.tie_scale))
@@ -155,7 +161,11 @@ class Chart:
         if count > len(self.arrays):
             new = np.zeros(count - len(self.arrays), WATCHED)
             new["clock"] = new["placement"] = new["boot"] = NO_ROW
-            new["reason"], new["temperature_c"], new["stray_share"] = Reason.UNLINKED, np.nan, 0.5
+            new["reason"], new["temperature_c"], new["stray_share"] = (
+                Reason.UNLINKED,
+                np.nan,
+                _FIRST_STRAY_SHARE,
+            )
             self.arrays = joined(self.arrays, new)
 
     def frame_of_placements(self) -> Ints:

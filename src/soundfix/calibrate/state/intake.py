@@ -11,7 +11,7 @@ from soundfix.model.tables import Recent
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
 _REPORTS_PER_ARRAY, _CAPACITY = 1000, (20_000, 3_000_000)
-_THERMOMETER_MEMORY_S = 1800.0
+_THERMOMETER_MEMORY_S = 1800.0  # the air changes by about a degree in this time
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
 _MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
 # A lower boot is a backlog, unless it goes on alone for this long: then the counter has been reset.

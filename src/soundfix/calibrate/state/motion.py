@@ -8,7 +8,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.solve.gauge import Similarity
 from soundfix.model.arrays import Floats, Table
 
-_WARP_NEIGHBOURS = 5
+_WARP_NEIGHBOURS = 5  # their median ignores two arrays that were simply wrong
 
 
 @dataclass(frozen=True, slots=True, eq=False)
