@@ -46,9 +46,7 @@ def main() -> None:
     marks.append(mark(end_s))
     for name, first, last in zip(("cold start", "calibrated"), marks, marks[1:], strict=False):
         span_s, cpu_s, own_s = (after - before for before, after in zip(first, last, strict=True))
-        print(
-            f"{name}: {span_s:.0f} s in {cpu_s:.1f} CPU-s, {span_s / cpu_s:.1f}x; calibrator {own_s:.1f} CPU-s"
-        )
+        print(f"{name}: {span_s / cpu_s:.1f}x; {cpu_s:.1f} CPU-s, of which {own_s:.1f} calibrating")
 
 
 if __name__ == "__main__":
