@@ -35,7 +35,7 @@ _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
 # To be published, a placement needs sigmas of which four fit inside 50 m.
 _SHOWN_SIGMA_M, _SHOWN_BENDING_M = 7.5, 10.0
 # Reports were matched with the map as it was. A placement that bent this much, with this many times its
-# new variance, may have been matched wrongly, so it waits for another solve.
+# new variance, may have been matched wrongly, so it counts as new for another solve.
 _MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
 _SHOWN_BENDING_SHARE = 1e-3  # of the way from the middle: the rim of a vast site is never surer than that
 _SHOWN_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
@@ -224,7 +224,10 @@ class Refiner:
             moved_m * (placements["shown"] & own)[:, None]
         )
         sharp = (counts >= SHOWN_OBSERVATIONS) & (found.position_sigma_m < _SHOWN_SIGMA_M)
-        sharp &= _is_stiff(placements, found.bending_covariance_m2) & ~(misheard & own)
+        sharp &= _is_stiff(placements, found.bending_covariance_m2)
+        held = sharp & misheard & own & ~placements["shown"]
+        sharp &= ~held
+        chart.sheets[chart.regions["frame"][placements["region"][0]]].num_newcomers += int(held.sum())
         if (placements["shown"] | sharp).sum() >= _MIN_SHOWN:
             placements["shown"] |= sharp
         placements["shown"] &= placements["position_sigma_m"] < _WITHDRAWN_SIGMA_M
