@@ -38,6 +38,8 @@ _CROWDED_HZ, _MOST_CROWDING, _FASTEST_HZ = 1.5, 5.0, 10.0
 _PERIOD_S = 10.0  # longer than a track stays open, and than the past that its odds depend on
 # In half ranges: from a sound's first array to nearly all that hear it, or whose silence counts.
 _MARGIN = 2.0
+# Waking a thread and passing Python's lock costs about a millisecond, which fewer reports do not repay.
+_SHARED_REPORTS = 256
 # A longer run of reports is cut into slices, so that the arbiter takes one while the parts take the next.
 _SLICE_REPORTS = 2048
 _HOMES_KEPT = 1 << 22  # report ids: more than come while a track is open
@@ -108,7 +110,7 @@ class Parts:
             return
         if len(reports) <= _SLICE_REPORTS:
             locate = self._job(reports, now_s)
-            others = self._run(locate, range(1, len(self)))
+            others = (self._run if len(reports) >= _SHARED_REPORTS else map)(locate, range(1, len(self)))
             yield _in_order([locate(0), *others])
             return
         working: Iterable[list[Proposal]] = ()

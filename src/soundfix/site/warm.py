@@ -4,13 +4,18 @@ import numpy as np
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
-from soundfix.model.calibration import Calibration, ClockIndex
-from soundfix.model.report import REPORT
+from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
 
 
 def warm_up() -> None:
     """Run each kernel once, on a report that nothing comes of."""
-    calibration, reports = Calibration(), np.zeros(1, REPORT)
+    reports, clocks = np.zeros(1, REPORT), np.zeros(1, CLOCK)
+    # A heartbeat that a clock covers gets as far as the last kernel of `associate`.
+    reports["kind"], clocks["until_array_time_s"] = HEARTBEAT_KIND, np.inf
+    calibration = Calibration(
+        (Frame(""),), np.zeros(1, REGION), placements=np.zeros(1, PLACEMENT), clocks=clocks
+    )
     ClockIndex(calibration.clocks).read(reports)
     locator = Locator(calibration)
     locator.recalibrate(calibration)
