@@ -95,7 +95,7 @@ def _take_from(scene: Scene, memory: Memory, owner: Record, draft: Record, numbe
     if owner["number"] == NOBODY:
         return number
     if 2 * shown <= owner["shown_count"] and (owner["count"] >= 3 or shown < 2):
-        _review(scene, memory, owner, shown > 0, -math.inf)
+        _conclude(scene, memory, owner, _judge(scene, memory, owner) or shown > 0, -math.inf)
         return number
     if number == NOBODY and can_be_located(memory, draft):
         number = owner["number"]
@@ -140,7 +140,11 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
     unsettled = track["count"] <= YOUNG + 1 or track["number"] == NOBODY or has_strayed(track)
     if replaces or unsettled or deserves_revision(options, track, now_s):
         owed |= _judge(scene, memory, track)
-        _conclude(scene, memory, track, owed or deserves_revision(options, track, now_s), -math.inf)
+        # A revision comes with the report that it shows, so one that would be left out prompts none.
+        sure = heard["track"] != NOBODY and (track["count"] > _FEW or heard["gain"] >= _SURE_LATER)
+        _conclude(
+            scene, memory, track, owed or (sure and deserves_revision(options, track, now_s)), -math.inf
+        )
 
 
 @kernel
