@@ -61,15 +61,12 @@ reboots and no sound can be located.
 One shared camp proves that two frames touch, but gives no turn between them. Near coincidences are counted by
 the pair of squares that the two frames put them in. If over 3% of the smaller frame's sounds are shared, its
 arrays in earshot of them stay `calibrating`. With the better seams, twins on the second generator's `camps`
-fell to 1.2% (seed 51). A lesser frame also waits 120 s before it is first shown, since most are merged
+fell to 1.2% (seed 51). A lesser frame of under 50 arrays also waits 120 s before it is first shown, since most are merged
 sooner than their few sounds can prove that they touch; that took twins on seven other worlds from 2.3-6.5% to 1.3% or less.
 
 ## What is left
 
-- `weather` mostly stays two frames. Its strip is sparse, and on three worlds the two halves located at most four
-  sounds in common in 1,100 s.
+- A thin strip gives no seam. See [joining-across-a-strip.md](joining-across-a-strip.md).
 - `camps` takes 500 to 1,100 s to reach 90%, and some seeds never do: away from the camps a tenth of the usual
   sounds is all there is. On one seed (51) one array of 154 was published 230 m out.
 - An array that could be anywhere is sought over the whole frame, which grows with the site.
-- On `rollout` seed 1, 5.5% of events are published twice (0.6% on seed 51). Its two frames stay apart for long; that
-  they share sounds meanwhile is the likely cause, not a checked one.

@@ -34,8 +34,7 @@ showed the same slits, and these were tried on them:
 | Loops closed from the rough map, and solved | 6 m | 27 m; 99.9% 172 m |
 | Loops closed from the solved map, among pairs over four links apart (**kept**) | 5 m | 19 m; 99.9% 31 m |
 
-There is still no test that a published map is whole. One would count, along any line, the sounds that the
-arrays on both sides should have shared.
+A published map is now audited: see [cracks.md](cracks.md).
 
 ## The park came out in pieces
 

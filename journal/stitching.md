@@ -60,7 +60,7 @@ patches of 16 to 28 arrays. Nothing then needs the reduced matrix itself, only i
 - A region with no evidence has no rows, and holds up nobody (tested).
 - A dead or stuck worker costs the solve in hand. The pool reports it, and starts afresh for the next (tested).
 - A slow worker slows that solve, because each round waits for all. Similarity fits are better here, and only here.
-  Locating goes on with the last epoch meanwhile.
+  Once a large frame is published, its solves run aside, and epochs go on: see [solving-less.md](solving-less.md).
 
 ## Wrong guesses
 

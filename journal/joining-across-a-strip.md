@@ -1,0 +1,53 @@
+# Joining two parts across a thin strip
+
+## The problem
+
+`weather` is two lobes and a strip one array wide. It mostly stayed two frames, and 87 to 89% of its events were on time
+(seeds 1 and 2, and the second generator's 1). We took that for a fault of locating. It was two other things: a site that is
+never in one frame is scored from its first second, and the second lobe sat out a 120 s probation that was meant for fragments.
+
+The seam needs seven sounds that both frames locate. In 1,200 s, of about 18,000 sounds:
+
+| World | Heard in both frames | By three arrays of one | By three of each |
+|---|---|---|---|
+| first 1 | 157 | 101 | 1 |
+| first 2 | 228 | 208 | 49 |
+| first 3 | 120 | 96 | 12 |
+| second 1 | 169 | 160 | 46 |
+
+## Options
+
+| Way | Result |
+|---|---|
+| Link the whole site again, at 100 to 400 s | Never crossed the strip, in 16 tries on those four worlds. The linker trusts no link outside a triangle. |
+| Resect one array among the other frame's sounds, and merge on that | It finds the array (20 to 220 nats, against at most 16 for wrong places), but 20 to 170 m and 1 to 10° out. The sounds are all on one side, so range trades against clock. |
+| **That as a proposal, then up to six arrays of each frame fitted where it puts them** (`joining/bridge.py`) | The hinge is 0.4 to 1.2° out before any pass. 9 of 12 worlds join (seeds 1 to 6 of both generators). |
+| Leave two frames | Each is right to 1 m, and under 0.6% of events are published twice. |
+
+Every array that gave a bridge was among the three with the fewest neighbours in its frame. Their share of stray reports did not
+pick them out (ranks 0 to 129 of 200). So five lonely arrays of each frame are tried at a time.
+
+## The price
+
+Two frames are each right to 1 m. Joined, the same arrays are 2 to 30 m out (median by solve), because some 50 sounds hold the hinge
+to about 0.8°. The ellipses say so: the stated sigma is 8 to 25 m, and under 3% of the arrays were outside their ellipses after a
+solve. Ties do not help, since they are fitted as one similarity. We joined all the same: one frame gives one set of axes and one
+copy of each sound in the strip, and the hinge stiffens as sounds build up, which two frames never do.
+
+A bridge of 47 matches put one array 56 m out, so a longer guest now needs more: 22 matches a kilometre of lever. That is fitted to
+nine worlds, and one solve has since reached 55 m. The sigmas of the piers' headings (1.2 to 2.0°) did not tell good bridges from bad.
+
+## What failed
+
+- **Scaling the guest by the two frames' speeds of sound.** A front had crossed one lobe, and the guest came in 0.9% too small.
+  The ratio now counts only as far as the frames' own scales are vaguer than the air is even.
+- **Keeping up to eight times as many sounds where few arrays hear each.** No gain on seven worlds: final median errors of 2.9 to 20 m,
+  against 3.4 to 17 m. The strip's arrays have not filled their quota by then.
+- **Trusting times less while the speed of sound is changing.** The worst solves come just after the front (3 m, then 18 m, on seed 6).
+  But a region's swing is 0.1 to 0.3 m/s with or without a front, so it picked out nothing.
+
+## Slow sites
+
+On `rollout` seed 1 two frames located the same horn for five hours, and 7% of events were published twice. No test had failed:
+none was run. Tries were spaced by the frame's mean number of reports, and a horn is heard by a tenth of it. A try is now also made
+when the frames' new sounds coincide in time far beyond chance, which costs one search of sorted times. They merged at 50.1 h, not 54.9 h.
