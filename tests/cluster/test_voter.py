@@ -76,6 +76,22 @@ def test_appends_go_on_when_the_leader_is_paused_or_killed(check):
     check(test)
 
 
+def test_a_member_that_is_killed_under_its_node_keeps_its_vote(check, caplog):
+    async def test(cluster):
+        leader = await cluster.leader()
+        follower = next(name for name in cluster.names if name != leader)
+        caplog.set_level("INFO")
+        caplog.clear()
+        cluster.signal(follower, signal.SIGKILL)
+        while "starting etcd" not in caplog.text and "learner" not in caplog.text:
+            await asyncio.sleep(0.05)
+        assert "resume from its own disk" in caplog.text
+        await cluster.kill(leader)
+        await assert_kept(cluster, await write(cluster, follower, b"on two"), [follower])
+
+    check(test)
+
+
 def test_a_minority_refuses_until_the_majority_is_back(check):
     async def test(cluster):
         [log] = await cluster.voting("n1")

@@ -3,7 +3,7 @@
 While a majority runs without this node, its disk is not even read: the member is removed, wiped, added as a
 learner, and promoted once it has caught up. The wipe comes after the removal has been committed, and that
 commit puts everything this member ever acknowledged on a majority of the others. With no majority, `rejoin`
-decides who may start.
+decides who may start. Only a member that was killed under a living node simply starts again.
 """
 
 import asyncio
@@ -112,6 +112,10 @@ class Voter:
 
     async def _try_to_start(self) -> Wait | None:
         try:
+            # Replacing it would leave the site a voter short for a while, to no purpose.
+            self._interrupted = self._interrupted and await self._member.read_end() is not None
+            if self._interrupted:
+                return await self._start_from_disk(Start.RESUME)
             live = await find_majority(self._others, self._settings.log.election_timeout_s)
             if live is not None and live.origin is not None:
                 self._given_up.clear()
@@ -119,7 +123,7 @@ class Voter:
                 places = await live.places()
                 if self._can_be_spared(places):
                     return await self._start_as_learner(live, places)
-            return await self._start_from_disk()
+            return await self._start_from_disk(await self._compare_disks())
         except rpc.AioRpcError as error:
             return Wait(f"etcd refused a change of members: {error.details()}")
         except OSError as error:
@@ -143,7 +147,6 @@ class Voter:
                     await live.remove(place)
         for place in filter(self._is_mine, places):
             await live.remove(place)
-        self._interrupted = False
         await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
         if shutil.disk_usage(self._node.dir).free < _MEMBER_BYTES:
             return Wait(f"the disk is full; etcd needs {_MEMBER_BYTES // 10**6} MB")
@@ -166,9 +169,7 @@ class Voter:
             progress and progress.joining for progress in (await self._peers.progress(owners)).values()
         )
 
-    async def _start_from_disk(self) -> Wait | None:
-        self._interrupted = self._interrupted and await self._member.read_end() is not None
-        step = Start.RESUME if self._interrupted else await self._compare_disks()
+    async def _start_from_disk(self, step: Start | Wait) -> Wait | None:
         if isinstance(step, Wait):
             return step
         urls = {node.name: raft_url(node) for node in self._settings.replicas}
