@@ -24,6 +24,22 @@ Cells give the misses of all revisions and of the worst kind, in per cent, and t
 With no margin the model is about right, and fails the worst kind in two worlds of four. We took 1.5. More buys little: what is
 left is wrong members, which no factor covers.
 
+### Each part against the error that it covers
+
+Later we split the true error of whole replays into the map's scale, its bending, and the rest. These are median sigmas an axis of final fixes, stated / true.
+
+| Part | `fernmoor` 2 | Second `fernmoor` 2 | Done |
+|---|---|---|---|
+| the oracle | 0.99 / 0.95 m | 0.78 / 0.87 m | |
+| the fit | 1.52 / 1.12 m | 1.44 / 0.93 m | margin 1.1, and 1 + 2.1 / (n − 2): the same for three reports, 22% less variance for 15 |
+| bending | 1.31 / 0.51 m | 1.34 / 0.68 m | the bow halved, to 1.02 m in all. Thermometers were tried as a measure of it, and did not predict it |
+| loose arrays | 0.67 m / none | 0.69 m / none | replaced by a [term for the clocks](frontier-ellipses.md) |
+| scale, along the line from the middle | 6.0 / 0.8 m | 6.2 / 1.3 m | [kept](unseen-scale.md) |
+
+The fit is within a fifth of the oracle's error. Its slack is not there to spend: with 0.7 of the variance, the worlds over 5% went from 3 of 54 to 9,
+because on noisy sites ghosts and wrong members use up 3 points. One slip cost more than any margin: the factor for tracked clocks also multiplied the
+allowances for the air, which gave one grove a scale sigma of 0.9%.
+
 ## What went wrong
 
 **Noise learned too small.** On `quiet` 101, 12% of shots with 5 to 12 reports missed. The learned onset noise was 2 ms, where
@@ -42,7 +58,4 @@ just when a fourth disagreed with the first three. The locator now waits for a f
 **Gusts.** In `weather` the second generator's final error is 1.8 times the oracle's and the area 7 times, because the oracle knows
 each sound's own wind. Estimating the wind for each sound has not been tried.
 
-## Real shots
-
-In Pittsburgh, with laws learned from the pulses, the ellipses miss the surveyed point for 7.9% of 215 shots. With the survey's
-2.5 m added it is 0.5%. Fifteen of the 17 misses are at one firing point, so this is nearer six trials than 215.
+Real shots are in [real-recordings.md](real-recordings.md).

@@ -1,36 +1,74 @@
-# Honest ellipses at the edge of a growing map
+# Honest ellipses on a slow, growing map
 
 ## The problem
 
-`rollout` seed 51 missed 14.8% of its ellipses, where `fernmoor` missed 1%. By two-hour slices the misses were not
-spread out: 40-50% in three stretches and 1-9% elsewhere. Plotting each sound's error beside the arrays' showed
-them all under the ranger's horn, just beyond the arrays placed so far, and all pointing one way.
+`rollout` seed 51 missed 14.8% of its ellipses, where `fernmoor` missed 1%. The misses were under the ranger's horn, just beyond the
+arrays placed so far, and all pointed one way. A new array is placed from sounds that were located from one side. It takes on their
+error, and then confirms it.
 
-A new array is placed from sounds that were located from one side. It takes on their error, and then confirms it.
-Its stated sigma is against those sounds, and its shared error was copied from its nearest neighbour, so the map's
-stated error did not grow outward while the true error did. The horn then sounds there a thousand times.
+## First answer: three margins
 
-## Options
+| Added to the shared error | Seed 51: misses, semi-major | Seed 52 |
+|---|---|---|
+| nothing | 14.8%, 21 m | 7.3%, 18 m |
+| A: a new array inherits twice its landmarks' median sigma | 13.2%, 21 m | 6.5%, 19 m |
+| and B: a solve's correction to a published array counts as its error | 9.7%, 24 m | 5.5%, 21 m |
+| and C: four times the array's own sigma is shared too, fading below 1 m | 3.4%, 34 m | 2.8%, 27 m |
 
-Each widens the error that a fix shares with the arrays near it. Untied, first generator; misses over all revisions,
-and the median final semi-major. The last column is the second generator's `fernmoor` seed 1: area over the oracle's.
+They were fitted on two seeds, C cost 10 to 50% of the area on sites that did not need it, and seed 1 still missed 5.5% of one kind.
+We expected that a joint covariance of the arrays in each fix, G C Gᵀ, would replace all three.
 
-| Added | Seed 51 | Seed 52 | Mature site |
+## That guess was wrong
+
+`python -m bench.alternatives.joint_covariance` works out G C Gᵀ from 96 draws of the solver's error. Its sigma, over that of the two parts
+that an epoch already carries, as a median and 5% to 95% of the sounds:
+
+| World | Among the arrays | From one side |
+|---|---|---|
+| `fernmoor` 2 | 0.90 (0.74-1.05) | 0.89 (0.75-1.06) |
+| the second generator's | 0.99 (0.87-1.11) | 1.00 (0.85-1.15) |
+| `grove` 2 | 0.81 (0.70-0.95) | 0.86 (0.76-0.98) |
+| arrays 425 m apart | 0.81 (0.67-1.02) | 0.90 (0.76-1.15) |
+
+So it says nothing new, and would add about 200 bytes to each placement. In `rollout` 1, fixes amid the arrays erred by 4.8 m an axis, where
+position errors correlated over 300 or 800 m explained under 1 m. The map was wrong in ways that no covariance of the solve knew. We found two.
+
+**The wind ran away.** The published wind reached 24 m/s, where the truth was 1.5. A steady wind delays sound as a slope across the clocks does,
+and with few sounds nothing held the pair. The first order cancels, and the second bent and shrank the map. On a `rollout` of 50 arrays:
+
+| The estimate fades over | Worst tenth of the run: error of the wind |
+|---|---|
+| never | 26 m/s |
+| an hour | 10 m/s |
+| ten minutes | 3.3 m/s |
+
+We took 15 minutes. In a steady 10 m/s on a busy site the error is 1.1 to 1.3 times the oracle's, so the fading costs nothing there.
+
+**The solve trusted the tracked clocks for days.** They follow the map's error, the solve bends the map to fit them, and they follow again. In the second
+generator's `rollout` 3 the arrays' error grew from 2 m to 10 m on the last day, while the stated bending was 1 m. Solving its last evidence again:
+
+| One clock offset for | Shape error | Scale error | Shape in two sound worlds |
 |---|---|---|---|
-| nothing | 14.8%, 21 m | 7.3%, 18 m | 15.7 × |
-| A: a new array inherits twice its landmarks' median sigma | 13.2%, 21 m | 6.5%, 19 m | |
-| A and B: a solve's correction to a published array counts as its error | 9.7%, 24 m | 5.5%, 21 m | |
-| A, B and C: twice the array's own sigma is shared too | 6.1%, 27 m | 3.9%, 23 m | |
-| A, B, C and D: bending widened where an array has few observations | 4.9%, 29 m | 3.4%, 24 m | |
-| the same, with C four times the sigma and fading below 1 m | 3.4%, 34 m | 2.8%, 27 m | 21.2 × |
-| the same with three times, and the own sigma widened as in D | 4.2%, 31 m | 2.2%, 26 m | 22.2 × |
+| all time | 5.1 m | -0.73% | 1.40, 1.12 m |
+| 6 hours | 1.4 m | -0.38% | 1.27, 0.93 m |
+| **2 hours** | 0.95 m | -0.31% | 1.17, 1.05 m |
+| 30 minutes | 1.06 m | -0.29% | 1.41, 1.01 m |
 
-The last also lost recall, by withholding arrays. The first guess, A alone, was the obvious cause and the least of it:
-most of the error survives a joint solve, because the solve sees the same one-sided sounds.
+That is `calibrate/solve/shifts.py`. It runs only where the clocks' error is a fair share of a report's.
 
-## The choice
+## What is left of the margins
 
-A, B and the fading C, in `calibrate/growing/frontier.py`. D was left out, as the bending is already widened where the
-evidence came with uncertain clocks. These are margins fitted on two seeds, not a derivation, and they cost ellipse area
-on mature sites, where that target is already missed. The promise on misses comes first. A joint covariance of the
-arrays in each fix would replace all three, at a much larger epoch.
+Worst of all, first, final and each kind, in per cent; and the median final error.
+
+| `rollout` | Released | Wind cured, C replaced | and A, B removed | Shifts, with A and B |
+|---|---|---|---|---|
+| first, 1 | 5.5; 9.0 m | 1.8; 5.9 m | 2.0; 5.9 m | 3.0; 7.2 m |
+| first, 3 | 2.2 by kind | 8.1; 6.7 m | 10.9; 6.7 m | 2.9; 4.7 m |
+| second, 1 | 1.6; 5.1 m | | 1.5; 3.9 m | 1.6; 4.3 m |
+| second, 3 | 2.3 by kind | 5.2; 6.2 m | | 2.4; 4.8 m |
+
+Growth and merging changed between these columns too, and one run is one draw, so only the large differences mean anything.
+
+C is gone. In its place each fix adds 12 times what its clocks' stated errors do to it, which is large only where sounds are few. We tried four terms on
+the recorded fixes of 53 worlds. The clocks' gave the least area at equal misses, and correlated position errors gave no gain at all.
+A and B stay: they cost little on a settled map, and when a map is 30 m wrong, its last correction is the only sign of it. They were not tried without after the shifts.

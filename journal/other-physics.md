@@ -71,7 +71,9 @@ for it: on the second generator's `weather` 1, 89% of all sounds were located wi
 These also left the misses under 4%: flat or steep ground, arrays in treetops, von Mises-Fisher noise, useless reliability,
 no level, 40% false reports, no `received`, a radio with no least delay, `seq` wrapping at 256, and wandering clocks. Nothing crashed.
 
-## What is still wrong
+## What was still wrong
+
+The scale has been [looked at again](unseen-scale.md) since.
 
 The case `mixed` draws 29 switches at once. On 38 fresh seeds (401 to 438), two break the promise, both with over 0.4% of hidden
 delay: one misses 5.2% of all revisions, and one 14.5% of one kind. Twins exceed 1% on 12 (2% at worst), ghosts exceed 0.5% on 10

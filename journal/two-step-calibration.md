@@ -92,7 +92,7 @@ it moved. And no time can be seen to be an outlier, except against a direction.
 
 Most of the excess comes from time errors of 1-4 ms that follow the geometry: in the runs we looked at, one array reads
 early for sounds near it and late for far ones. Reversing those errors removes the inflation. Shuffling them leaves 1.12,
-which fits the usual bias from noise in a regressor. The directions alone give 1.06.
+and the directions alone give 1.06. The solver itself is [not biased](real-recordings.md).
 
 The stated sigma of the scale, 0.05, does not cover this. A forest sound has 15 arrays and not 4, so a wild time is
 seen and set aside. But a small error that grows with range does the same harm there, and that is the lateness above.

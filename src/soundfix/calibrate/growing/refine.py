@@ -281,13 +281,17 @@ class Refiner:
 
 
 def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
-    problem = in_shifts(order.problem) if order.slow else order.problem
+    problem = order.problem
     if order.rough:
         taken = steps.calibrate(problem, workers)
         solutions = {"directions": taken.directions, "timing": taken.timing, "refine": taken.joint}
     else:
         solutions = {"refine": steps.refine(problem, workers)}
-    fitted = solutions["refine"].fitted
+    fitted, counted = solutions["refine"].fitted, list(solutions.values())
+    # One offset a clock comes first, since a step between two parts may show in only one of the shifts.
+    if order.slow and (shifted := in_shifts(fitted)) is not fitted:
+        solutions["refine"] = steps.refine(shifted, workers)
+        fitted, counted = solutions["refine"].fitted, [*counted, solutions["refine"]]
     if problem.poses["gauge_weight"].any():
         # A published frame keeps its metres, whatever the speeds say, until thermometers know better.
         fitted = pin_space(problem, fitted, size_ratio(problem, fitted))
@@ -296,9 +300,9 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         workers.host([])
     return _Answer(
         {name: solution.fitted.poses["position_m"] for name, solution in solutions.items()},
-        out_of_shifts(order.problem, fitted),
+        out_of_shifts(problem, fitted),
         uncertainty,
-        sum(solution.num_iterations + 1 for solution in solutions.values()),
+        sum(solution.num_iterations + 1 for solution in counted),
     )
 
 

@@ -23,7 +23,7 @@ _THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
 _INSTRUMENT_SIGMA_C, _HEAT_PER_SPREAD = 1.25, 1.4
 _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
 # This much warmth in every thermometer, by day and by night, lies on an ellipse's edge, as does a delay of
-# 0.35% of every travel time. Three quarters of either leaves room for a fix's own error.
+# 0.35% of every travel time. Two thirds of either leaves room for a fix's own error.
 _UNSEEN_WARMTH_C = 2.0
 # Night is this coolest share of the readings, by the hour. If the other hours read this much warmer against
 # the speed of sound, the thermometers hang in the sun.

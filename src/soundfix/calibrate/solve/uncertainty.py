@@ -29,8 +29,8 @@ _BENDING_MARGIN = 2.0
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
 # path is ever short, so its scatter is lopsided. That skew is read twice, since either reading alone misses
 # some sites. A row is the sharpest share of the sounds, a band of range in quantiles, and the sigmas for one
-# skew, which are about half the greatest means that were measured.
-_SKEW_READINGS = ((0.6, (0.0, 0.67), 5.0), (0.3, (0.67, 1.0), 1.7))
+# skew, which are about half the greatest ratio of mean to skew that was measured.
+_SKEW_READINGS = ((0.6, (0.0, 0.67), 5.0), (0.3, (0.67, 1.0), 2.5))
 _MOST_DELAY_SIGMA = 5e-3  # covers delays of 1% of the travel time
 _MAX_LEVERAGE = 0.6  # beyond it a time has set its own sound, and its residual says little
 _MIN_SKEW_TIMES = 200
