@@ -46,3 +46,35 @@ and each pulled in its neighbourhood, so the site was associated twice over. See
 
 Dropping lone stragglers would have cost nothing and lost perhaps 5 events in 100,000. It was not done: on a slow
 radio a straggler is often the third report, and the rule that late sounds are located has no exception.
+
+## Reading less
+
+The backfill was still 10 of the core's 26 s on `churn` seed 2, where it associated 593,000 of 736,000 reports a second time.
+Many stragglers passed the test against free reports: a line lists only the reports that it was computed from, so
+the rest of its sound is free, and makes that sound again.
+
+| Change | Effect |
+|---|---|
+| A straggler that fits a well-located event in time and bearing is let go. | 315,000 reports associated; recall 99.89% to 99.88% |
+| A debt that reaches into what was swept waits for others like it: 0.3 of its age, up to 90 s. | Uneven seed 1: 176 windows read |
+| Half its age, up to 10 minutes, unless 15% of the site is waiting. | 115 windows, with the same recall |
+
+On that uneven world it is still about two fifths of the core's time, since each large wave of arrays is worth a reading.
+
+## Vague clocks
+
+After a merge the backfill looks again at days of reports, with clocks read back to where they are tenths of a second out.
+It mixed the shots of volleys, and replaced right events with ghosts: 20 of the 21 ghosts left on `rollout` seed 1 of both
+generators. Such a sound may now take an event whole, but not break it up. Ghosts left fell from 0.09% to 0.01%, and from
+0.15% to 0.05%. On the second, twins left rose from 0.05% to 0.18%. Reading old reports with the epoch of their own time would
+be better, and was not built: frames and site time change between epochs.
+
+The twins that `rollout` published were not the backfill's. On the first generator nine in ten were located live, in two frames
+that shared sounds for hours before they merged.
+
+## Harmful reports
+
+After three crashes the core used to stop looking at every report stored until then, and a failed job of the backfill crashed
+the core. Now only the live locator skips them. A job that fails twice is bisected by array, and the harmful array is left
+out of that window: about ten tries for 800 arrays. Bisecting by report would lose less, but an array that sends one bad
+report tends to send dozens. If the job fails with no array at all, the fault is the archive's, and is raised.

@@ -58,3 +58,27 @@ follows it within a few minutes, so for that while the array is up to 1.7 m of s
 
 False alarms are not zero: up to about five in 20 minutes of 800 arrays. Each costs one array a new clock row or
 some seconds aside.
+
+The table is of the audit as it was at 4a556ab. Small steps have since passed to [rival filters](rival-clocks.md), and
+districts to [clocks read from receipts](clocks-by-receipt.md).
+
+## What the false alarms were
+
+On `churn` and `fernmoor` there were next to none: of eight runs, only the one with a cracked map showed a healthy array as
+`suspect`. They were on `rollout`: 53 clocks closed, 20 placements replaced and 4 arrays shown as `suspect` in three days
+(seed 1). Most of those that were traced to the truth were placements 9 to 16 m out. A walking horn sounds from one spot
+after another, so a wrong placement fits for a while and then seems to turn, and a turn keeps the wrong position. One
+array "turned" five times in twenty minutes.
+
+The audit now asks whether one other placement fits the reports on both sides of the change, and if so corrects it in
+place. The same run then had 2 changes declared by the audit, and 32 clocks split by the rivals, which nobody sees.
+
+That test first swallowed real 10 m moves: the rivals take one for a step, which leaves the audit no report from before
+it. Only 2 of 6 got a new placement. A clock that has just been split now rules out a correction, and 16 of 18 do.
+
+**Arrays called `calibrated` while 50 m out** are 0.02 to 0.10% of `churn`'s lines. On the second generator's seed 1
+every one had been moved in the last 27 s. That is the time that it takes to miss enough sounds, and was left alone.
+
+**The cost.** On calm `fernmoor` 931 of 1,156 audits were for leaning residuals, none found anything, and they took a tenth
+of the calibrator's time. The alarm went from 4.3 to 5.6 sigmas. Turns of 10 degrees are then found in 29 to 51 s
+(medians of three worlds), against 22 to 51 s.

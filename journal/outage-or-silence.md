@@ -42,3 +42,19 @@ is quiet but for one running saw: the site is busy, and every array out of earsh
 Without heartbeats, an outage of the *whole* site is not marked: no array is left to hear a sound that the others
 miss. The false-detection rate could tell, but nothing promises that a detector has one. A site that needs this
 must turn heartbeats on.
+
+## Prompt or marked
+
+At 4a556ab, 97.5 to 99.9% of the sounds in an outage were prompt or marked (`churn`, seeds 1 to 3 of both generators). The guess
+was that regions were marked too late or too coarsely. The 19 failures of five runs say otherwise:
+
+| Cause | Events | Cure |
+|---|---|---|
+| Located 2.0 to 2.9 s after the sound, but by its own estimated time within 2 s. Beside an outage only far arrays deliver, from one side, and they notice the onset late. | 14 | Where three arrays within earshot are unreachable, the mark allows 0.7 s for that. |
+| Never located: three or four reports, or lost in a volley. | 5 | The backfill asked for 3 nats, more than the live locator. It now asks for 0. |
+
+Marking everything beside an outage would also do, but would call prompt events delayed in a healthy region. The allowance
+is not made elsewhere, where it would mark prompt events for the sake of very few late ones.
+
+The worst run, with 118 such sounds, went from 97.5% to 98.3% with the mark, and to 99.2% with the threshold. Ghosts left
+standing were unchanged at 0.00 to 0.02%. In so small an outage two faint sounds are enough to break 99%.

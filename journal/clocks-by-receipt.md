@@ -1,0 +1,55 @@
+# When every clock is lost: what a receipt is worth
+
+## The problem
+
+A clock was found only from sounds that other arrays had located. With no others there were none. Worlds of 200 arrays,
+seed 5, spoiled by `python -m bench.churn`:
+
+| At 4a556ab | |
+|---|---|
+| The whole site reboots | 55 to 71 s, by linking it again as in a cold start |
+| Every clock steps, with no reboot | 169 s, once chance had made a seed; 15 of 200 never |
+| A silent day, with rates 3 ppm off | clocks 1 s out (p95); 110 false changes, 7 arrays `suspect` |
+| A silent month | never: 33 s out, and still called `calibrated` |
+| `quiet`, where the whole site reboots once | 89.8% located within 2 s of the third report |
+
+Only the first was known. The others came from making the scenarios harsher.
+
+## The choice
+
+A report's receipt gives its clock to the radio's spread, about 0.1 s, and the placements are still right. That is enough to
+group reports by their directions. It is used in three ways.
+
+| Use | Why not the simpler way | Result |
+|---|---|---|
+| A **draft** of a district's clocks locates its sounds. Each clock is then found from those by the usual tests. | Given straight to the filter, a wrong first match in a volley would stick. | Reboot: 8 to 14 s (medians). Steps: 15 to 24 s. |
+| A **stand-in** is published for an array that still has no clock after 10 s. | Published at once, it would cost an epoch for clocks that are about to be found. | `quiet`: 99.5%. On `churn`, 9 in 10 reboots back in 18 to 21 s, from 21 to 31 s. |
+| A **vague** clock is read from receipts again. | Dropping it would leave a quiet forest blind. | Day: 11 ms. Month: 9 to 11 ms. |
+
+A slow gateway looks just like clocks that all stepped back. But no radio makes a report come too soon, so a district counts
+as stepped only if 15% of it does that.
+
+## Wrong guesses
+
+- **That a clock found from located sounds is as good as the fit says.** With stand-ins helping to locate them, half of `quiet`
+  came back 0.1 s out with a sigma of 2 ms, and a third of the next ellipses missed (5.1% of the run). The error is shared, so
+  no residual shows it. A new clock now inherits its neighbours' sigma, and a quarter of the radio's if it came from a draft.
+  Misses were then 1.1%.
+- **That the filter could take vague clocks as independent.** After a silent day it claimed 1.6 ms while 8 ms out. One sound now
+  leaves a clock at least a share of the variance of the others in it. Median error after 120 s, in four draws on `grove`:
+
+  | Share | Error | Sigma after 60 s |
+  |---|---|---|
+  | none | 2.2 to 8.3 ms | 2.5 ms |
+  | 0.3 | 3.9 to 11.0 ms | 2.8 ms |
+  | 0.55 | 2.6 to 4.4 ms | 5 to 40 ms |
+  | 0.8 | 4.3 to 4.6 ms | 93 ms |
+
+  It is 0.6.
+- **That the radio could be learned from any sharp clock.** Stepped clocks taught it a spread of seconds, and then no report was
+  too soon. It now changes gradually, and ignores arrays that misfit.
+
+## What is left
+
+If peak traffic resumes at once after a silent day, about one clock in ten locks on to the wrong shot of a volley, and is
+mended as a step. A recording with no `received` has no receipts, and waits for the linker.
