@@ -78,3 +78,6 @@ After three crashes the core used to stop looking at every report stored until t
 the core. Now only the live locator skips them. A job that fails twice is bisected by array, and the harmful array is left
 out of that window: about ten tries for 800 arrays. Bisecting by report would lose less, but an array that sends one bad
 report tends to send dozens. If the job fails with no array at all, the fault is the archive's, and is raised.
+
+At 20,000 arrays (`park` seed 101, 70 s, true calibration given late) a window took 6 to 15 s and up to 0.4 GB. Of the core's
+own steps 99% took under 14 ms, and the longest 0.2 s.

@@ -50,7 +50,7 @@ was that regions were marked too late or too coarsely. The 19 failures of five r
 
 | Cause | Events | Cure |
 |---|---|---|
-| Located 2.0 to 2.9 s after the sound, but by its own estimated time within 2 s. Beside an outage only far arrays deliver, from one side, and they notice the onset late. | 14 | Where three arrays within earshot are unreachable, the mark allows 0.7 s for that. |
+| Located 2.0 to 2.9 s after the sound, but by its own estimated time within 2 s. Beside an outage only far arrays deliver, from one side, and they notice the onset late. | 14 | Where three arrays within earshot are unreachable, the mark allows for that. |
 | Never located: three or four reports, or lost in a volley. | 5 | The backfill asked for 3 nats, more than the live locator. It now asks for 0. |
 
 Marking everything beside an outage would also do, but would call prompt events delayed in a healthy region. The allowance
@@ -58,3 +58,8 @@ is not made elsewhere, where it would mark prompt events for the sake of very fe
 
 The worst run, with 118 such sounds, went from 97.5% to 98.3% with the mark, and to 99.2% with the threshold. Ghosts left
 standing were unchanged at 0.00 to 0.02%. In so small an outage two faint sounds are enough to break 99%.
+
+New seeds (101 to 103) gave 99.9 to 100% on the first generator, but 98.7%, 98.5% and 100% on the second, whose outage holds
+only 150 to 200 such sounds. Of four failures that were listed, three came in the outage's first 2 s, before any array could
+be known to be unreachable. The fourth was dated 0.88 s late, so the allowance went from 0.7 to 1 s. The first kind remains.
+Only an allowance everywhere would cure it.
