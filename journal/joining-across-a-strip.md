@@ -30,9 +30,11 @@ pick them out (ranks 0 to 129 of 200). So five lonely arrays of each frame are t
 ## The price
 
 Two frames are each right to 1 m. Joined, the same arrays are 2 to 30 m out (median by solve), because some 50 sounds hold the hinge
-to about 0.8°. The ellipses say so: the stated sigma is 8 to 25 m, and under 3% of the arrays were outside their ellipses after a
-solve. Ties do not help, since they are fitted as one similarity. We joined all the same: one frame gives one set of axes and one
+to about 0.8°. The ellipses mostly say so: the stated sigma is 8 to 25 m. Ties do not help, since they are fitted as one similarity. We joined all the same: one frame gives one set of axes and one
 copy of each sound in the strip, and the hinge stiffens as sounds build up, which two frames never do.
+
+On seeds 101 to 105, nine worlds of ten joined. On one (the second generator's 102) the sigma fell to 6 m while the error stayed at 16 m, and 5.5%
+of final ellipses missed. So the hinge has a bias that more sounds do not remove. We did not find its cause, and added no margin on one world's word.
 
 A bridge of 47 matches put one array 56 m out, so a longer guest now needs more: 22 matches a kilometre of lever. That is fitted to
 nine worlds, and one solve has since reached 55 m. The sigmas of the piers' headings (1.2 to 2.0°) did not tell good bridges from bad.
@@ -50,4 +52,4 @@ nine worlds, and one solve has since reached 55 m. The sigmas of the piers' head
 
 On `rollout` seed 1 two frames located the same horn for five hours, and 7% of events were published twice. No test had failed:
 none was run. Tries were spaced by the frame's mean number of reports, and a horn is heard by a tenth of it. A try is now also made
-when the frames' new sounds coincide in time far beyond chance, which costs one search of sorted times. They merged at 50.1 h, not 54.9 h.
+when the frames' new sounds coincide in time far beyond chance, which costs one search of sorted times. They merged at 50.1 h, not 54.9 h, and 0.7% were published twice.

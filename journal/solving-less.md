@@ -5,7 +5,8 @@ Times are from a 32-core machine at a load of 20 to 45, on tuning seeds. They mo
 ## Where the time went
 
 We had believed that a calibrated Fernmoor replayed at 7 to 10 times real time. That figure held the cold start, and reading the file.
-With the two apart (`bench/calibrator_cost.py`), the code before this work already ran at 23 to 26 times once calibrated. Solves are a sixth of
+With the two apart (`bench/calibrator_cost.py`), the code before this work already ran at 23 to 26 times once calibrated. (It is now 36 to 37, partly from a faster
+locator.) Solves are a sixth of
 the calibrator's steady cost, and association is half. The cost was in the cold start and on the park.
 
 | Change | Before | After |
@@ -18,10 +19,10 @@ One product costs 42 ns an observation alone, 161 ns for 8 lanes, 238 ns for 12 
 reaches the kernel as a tuple's length, so that one source compiles to both a scalar loop and a vector one.
 
 Two faults showed on the way. Lanes that went on after converging grew worse again (an error of 0.015 against 0.002), so each now stops by itself.
-And with no upright prior, nothing braked the frame's tilt: steps swung it by 0.004 rad, and an exact problem failed to settle in one run
-of four. A brake of 0.0001 rad fought the wind, which does tell of tilt, and left 0.15 m; 0.01 rad does neither.
+And with no upright prior, nothing braked the frame's tilt: steps swung it by 0.004 rad, and an exact problem failed to settle in one or two
+runs of four. A brake of 0.0001 rad fought the wind, which does tell of tilt, and left 0.15 m; 0.01 rad does neither.
 
-Sharper passes also ended two older faults, though we did not find which change did it. `grove` seed 1006 had two calibrations, chosen by 0.2° of noise; six
+Two older faults no longer show, though we did not find which change ended them. `grove` seed 1006 had two calibrations, chosen by 0.2° of noise; six
 draws now all end at 1.3 to 1.5 m. Small frames of `rollout` were up to 4% too small; over six worlds their mean error is now -0.4 to +0.4%, the worst is 3%, and
 the errors are 0.5 to 0.9 of the stated sigma (RMS). A tighter prior on lateness (2 ms, not 10) changed nothing.
 
