@@ -14,8 +14,8 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.site.epoch import Epoch
 
 _OUTAGE_ARRAYS = 3  # unreachable within a sound's half range; one or two are flat batteries
-# A saw's faint onset is noticed up to 0.3 s late, and a fix from one side can be 200 m short.
-_DOUBT_S = 1.0
+# A saw's faint onset is noticed up to 0.3 s late, and a fix from one side can be 130 m short.
+_DOUBT_S = 0.7
 
 
 class Outages:
