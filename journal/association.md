@@ -44,7 +44,10 @@ published twice. No one strength of the cap suits both kinds of site. With the c
 
 So `walls` is a miss. We tried to learn the strength, from thinly heard sounds that start just as a louder one reaches their place.
 It never moved: only about a third of the images that a batch keeps are on time to 25 ms, which is too few to tell from chance.
-Remembering where crags are has not been tried.
+What cured it was remembering bearings instead of crags (`locate/strays.py`). Each array keeps a histogram of the reports that
+ended in no sound, and a report's clutter, its echoes and its likeness to an image are scaled by that. On `walls` 1, with and
+without it and all else the same: twins 0.39% against 1.60%, twins left 0.07% against 0.79%, ghosts 0.13% against 0.53%. It took
+no time from the wait, and it cut ghosts on `fernmoor` by a fifth.
 
 ## Searching
 
@@ -54,6 +57,14 @@ with the new report, which gave 55,000-80,000 with much the same answers.
 
 Dropping starts below a fixed merit was faster still (82,000) and cut ghosts by a third or more. We did not keep it: merit is in units
 of the clutter rate, and on the second generator's `grove` 3 the same cut raised the p99 wait from 375 to 580 ms.
+
+Ranking starts by rough odds (`locate/merit.py`) later made such a cut safe, at 0.03: the odds include the rate of sounds.
+
+A profile then put 36% of the time in a function that does next to nothing. It was pushing arguments: Numba spreads a named tuple
+over a call, seven words for each array, and the scene and the memory are a hundred. Passing them by pointer
+(`locate/reference.py`) took `fernmoor` from 34,000 to 71,000 reports/s on a busy machine. We had tried the same thing an hour
+before, seen 5% and thrown it away, because the compiler then happened to drop most of the arguments. It does not shorten compiling.
+With the wider search, speed is about what it was (77,000-103,000 against 78,000-86,000, run alternately). With times only it is half.
 
 Compiling takes about 45 s, because each level of the call tree optimises its callees again. Inlining the nine upper levels
 made it 88 s.
@@ -72,9 +83,41 @@ are revisions made half of one sound and half of the other, at the right place. 
 | Reports open to rivals up to a gain of 8, at half the speed | 98.82, 97.93, 97.84 | 0.98, 1.28, 0.87 |
 | Repeats compete with every track (chosen) | 99.19, 98.68, 98.14 | 0.93, 1.22, 0.85 |
 
-None reaches 99% recall with 0.5% ghosts. Fitting two sources at once to a track's reports has not been tried.
+None reaches 99% recall with 0.5% ghosts.
+
+### Fitting two sources, which we expected to be the cure
+
+Commit `274e001` divides a track by label, by lateness and by four lines through its source, sorts the reports out between
+two fits, and keeps the pair if its odds are higher. On six `camps` (seeds 1-3 of both generators) recall rose from 98.87% to
+98.91%, at half the speed, or a sixth less when only strained tracks were tried. So we scored the *true* grouping of 50 lost
+sounds. In most, the two true tracks together had no better odds than the merged one: the evidence is not there, and no search
+can find it. The split was removed.
+
+### What did help
+
+Means over the same six worlds, in per cent. Each row includes those above it.
+
+| | Ghosts | Twins | Recall, 4+ | Recall, 3+ |
+|---|---|---|---|---|
+| Before (`4a556ab`) | 0.79 | 1.07 | 99.05 | 98.81 |
+| A better search (`deciding-sooner.md`); identity follows the shown reports; what is left of a robbed track lives on | 0.73 | 1.19 | 99.49 | 99.29 |
+| A learned dead time; a source cannot sound twice at once; camps raise the rate around them | 0.78 | 1.23 | 99.51 | 99.32 |
+| Lines of four to six reports leave out the doubtful ones | 0.56 | 1.21 | 99.48 | 99.28 |
+| Twins are united from either side, and may overlap | 0.56 | 0.86 | 99.46 | 99.27 |
+| Thresholds retuned | 0.41 | 0.88 | 99.51 | 99.31 |
+| No position from two reports (`d6322cb`) | 0.36 | 1.03 | 99.53 | 99.32 |
+
+- A third of the ghosts were first lines of four reports, two from each of two sounds. Holding such a line back gave 0.60% against
+  0.77%, and cost 100 ms of wait. Leaving out its doubtful report gave 0.62% and cost nothing. Part of that gain is only parity, since two of
+  three is a majority and two of four is not; the first error hardly moved.
+- Many twins were born and merged 0.12 s later. The union had been judged by how many reports it added to the larger track,
+  which is few when the newcomer has already taken them.
+- "A source cannot sound twice at once" alone took twins from 1.24% to 0.89%, but recall from 99.29% to 98.92%, because it also hid
+  the second of two saws. Raising the rate for 30 m around recent sounds gave the recall back, and most of the twins.
 
 ## Real pulses
+
+These figures are from before the air was tracked from the shots, which gave 4.94 m (`ellipses.md`).
 
 On Pittsburgh's raw pulses the first run found all 215 shots, and 57 more events, many within 4 ms of a shot. Ignoring a report
 that comes within 20 ms after another from the same sensor left 4.

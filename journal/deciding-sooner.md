@@ -26,8 +26,43 @@ xychart-beta
 ```
 
 The knee is at 2. Below it ghosts triple for 10 ms. On the hardest small world, the second generator's `grove` 3, which sends no
-levels, 2 gives 0.19% ghosts and 0 gives 0.48%, at the limit. What wait is left is not the threshold's doing: in the cases that
-we listed, one of the three reports fitted badly or was held by another track.
+levels, 2 gives 0.19% ghosts and 0 gives 0.48%, at the limit.
+
+On today's code, for the second generator's `fernmoor` 102, which is the hardest of its size that we have and was not tuned on:
+
+| Log odds to publish | −1 | 0 | **2** | 4 | 6 | 9 |
+|---|---|---|---|---|---|---|
+| Wait p99, ms | 164 | 167 | **197** | 251 | 396 | 733 |
+| Ghosts | 0.62 | 0.38 | **0.16** | 0.05 | 0.03 | 0.01 |
+| First ellipses missed | 4.4 | 3.9 | **3.2** | 2.7 | 2.2 | 2.0 |
+
+## Why true triples waited
+
+We had put the rest of the wait down to bad reports. To check, we stopped the locator at the third report of every event that
+waited, fitted the true three, and asked which test had refused them. Of 1,764 on three `fernmoor`s, one of them uneven:
+
+| Cause | Share | Change |
+|---|---|---|
+| Good odds, but the search never tried them | 36% | Starts had been ranked by direction alone. Now times, labels, levels and what tracks would lose count too. A blind third starts from the other two rays |
+| Another track held one | 31% | The price was set against odds already capped for images, so it was paid twice. A report never shown is cheaper to take |
+| One had a gain under 0 | 16% | See below |
+| Silence, the cap for images, or weak odds | 17% | Strays' bearings, and a learned dead time |
+
+Means of the second generator's `fernmoor` 1 and an uneven `fernmoor` 1, and of six `camps`:
+
+| | Events that wait at all | Wait p99, ms | Ghosts | Twins in `camps` |
+|---|---|---|---|---|
+| Before (`4a556ab`) | 2.6 | 187 | 0.16 | 1.07 |
+| With two liberties (`f04bb93`) | 0.94 | 3 | 0.11 | 0.88 |
+| Without them (`d6322cb`, chosen) | 1.58 | 72 | 0.07 | 1.03 |
+
+The liberties were these. A located track whose third report was claimed by its true owner got a revision from its other two,
+so the owner did not wait and the track kept its name. And two good reports could carry a third with a gain down to −2.5.
+Both are in effect a position from two reports, which users are promised never to get, so both went. We had aimed for 99.3% of
+events on their third report, and reach 98.4%.
+
+Leaving doubtful reports out of a line first doubled the lines that trail their newest report, to 1.2-1.9%: the report that
+prompted a revision was the one left out. Such a report now prompts none, and the share is 0.2-0.7% on `fernmoor`.
 
 ## What made three reports enough
 
