@@ -62,8 +62,8 @@ Ranking starts by rough odds (`locate/merit.py`) later made such a cut safe, at 
 
 A profile then put 36% of the time in a function that does next to nothing. It was pushing arguments: Numba spreads a named tuple
 over a call, seven words for each array, and the scene and the memory are a hundred. Passing them by pointer
-(`locate/reference.py`) took `fernmoor` from 34,000 to 71,000 reports/s on a busy machine. We had tried the same thing an hour
-before, seen 5% and thrown it away, because the compiler then happened to drop most of the arguments. It does not shorten compiling.
+(`locate/reference.py`) took `fernmoor` from 34,000 to 71,000 reports/s on a busy machine. We had tried the same thing
+earlier, seen 5% and thrown it away; presumably the compiler was then dropping most of the arguments. It does not shorten compiling.
 With the wider search, speed is about what it was (77,000-103,000 against 78,000-86,000, run alternately). With times only it is half.
 
 Compiling takes about 45 s, because each level of the call tree optimises its callees again. Inlining the nine upper levels
