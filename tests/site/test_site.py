@@ -11,6 +11,7 @@ from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site import leader
 from soundfix.site.epoch import Epoch
 from soundfix.site.memory import MemoryHistory
 from soundfix.site.outages import Outages
@@ -212,3 +213,19 @@ def test_a_quiet_forest_is_not_an_outage(world, still_heard):
     run.start()
     run.until(240)
     assert {state for _, state in run.states} == {"healthy"}
+
+
+def test_a_takeover_just_after_a_frame_is_restated_solves_nothing_again(world, monkeypatch):
+    run, refits = Run(world), []
+    run.start()
+    standby = run.start(lead=False)
+    run.until(30)
+    for site in run.sites:
+        site.adopt(2, replace(run.calibration, frames=(Frame("truth", scale_sigma=0.001),)))
+    run.until(31)
+    monkeypatch.setattr(leader.Leader, "_refit", lambda _, report_ids: refits.append(report_ids))
+    del run.sites[0]
+    standby.lead()
+    run.until(45)
+    assert not refits
+    assert run.recall(0, 40) > 0.98

@@ -172,5 +172,5 @@ class Backfill:
             job = self._executor.submit(work, self._history.opener(), epoch.calibration, *arguments)
             while not job.done():
                 yield False
-            if all(frame in self._epoch.calibration.frames for frame in epoch.calibration.frames):
+            if epoch.frame_names <= self._epoch.frame_names:
                 return job.result(), epoch

@@ -17,6 +17,8 @@ class Epoch:
         self.calibration = calibration
         self.clock_index = ClockIndex(calibration.clocks)
         self.region_names = [f"r{number}" for number in calibration.regions["number"].tolist()]
+        self.frame_names = {frame.name for frame in calibration.frames}
+        """A frame keeps its name, and positions in it stay good, when only its errors are restated."""
         self.region_frames = [calibration.frames[row] for row in calibration.regions["frame"].tolist()]
 
     @cached_property

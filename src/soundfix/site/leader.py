@@ -36,7 +36,8 @@ _BACKLOG_WAIT_S = 60.0
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 _RETRACT_STEP_S = 30.0  # of sound time, each second
-_TRACKS_A_STEP = 1000  # inherited ones: about 10 ms of work
+# A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
+_TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 
 Tracks = dict[int, tuple[Proposal, Proposal, Epoch]]
 """Of each recent track, oldest first: its newest proposal, its newest with reports, and their epoch."""
@@ -89,6 +90,7 @@ class Leader:
         self._degraded_s: dict[str, float] = {}
         self._inherited: Tracks = {}
         self._withdrawn: list[Proposal] = []
+        self._num_refits = 0
 
     def take_over(self, tracks: Tracks, epoch: Epoch, next_report_id: int) -> None:
         """Inherit a standby's recent tracks, and owe whatever the last leader may not have finished."""
@@ -164,20 +166,26 @@ class Leader:
         The newest come first, and those that are about to change. A withdrawal waits until all are done,
         since another track may have taken its event over.
         """
-        inherited = self._inherited
-        numbers = {*islice(reversed(inherited), _TRACKS_A_STEP), *(new.track for new in proposals)}
-        tracks = [inherited.pop(number) for number in sorted(numbers) if number in inherited]
-        for newest, with_reports, solved in sorted(tracks, key=lambda track: track[0].decided_s):
-            if newest.report_ids:
-                self._follow(newest, solved)
-            elif with_reports is not newest:
-                self._withdrawn.append(with_reports)
+        inherited, most_refits = self._inherited, self._num_refits + _REFITS_A_STEP
+        for number in [new.track for new in proposals]:
+            if number in inherited:
+                self._inherit(*inherited.pop(number))
+        for number in reversed(list(islice(reversed(inherited), _TRACKS_A_STEP))):
+            self._inherit(*inherited.pop(number))
+            if self._num_refits >= most_refits:
+                break
         while self._withdrawn and not inherited:
             self._arbiter.disown(self._withdrawn.pop())
 
+    def _inherit(self, newest: Proposal, with_reports: Proposal, solved: Epoch) -> None:
+        if newest.report_ids:
+            self._follow(newest, solved)
+        elif with_reports is not newest:
+            self._withdrawn.append(with_reports)
+
     def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         stale = proposal.report_ids and solved is not self._epoch
-        if stale and solved.region_frames[proposal.region] not in self._epoch.calibration.frames:
+        if stale and solved.region_frames[proposal.region].name not in self._epoch.frame_names:
             # A position in a frame that has since been replaced is worked out again in the new one.
             if (again := self._refit(proposal.report_ids)) is None:
                 return
@@ -191,6 +199,7 @@ class Leader:
     def _refit(self, report_ids: list[int]) -> tuple[Proposal, Epoch] | None:
         if not report_ids:
             return None
+        self._num_refits += 1
         ids = np.array(report_ids)
         runs = np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1)
         parts = [self._history.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs]
