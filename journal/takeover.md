@@ -8,6 +8,8 @@ A short timeout of our own must not make a busy machine lose its seat again and 
 
 ## Detecting
 
+This was the first version; [the stall, part by part](#the-stall-part-by-part) has what replaced its timing.
+
 The leader's beats go through the log itself, ten a second, and a standby claims after 0.35 s of silence plus three
 round trips. The wait runs during etcd's election and not after it: the claim is sent while the log is still down,
 and lands when it is back.
@@ -44,8 +46,60 @@ A new leader reads the last half minute of events back from the archive, at 18 Â
 with them. That part grows with the site: about 0.2 s for each 5,000 arrays. At the park's 20,000 the stall would
 be about 1.3 s by that slope; it was not measured. A standby that followed the feed as well would not need it.
 
-Two live leaders, with the ledger dropping the twin of each line, were not built. Their lines would differ in ids
-and revisions, so the ledger would have to become the arbiter.
+## The stall, part by part
+
+On separate 2-core machines the worst client's stall was 1.12 to 1.43 s, and the median client's mostly half that. The worst ones
+were often in faults that missed the leader, so the takeover was not the largest part.
+
+| Part | Was | Change |
+|---|---|---|
+| A cut-off node kept its streams alive | 0.75-0.8 s, since it could not tell a cut from an election | Members that are electing still answer a question about their status. If no majority does, the node gives up after 0.4 s. |
+| The election, then the takeover | They added up when one machine led both: 6 of the 25 single stoppages with three replicas | etcd's lead moves off the seats' nodes (`quorum/placing.py`). |
+| A claim that raced a healthy leader after an election | A needless takeover | The claimant first writes through the log, and then gives the holder 75 ms. That allowed 0.2 s of patience in place of 0.35. |
+| A follower's failure | 0.06-0.10 s in the log, for nodes that used that member | Every node talks to etcd's leader: 0.01 s. Its CPU rose from 33% to 40% of a core, and the others' fell (`--variant home`). |
+| A client leaving a paused node | 0.6 s | None. It is the client's own limit, and now the floor. |
+| 70 clients arriving at one node | 0.20-0.35 s | See below. |
+
+`bench.promises.local --apart` with three replicas, 200 clients and the same ten faults, on one shared machine. Worst client's stall:
+
+| Faults | Commit 4a556ab, seed 3 | The first four changes, seed 3 | All, seed 103 |
+|---|---|---|---|
+| Six partitions | 0.76-0.92 s | 0.30-0.67 s | 0.26-0.57 s |
+| Two kills | 0.30-0.42 s | 0.29-0.38 s | 0.27-0.42 s |
+| Two pauses | 0.63-0.64 s | 0.67-0.77 s | 0.65-0.67 s |
+
+Ending streams on any silence of the log would be simpler. It was not built, because in an election it sends every client round
+the ring, and a third of them to the paused node. The quick test has a price: in 2 of about 160 failures of etcd's leader at 500
+appends a second, nodes that were not cut off refused for a moment, and the stall was 0.8 s. The members answered the
+question in all the 96 rounds that were traced, so the cause was not found.
+
+**The crowd.** libuv [accepts one connection in each turn of the loop](https://github.com/libuv/libuv/pull/3696), so 70 clients took 70
+turns, and then came through the read barrier in three or four waves. The port now has 32 handles, and a client that resumes from a
+cursor that the node has reached needs no barrier. The count of turns is tested. The gain in time could not be told from the machine's
+noise: 72 against 66 ms with room to spare, and 235, 144 against 138, 217 ms on one core (`--disturb resume --variant accept-1`,
+with the barrier still in).
+
+**A slow disk.** Each replica times a small sync twice a second, and etcd's leader hands over if its own takes over 10 ms and three
+times the best. Replicas that share a disk are slow together, so nothing moves. With 40 ms added to one node's syncs
+(`--slow-disk-ms 40`), acknowledgements took 143 / 558 ms (p50 / p99) with the lead held there (`--variant stay`), and 13 / 22 ms with it elsewhere.
+
+**A fault that this work caused.** Making a restarted node wait through an election before it looks for a majority had a side
+effect. A node whose etcd alone had been killed now replaced its member, where it had resumed by luck, and the site was a voter short
+for a moment. A test that kills a second node then failed 6 times in 12. Such a member now always resumes from its disk: 24 of 24.
+
+## Two live locators
+
+`bench/alternatives/two_leaders.py`: two nodes both write lines, and the ledger takes whichever come first. The loser has numbered
+events that do not exist, so it reads the feed's end again. Seed 102, `--gather-ms 5`.
+
+| | Stalls in three kills | Newest report to client with no fault, p50 / p99 | The two cores' CPU |
+|---|---|---|---|
+| **A hot standby** | 0.35, 0.37, 0.39 s | 19 / 29 ms (seed 2) | 0.13 and 0.09 |
+| Two live | 0.08, 0.34, 0.11 s | 25 / 67 ms | 0.37 and 0.46 |
+
+Two live locators do cut the feed's stall, unless etcd's leader dies with one of them, which is the likely cause of the 0.34 s. But a
+client of a paused node waits 0.6 s either way, so the worst stall does not move, and the price is paid all the time: the two
+cores started afresh some 600 times in a run of 25 s. The standby stays.
 
 ## Starting
 
