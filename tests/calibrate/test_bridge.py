@@ -17,7 +17,7 @@ def two_parts(half_gap_m):
 def test_frames_are_joined_with_no_sound_that_both_locate(monkeypatch):
     monkeypatch.setattr(merge, "find_seam", lambda *_: None)
     world, drive = two_parts(150)
-    assert len(drive.until(130).last.frames) == 2
+    assert len(drive.until(130).calibrator._chart.frames()) == 2
     last = drive.until(400).last
     assert len(last.frames) == 1
     assert np.abs(errors_m(world, last)).max() < 20
