@@ -6,6 +6,8 @@ A fix inherits the error of the arrays around it. Most of that is shared by thos
 and every fix on a site shares one draw of it. At most 5% of ellipses may miss on 19 sites of 20. The inverse has 160,000²
 entries on a park, and GTSAM takes 110 to 140 s for the marginals of 800 arrays.
 
+The allowances below are those of the first release. [unseen-scale.md](unseen-scale.md) and [ellipses.md](ellipses.md) say what has changed.
+
 ## The choice
 
 Draw fresh errors for every row, and solve for their effect: 24 samples, 1.5 s at 800 arrays and 79 s at 20,000, on one

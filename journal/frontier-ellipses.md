@@ -54,7 +54,9 @@ generator's `rollout` 3 the arrays' error grew from 2 m to 10 m on the last day,
 | **2 hours** | 0.95 m | -0.31% | 1.17, 1.05 m |
 | 30 minutes | 1.06 m | -0.29% | 1.41, 1.01 m |
 
-That is `calibrate/solve/shifts.py`. It runs only where the clocks' error is a fair share of a report's.
+That is `calibrate/solve/shifts.py`. It runs only where the clocks' error is a fair share of a report's. It follows a solve with one offset a clock,
+because a step between two parts may show in only one shift. Without that, a `rollout` of 50 arrays missed 11% of one kind. With it that is 6.4%, and the released code had 3.4%
+with ellipses of twice the area. In a variant of that world, fixes were 45 m out for two hours after a merge, among arrays that were right. We did not find why, and putting C back left 5.5%.
 
 ## What is left of the margins
 

@@ -17,7 +17,7 @@ The last is simply the product's tracker, with no constant set for these points.
 
 It is six trials, not 215, and the survey alone accounts for 3.5 m, so the lead over 5.18 m is not significant. Three points got better than the baseline and three worse.
 From one spot a wind cannot be told from the paths' own delays, so it absorbs some, and the learned noise shrinks. That is why the ellipses now
-hold the surveyed point only with the survey's error. One shot of a volley heard by eight sensors is no longer found; before, it was 26 m out.
+hold the surveyed point only with the survey's error. With the locator's later changes it is 4.94 m, over all 215 shots.
 
 Not taken: a looser prior on the height, since the sensors are on roofs, gained 0.2 m more in a refit, and would be a fit to a city. Plain least squares in place of
 the Student-t law lost 0.04 m, and the learned share of late picks is at its floor, so a one-sided loss has nothing to work on.

@@ -76,6 +76,9 @@ The skew was read from near paths alone. Units are 1e-4 of the travel time.
 Far skew alone looked the better at each world's last solve, but one replay with it missed 42% of final ellipses. Both are read now,
 and the greater counts. That costs the second generator, whose slipped picks look like delay: 25 times the oracle's area on seed 1, against 19.
 
+Fresh seeds then failed at 1.7 sigmas for a far skew: one missed 25% of final ellipses, all from the first solve, which has too few times for the near reading.
+At 2.5 it missed 4.0%. One seed of six still misses 11%.
+
 ## Not taken: a steeper law of lateness
 
 The second generator's Fernmoors all come out 0.04% small, which is most of their error. Lateness is taken to grow with the square of range.
