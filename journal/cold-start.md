@@ -94,3 +94,4 @@ worked either way.
 
 At 45-60 s most arrays are placed, but in several frames. Summing weak evidence along a whole border, or
 matching against located sounds instead of pairs, should join them sooner. Sparse sites would gain most.
+The second was built later: see [uneven traffic](uneven-traffic.md).
