@@ -56,7 +56,10 @@ generator's `rollout` 3 the arrays' error grew from 2 m to 10 m on the last day,
 
 That is `calibrate/solve/shifts.py`. It runs only where the clocks' error is a fair share of a report's. It follows a solve with one offset a clock,
 because a step between two parts may show in only one shift. Without that, a `rollout` of 50 arrays missed 11% of one kind. With it that is 6.4%, and the released code had 3.4%
-with ellipses of twice the area. In a variant of that world, fixes were 45 m out for two hours after a merge, among arrays that were right. We did not find why, and putting C back left 5.5%.
+with ellipses of twice the area. Putting C back left 5.5%.
+
+**A third cause: a merge across a gap.** In a variant of that world, and in `rollout` 102, fixes between the two halves were 30 to 50 m out among arrays that were right. The halves had been
+merged while few sounds crossed, and their clocks then ran apart by about 25 ms an hour, to 380 ms. A clock's sigma is against its neighbours, so no ellipse knew.
 
 ## What is left of the margins
 
