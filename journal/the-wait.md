@@ -21,9 +21,10 @@ Seed 2, commit c11128b, load 16. Milliseconds.
 | Acknowledgement | 13.2 | 21.2 | 39 |
 
 The worst case is a revision that is written long after its newest report, and no pause: no request or commit took over 39 ms.
-Later commits of the core write over 1% of their revisions 70 ms or more after the newest report, and that is now the 99th
-percentile ([operations.md](../docs/operations.md)). It shows with the log out of the way too, so it is not the log's. Which change
-did it was not isolated.
+Such revisions were 0.6% of the lines in a later run on one node (seed 102, commit e4f3011). So they take
+most of the slowest 1%, and the 99th percentile jumps with little cause: on a machine twice as loaded it was 87 to 105 ms
+([operations.md](../docs/operations.md)). I first took that for a change in the core, on the evidence of a run that turned out to
+hold a takeover. After a takeover, revisions of events up to a minute old make it seconds.
 
 ## Locating beside the write
 
@@ -39,7 +40,8 @@ follow at once with a checksum of the guess, and every ledger voids them unless 
 
 It is 8 ms faster, which was more than expected. It still lost. The target is met without it, and the ranger's wait is ten times
 that in evidence. It adds a tenth of a core to the busiest machine. And any node that appends by itself spoils the guess: a backlog did
-so at once, and the run with kills had one such takeover. The two runs with a backlog did not finish: the benchmark lost a connection.
+so at once, and the run with kills had one such takeover. In one of two runs with no
+fault at all, the seat also moved twice. The two runs with a backlog did not finish: the benchmark lost a connection.
 Making wrong guesses cheap needs a locator that can forget reports, or ids that do not come from the log.
 
 ## CPU
