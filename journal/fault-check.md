@@ -32,6 +32,31 @@ I expected the first row to fail. It does not, because a former leader's lines c
 ledger voids them. The fence has two layers. With both off, two calibrators also wrote differences against each other's
 epochs, and `GET /v1/calibration` answered 500.
 
+## A second reading
+
+The check was then read afresh against the targets, the contract and the manual.
+
+**Did TCP's probes weaken it?** They were added after a run had failed (see below), so they needed a second look. A probe
+ends a stream in two cases only: the other end answers with a reset, or nine probes, 2 s apart, go unanswered. A partition
+lasts 8 to 10 s and never comes between a client and a node, and a paused node's kernel answers. So a stream that a node
+holds open stays open. To be sure, a fifth bug was planted: a node in a minority keeps its streams. In two such faults the
+rule named 10 streams, which is all five clients of that node, twice, the one with no time limit among them. The same
+commit made the recorder go on when reports are never acknowledged. The first rule names each of those, so that run
+still fails. Both changes leave the check as strict as it was.
+
+| Was not checked | Now |
+|---|---|
+| History after a bad disk: only the newest half second was ever asked for. | Every page, on every node, against the feed. |
+| Old epochs were read from one node, and a 404 passed in silence. | About 100 from every node. |
+| Stored reports were compared by their keys alone. | The nodes' copies must be the same, byte for byte. |
+| "No new cold start" and "one wrong clock moves nothing" rested on rules that would pass without them. | A rule each. |
+| Cited reports, `merged_into`, `delayed` lines left hanging, and five fields of a location. | Rules. |
+| Ghosts, twins and recall were printed, and could not fail a run. | Bounds. |
+| Slow disks, full disks and wrong clocks were left out of the 99%. | A second bound takes them in. |
+| The waits were given only over the whole run, where outages swamp the 99th percentile. | Bounds over the calm time. |
+| Changing the nodes, restoring and upgrading had no test under load. | `runbook.py` and `--upgrade-from`. |
+| Power loss and a slow disk needed separate machines. | A file system in an image, which is put back to what it had been sent; and delayed syncs. |
+
 ## What it found in the service
 
 | Finding | Evidence | Outcome |
@@ -58,5 +83,10 @@ epochs, and `GET /v1/calibration` answered 500.
   of their node's first power loss, each with an exact prefix of the feed, and failed two rules. They now use TCP's probes,
   and a second run of 150 s broke no rule. The long run was not repeated.
   A time limit would have hidden the very fault that they are there for. Any real client needs one or the other.
+- **An old disk that was a damaged one.** The copy for `old` was never synced, so a power loss emptied its files, and the
+  node set them aside as damaged. The harder case, a sound but old disk, went untried in that run. The copy is now synced.
+- **Planned times.** Partitions and power losses were noted at the times for which they were planned, but each power loss
+  put the later faults back by 0.5 s. The minority rule allows 3 s, so a long plan would have failed it falsely. Each
+  fault is now noted as it is caused.
 - **Times across machines.** The recorder notes a fault up to about 1 s from when a server acts, so restart times on
   separate machines are that uncertain.
