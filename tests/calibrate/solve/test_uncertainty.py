@@ -69,7 +69,8 @@ def test_paths_that_are_only_ever_long_widen_the_scale_by_what_they_hide():
     truth = clean_scene(square(7))
     problem, heard = noisy(truth), truth.observations
     path_m = truth.sounds["position_m"][heard["sound"]] - truth.poses["position_m"][heard["clock"] // 2]
-    assert assess(refine(problem).fitted).hidden_scale_sigma < 1e-3
+    straight = assess(refine(problem).fitted)
+    assert np.hypot(straight.scale_sigma, straight.hidden_scale_sigma) < 1e-3
     detour = np.random.default_rng(0).exponential(0.005, len(heard))
     problem.observations["array_time_s"] += detour * np.linalg.norm(path_m, axis=1) / 340
     fitted = refine(problem).fitted
