@@ -1,5 +1,6 @@
 """The child process that runs the site's core, as leader or as hot standby."""
 
+import gc
 import os
 import time
 from collections.abc import Sequence
@@ -27,6 +28,7 @@ _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
 _STANDBY_TICK_S = 0.25
 _PULSE_S = 0.1
+_NEVER = 2**31 - 1
 
 
 class CoreHost:
@@ -53,9 +55,14 @@ class CoreHost:
         self._heard_s = self._pulsed_s = -_QUIET_S
 
     @property
+    def leading(self) -> bool:
+        """Whether it has a term."""
+        return self._term is not None
+
+    @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
-        if self._term is None:
+        if not self.leading:
             return _STANDBY_TICK_S
         if self._site.busy:
             return _BUSY_TICK_S
@@ -118,6 +125,9 @@ class CoreHost:
 def _serve(parent: Parent) -> None:
     warm_up()
     shorten_pauses()
+    # A full collection walks every cached event, which takes the largest site a second. Only the end of
+    # a term leaves old cycles behind, so there is one then and at no other time.
+    gc.set_threshold(*gc.get_threshold()[:2], _NEVER)
     parent.send(Warm())
     while not (messages := parent.receive(None)):
         pass
@@ -128,6 +138,8 @@ def _serve(parent: Parent) -> None:
     while True:
         for reply in host.step(messages):
             parent.send(reply)
+        if Lead(None) in messages and not host.leading:
+            gc.collect()
         messages = parent.receive(host.wait_s)
 
 
