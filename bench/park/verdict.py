@@ -6,7 +6,7 @@ import zlib
 import msgspec
 import numpy as np
 
-from bench.park.record import JOINING_S, keys_of
+from bench.park.record import JOINING_S, SETTLE_S, keys_of
 from soundfix.model.location import Location
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.targets import render
@@ -34,8 +34,11 @@ def print_stored(world, stored):
     )
     sent = keys_of(names[reports["array"]], reports["boot"], reports["seq"], reports["array_time_s"])
     stored = np.sort(stored)
-    lost = np.count_nonzero(stored[stored.searchsorted(sent).clip(0, len(stored) - 1)] != sent)
-    print(f"Reports: {len(sent):,} sent, {lost} not stored, {np.count_nonzero(np.diff(stored) == 0)} twice")
+    absent = stored[stored.searchsorted(sent).clip(0, len(stored) - 1)] != sent
+    # The slowest few are still on the radio when the site is asked what it has stored.
+    due = reports["received_s"] < world.header.end + SETTLE_S - PROMISE_S
+    lost, twice = np.count_nonzero(absent & due), np.count_nonzero(np.diff(stored) == 0)
+    print(f"Reports: {due.sum():,} sent, {lost} not stored, {twice} twice; {(~due).sum()} were due too late")
 
 
 def print_waits(world, feed):
