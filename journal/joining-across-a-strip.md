@@ -53,3 +53,14 @@ nine worlds, and one solve has since reached 55 m. The sigmas of the piers' head
 On `rollout` seed 1 two frames located the same horn for five hours, and 7% of events were published twice. No test had failed:
 none was run. Tries were spaced by the frame's mean number of reports, and a horn is heard by a tenth of it. A try is now also made
 when the frames' new sounds coincide in time far beyond chance, which costs one search of sorted times. They merged at 50.1 h, not 54.9 h, and 0.7% were published twice.
+
+Bridges were wrong there. On `rollout` seed 102 two frames, each right to 2 m, were bridged at 34 h across a gap that few sounds crossed. The geometry
+recovered, to 1-4 m, but each side's clocks kept their own mean rate, and were 381 ms apart by 48 h. Fixes in the gap were 30-50 m out.
+
+| Way | Misses on seed 102 |
+|---|---|
+| Bridge whenever the piers allow | 15 to 22%, and 6.7% once the solve had an offset for each few hours |
+| Fit the two sides' rates at the merge | Not built. Crystals wander, so it would only put off the parting. |
+| **Bridge only while each array sends a report in 10 s or less** | 2.5%, and 2.9% for the worst kind. The site is one frame at the same hour as before, 54 h. |
+
+`weather` joins as it did. Still open: a site that is bridged while busy, and then stays slow for hours, would part in the same way.

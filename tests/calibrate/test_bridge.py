@@ -29,3 +29,10 @@ def test_parts_out_of_earshot_stay_two_frames_and_both_are_published_at_once():
     first_s, whole = drive.epochs[0][0], len(calibrated(drive.last))
     assert len(drive.last.frames) == 2
     assert drive.first_time_s(lambda found: len(calibrated(found)) > 0.8 * whole, 0) < first_s + 150
+
+
+def test_a_site_too_slow_to_keep_both_sides_in_step_is_not_bridged(monkeypatch):
+    monkeypatch.setattr(merge, "find_seam", lambda *_: None)
+    monkeypatch.setattr(merge, "_BRIDGED_REPORTS_HZ", 5.0)  # several times this site's rate
+    _, drive = two_parts(150)
+    assert len(drive.until(400).calibrator._chart.frames()) == 2

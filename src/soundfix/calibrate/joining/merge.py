@@ -24,6 +24,10 @@ _WAIT_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 10.0, 1.3, 100.0
 _WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
 _SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
 _BRIDGED_HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
+# About one sound in a hundred crosses a bridge. With fewer reports than this from each array, those are too
+# rare to hold the two sides' clocks together, which run apart by 30 ms an hour. Two frames are then truer.
+_BRIDGED_REPORTS_HZ = 0.1
+_LEAST_RATE_SPAN_S = 60.0  # over less, a few blasts of a horn would pass for a busy site
 _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
@@ -36,6 +40,8 @@ class _Try(NamedTuple):
     reports: float
     wait_reports: float
     newest_s: float
+    busy: bool = False
+    """Whether reports had come fast enough for a bridge since the try before."""
 
 
 class Merger:
@@ -75,7 +81,9 @@ class Merger:
         if early and not self._in_step(frame, last.newest_s):
             return False
         wait = float(np.clip(_PATIENCE * last.wait_reports, _WAIT_REPORTS, _MAX_WAIT_REPORTS))
-        self._tried[frame] = _Try(sent, wait, self._evidence.landmarks["time_s"].max(initial=-np.inf))
+        newest_s = float(self._evidence.landmarks["time_s"].max(initial=-np.inf))
+        busy = sent - last.reports > _BRIDGED_REPORTS_HZ * max(newest_s - last.newest_s, _LEAST_RATE_SPAN_S)
+        self._tried[frame] = _Try(sent, wait, newest_s, busy)
         return True
 
     def _in_step(self, frame: int, since_s: float) -> bool:
@@ -98,7 +106,8 @@ class Merger:
             if seam := find_seam(self._sounds(frame), self._sounds(host), scale, max_lag_s, effort):
                 return seam
         sheets = self._chart.sheets
-        if sheets[frame].rough or sheets[host].rough or host not in self._chart.frames()[:_BRIDGED_HOSTS]:
+        rough = sheets[frame].rough or sheets[host].rough
+        if rough or not self._tried[frame].busy or host not in self._chart.frames()[:_BRIDGED_HOSTS]:
             return None
         return self._bridger.find(frame, host, scale, self._evidence.landmarks, effort)
 
