@@ -11,7 +11,7 @@ from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import leader
+from soundfix.site import leader, second_look
 from soundfix.site.epoch import Epoch
 from soundfix.site.memory import MemoryHistory
 from soundfix.site.outages import Outages
@@ -229,3 +229,26 @@ def test_a_takeover_just_after_a_frame_is_restated_solves_nothing_again(world, m
     run.until(45)
     assert not refits
     assert run.recall(0, 40) > 0.98
+
+
+def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatch):
+    monkeypatch.setattr(second_look, "_GROUP_REPORTS", 1000)
+    monkeypatch.setattr(second_look, "_SCAN_REPORTS", 1000)
+    monkeypatch.setattr(second_look, "_SOUNDS_A_PARCEL", 5)
+    monkeypatch.setattr(leader, "_CHECKPOINT_S", 0.5)
+    run = Run(world)
+    site = run.start(calibrated=False)
+    run.until(150)
+    site.adopt(1, run.calibration)
+    while not any(line.location.time > world.header.start + 70 for line in run.feed[-9:] if is_old(line)):
+        run.until(run.now_s - world.header.start + STEP_S / 2)
+    debts = leader.Checkpoint.decode(run.history.head().checkpoint).debts
+    assert min(first_id for first_id, _ in debts.values()) >= 1000
+    run.sites.clear()
+    run.start()
+    run.until(300)
+    assert run.recall() > 0.99
+
+
+def is_old(line):
+    return line.location.published - line.location.time > 20

@@ -117,6 +117,7 @@ class Backfill:
             # A report from the future has a clock that is wrong, and waiting for it would never end.
             possible = site_time_s < self._now_s + Locator.HORIZON_S
             yield from self._sweep_group(ids[possible], site_time_s[possible])
+            self._debtors.swept_to(first_id)
 
     def _sweep_group(self, ids: Ints, site_time_s: Floats) -> _Steps[None]:
         start = 0

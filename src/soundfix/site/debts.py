@@ -82,6 +82,12 @@ class Debtors:
         self._swept_s, self._ripe_since_s, self._num_ripe, self._hurried = now_s, None, 0, False
         return self._sweeping
 
+    def swept_to(self, next_id: int) -> None:
+        """Say that the sweep is done with all earlier reports, so that a new leader need not start again."""
+        left = self._sweeping.copy()
+        left["first_id"] = np.maximum(left["first_id"], next_id)
+        self._sweeping = np.where(left["last_id"] >= next_id, left, _NO_SPAN)
+
     def end_sweep(self) -> None:
         """Say that what was being swept is on the feed."""
         self._sweeping = self._sweeping[:0]
