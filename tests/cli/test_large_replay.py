@@ -1,6 +1,7 @@
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.site import backfill
 
 
 def run(*arguments):
@@ -17,3 +18,17 @@ def test_many_processes_write_what_one_does(tmp_path):
         written.append({file.name: file.read_bytes() for file in out.iterdir()})
     assert written[0]["locations.jsonl"].count(b"\n") > 200
     assert written[0] == written[1]
+
+
+def test_a_replay_says_when_a_look_at_earlier_reports_fails(tmp_path, monkeypatch, caplog):
+    look_again, bad_luck = backfill.look_again, [FloatingPointError("unlucky")]
+
+    def look_badly(*arguments):
+        if bad_luck:
+            raise bad_luck.pop()
+        return look_again(*arguments)
+
+    monkeypatch.setattr(backfill, "look_again", look_badly)
+    run("simulate", "grove", "--seed", 3, "--duration", 150, "--out", tmp_path / "world")
+    run("replay", tmp_path / "world/reports.jsonl", "--out", tmp_path / "result")
+    assert "unlucky" in caplog.text

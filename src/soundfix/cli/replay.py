@@ -1,9 +1,12 @@
 """`soundfix replay`: the service's own logic over a recording."""
 
+import logging
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import Any
 
 import click
 import rich.progress
@@ -22,6 +25,19 @@ from soundfix.site.recording import Recording, read_recording
 _SHOWN_REJECTIONS = 10
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+_logger = logging.getLogger(__name__)
+
+
+class _Logged(core.Inline):
+    """The backfill goes on without the reports that make a job fail, so this is the only word of it."""
+
+    def submit(self, fn: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        try:
+            return super().submit(fn, *args, **kwargs)
+        except Exception:
+            _logger.exception("a look at earlier reports failed; any that cause this will be left out")
+            raise
 
 
 @click.command()
@@ -51,9 +67,11 @@ def replay(
             recording = spool.recording
             rounds = stack.enter_context(closing(calibrate_elsewhere(spool, fixes, options, workers)))
             threads = stack.enter_context(ThreadPoolExecutor(workers))
-            outputs = spool.paged_out(core.replay(recording, rounds, threads.map))
+            outputs = spool.paged_out(core.replay(recording, rounds, _Logged(), threads.map))
         else:
-            outputs = core.replay(recording, core.calibrate(recording, fixes, options, InProcess()))
+            outputs = core.replay(
+                recording, core.calibrate(recording, fixes, options, InProcess()), _Logged()
+            )
         folder = stack.enter_context(closing(ResultFolder(out, recording)))
         start_s, end_s = recording.reports["received_s"][[0, -1]].tolist()
         bar = bars.add_task("Replaying", total=end_s - start_s)

@@ -110,14 +110,17 @@ def calibrate(
             now_s = max(now_s, cursor.stride_end_s(now_s))
 
 
-def replay(recording: Recording, rounds: Iterator[Adopted], run: Run = map) -> Iterator[Batch | Adopted]:
+def replay(
+    recording: Recording, rounds: Iterator[Adopted], executor: Inline, run: Run = map
+) -> Iterator[Batch | Adopted]:
     """Yield what a live service would have committed, in order, given what `calibrate` yields.
 
+    `executor` runs the backfill's jobs, and alone hears of one that fails.
     `run` may share a large site's locating and backfill among threads, which does not change the output.
     """
     cursor = _Cursor(recording)
     site = Site(
-        cursor.roster, cursor.history, Inline(), Parts(MOST_PARTS, run), workers=_Shared(run), instant=True
+        cursor.roster, cursor.history, executor, Parts(MOST_PARTS, run), workers=_Shared(run), instant=True
     )
     site.lead()
     now_s, pending = cursor.start_s, next(rounds, None)
