@@ -3,12 +3,14 @@
     python -m bench.core_ceiling --arrays 800 5000 20000 --parts 1 4
     python -m bench.core_ceiling --arrays 20000 --parts 1 4 --crowd-at 20
 
-A leader and a standby read a world at its peak rate, 10 ms at a time, with the true calibration. The ceiling
-is the rate of a second leader that is behind, and so reads half a second at a time: it is in wall time, and
-wants idle cores. The backfill, which has a process of its own, is left out.
+A leader and a standby read a world at its peak rate, with the true calibration. Each step takes what came
+during the last, or in 10 ms; a report's wait is until the end of its step. The ceiling is the rate of a second
+leader that reads half a second at a time. These are wall times, and want idle cores.
+The backfill, which has a process of its own, is left out.
 """
 
 import argparse
+import gc
 import tempfile
 import time
 from collections import Counter
@@ -35,7 +37,7 @@ WARM_S = 10.0
 CROWD_SHARE, CROWD_AREA = 0.9, 1 / 20
 THREADS = ThreadPoolExecutor(MOST_PARTS)
 COLUMNS = [
-    *("arrays", "parts", "reports/s", "cpu_us", "standby_us", "arbiter_us", "ceiling_hz", "p99_step_ms"),
+    *("arrays", "parts", "reports/s", "cpu_us", "standby_us", "arbiter_us", "ceiling_hz", "p99_wait_ms"),
     *("worst_ms", "epoch_ms", "new_map_ms", "takeover_ms", "  recall", " ghosts", "  twins", "  lines"),
 ]
 
@@ -83,16 +85,20 @@ def play(world, calibration, most_parts, step_s, num_sites):
     for site in sites:
         site.adopt(1, calibration)
     sites[0].lead()
-    for now_s in np.arange(world.header.start, world.header.end, step_s).tolist():
+    now_s = world.header.start
+    while now_s < world.header.end:
         reports = history.receive_until(now_s)
         times_s, batches = zip(*(timed(step, site, reports, now_s) for site in sites), strict=True)
-        steps.append((len(reports), *np.concatenate(times_s)))
+        if now_s > world.header.start + WARM_S and len(reports):
+            wait_s = now_s + times_s[0][0] - reports["received_s"][len(reports) // 2]
+            steps.append((len(reports), *np.concatenate(times_s), wait_s))
+        now_s += max(step_s, times_s[0][0])
         if batches[0]:
             history.commit(batches[0])
             feed += [
                 (line.location.event, np.array(line.report_ids, np.int64)) for line in batches[0].revisions
             ]
-    return sites, len(parts[0]), np.transpose(steps[round(WARM_S / step_s) :]), feed
+    return sites, len(parts[0]), np.transpose(steps), feed
 
 
 def answers(world, feed):
@@ -129,14 +135,26 @@ def take_over(site, world):
 def measure(world, most_parts):
     calibration = true_calibration(world)
     sites, num_parts, steps, feed = play(world, calibration, most_parts, STEP_S, 2)
-    counts, wall_s, cpu_s, _, _, standby_s, _ = steps
+    counts, wall_s, cpu_s, _, _, standby_s, _, wait_s = steps
     takeover_s, _ = timed(take_over, sites.pop(), world)
     epochs_s = [epoch_pause_s(sites[0], calibration, world, moved_s) for moved_s in (0.0002, 0.005)]
     del sites
     behind = play(world, calibration, most_parts, BEHIND_STEP_S, 1)[2]
     costs_us = [1e6 * each.sum() / counts.sum() for each in (cpu_s, standby_s, behind[3])]
-    pauses_ms = [1e3 * each for each in (np.quantile(wall_s, 0.99), wall_s.max(), *epochs_s, takeover_s[0])]
-    sizes = [len(calibration.arrays), num_parts, counts.mean() / STEP_S]
+    pauses_ms = [
+        1e3 * each
+        for each in (
+            np.quantile(wait_s, 0.99, weights=counts, method="inverted_cdf"),
+            wall_s.max(),
+            *epochs_s,
+            takeover_s[0],
+        )
+    ]
+    sizes = [
+        len(calibration.arrays),
+        num_parts,
+        counts.sum() / (world.header.end - world.header.start - WARM_S),
+    ]
     figures = [f"{each:.0f}" for each in (*sizes, *costs_us, behind[0].sum() / behind[1].sum(), *pauses_ms)]
     figures += [*(f"{share:.3%}" for share in answers(world, feed)), str(len(feed))]
     print(*(figure.rjust(len(name)) for figure, name in zip(figures, COLUMNS, strict=True)), flush=True)
@@ -152,6 +170,7 @@ def main():
     options = parser.parse_args()
     warm_up()
     shorten_pauses()
+    gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
     print(*COLUMNS)
     for num_arrays in options.arrays:
         world = make_park(num_arrays, options)
