@@ -4,9 +4,9 @@
     python -m bench.core_ceiling --arrays 20000 --parts 1 4 --crowd-at 20
 
 A leader and a standby read a world at its peak rate, with the true calibration. Each step takes what came
-during the last, or in 10 ms; a report's wait is until the end of its step. The ceiling is the rate of a second
-leader that reads half a second at a time. These are wall times, and want idle cores.
-The backfill, which has a process of its own, is left out.
+during the last, or in 10 ms; a report's wait is until the end of its step. The ceiling is the rate of a
+second leader that reads half a second at a time. These are wall times, and want idle cores. The backfill,
+which has a process of its own, is left out.
 """
 
 import argparse

@@ -75,16 +75,16 @@ cut at all. Strips of ground add about a fifth at any length, so a wide site use
 It costs 37-40 µs a report at every size, three quarters of it in the locator, so its ceiling is about 26,000
 reports a second. That is 1.6 times the park's load, and **not the three times that was wanted**. Python's share
 is only a quarter, so tuning the arbiter cannot close the gap. The way on is a locator for each strip of ground,
-whose twins the arbiter already knows how to merge. It was not built.
+whose twins the arbiter already knows how to merge. It has since been built: see [parts.md](parts.md).
 
-## Losing a node at peak fails
+## Losing a node at peak failed
 
 With slits closed, the live park put 19,882 arrays in one frame at 475 s, none more than 16 m out. Then we killed
 one of its three nodes. Their event loops had been 60-90% busy, so two could not take the third's reports and
 clients. The player sends a batch to the next node after 0.1 s without an answer, which multiplies the load just
 when there is too much, and its waiting batches grew into backlogs. It drained 140 s after the kill, and only
 67% of the sounds after the cold start were located within 2 s.
-We have not told these causes apart, nor tried more nodes.
+[parts.md](parts.md#what-only-a-live-run-showed) has the causes and their cures.
 
 ## Replay
 
@@ -93,4 +93,5 @@ the reports from a temporary file. The test that one process and many agree fail
 were not the cause: with `fastmath`, freshly compiled kernels round otherwise than cached ones. Dropping only
 `reassoc` and `arcp` did not cure it. Dropping it all did, at 12.8-13.3 µs a report against 12.7-13.0.
 
-The backfill stays in the replay's main process, and is most of its time on the park. It is what to spread next.
+The backfill stayed in the replay's main process, and was most of its time on the park. Its association is now cut
+into the calibrator's slices, which threads share.
