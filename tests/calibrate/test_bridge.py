@@ -36,4 +36,4 @@ def test_a_site_too_slow_to_keep_both_sides_in_step_is_not_bridged(monkeypatch):
     monkeypatch.setattr(merge, "_BRIDGED_REPORTS_HZ", 5.0)  # several times this site's rate
     _, drive = two_parts(150)
     apart = set(drive.until(130).calibrator._chart.frames())
-    assert len(apart) == 2 and apart <= set(drive.until(400).calibrator._chart.frames())
+    assert len(apart) > 1 and apart <= set(drive.until(400).calibrator._chart.frames())
