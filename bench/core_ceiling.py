@@ -92,7 +92,7 @@ def play(world, calibration, most_parts, step_s, num_sites):
         if now_s > world.header.start + WARM_S and len(reports):
             wait_s = now_s + times_s[0][0] - reports["received_s"][len(reports) // 2]
             steps.append((len(reports), *np.concatenate(times_s), wait_s))
-        now_s += max(step_s, times_s[0][0])
+        now_s += max(step_s, float(times_s[0][0]))
         if batches[0]:
             history.commit(batches[0])
             feed += [

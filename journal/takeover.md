@@ -40,11 +40,12 @@ The guess was that only a hot standby could meet the second. At Fernmoor's size 
 reading ten seconds of reports again takes about 0.1 s. It fails at 5,000 arrays, and hot costs a tenth of a core,
 so hot stays, at every size.
 
-## What is left
+## A large site
 
-A new leader reads the last half minute of events back from the archive, at 18 µs each, and reconciles its tracks
-with them. That part grows with the site: about 0.2 s for each 5,000 arrays. At the park's 20,000 the stall would
-be about 1.3 s by that slope; it was not measured. A standby that followed the feed as well would not need it.
+A new leader read the last half minute of events back from the archive, at 18 µs each, and reconciled its tracks
+with them. That part grew with the site: about 0.2 s for each 5,000 arrays. At the park's 20,000 the stall would
+be about 1.3 s by that slope; a standby now follows the feed as well, and does not need it
+([parts.md](parts.md#pauses)).
 
 ## The stall, part by part
 
