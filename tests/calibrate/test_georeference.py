@@ -120,3 +120,18 @@ def test_two_ties_that_are_further_apart_than_their_arrays_are_refused():
     along = (site.true[0] - site.true[1]) / abs(site.true[0] - site.true[1])
     assert site.fit(np.array([10 * along, 0]))
     assert site.fit(np.array([90 * along, 0])) is None
+
+
+def test_ties_in_one_part_of_a_hinged_map_do_not_vouch_for_the_other():
+    site, hinge_rad = Site(), 0.02
+    site.true[:8] = 3000 + 500 * np.exp(2j * np.pi * np.arange(8) / 8)
+    place = site.true.copy()
+    place[:8] += 1j * hinge_rad * (place[:8] - 3000)
+    site.frame_m[:, :2] = np.column_stack([place.real, place.imag])
+    lon, lat = site.plane(site.true.real, site.true.imag, inverse=True)
+    ties = [Tie(f"a{i}", lat[i], lon[i], 3.0) for i in range(8)]
+    bending_m2 = np.tile((500 * hinge_rad / 2) ** 2 * np.eye(2), (8, 1, 1))
+    fit = georeference(site.frame_m[:8], ties, 0.002, bending_m2)
+    assert site.misses(fit) < 0.05
+    among_m2 = fit.covariance_m2(site.frame_m[:8])
+    assert np.sqrt(np.linalg.eigvalsh(among_m2)).max() < 5

@@ -10,7 +10,7 @@ from bench.geometry_problem import align
 from soundfix.calibrate.solve import region
 from soundfix.calibrate.solve.steps import refine
 from soundfix.calibrate.solve.system import System
-from soundfix.calibrate.solve.uncertainty import assess, settle, summarise
+from soundfix.calibrate.solve.uncertainty import assess, bending_m2, settle, summarise
 from soundfix.model.location import SIGMAS_95
 from tests.calibrate.solve.scene import SPACING_M, clean_scene, noisy, square
 
@@ -33,6 +33,17 @@ def test_samples_agree_with_the_dense_inverse(layout, monkeypatch):
     exact, sampled = summarise(system, root * np.sqrt(len(root))), assess(fitted)
     assert np.median(sampled.position_sigma_m / exact.position_sigma_m) == pytest.approx(1, abs=0.1)
     assert np.median(bending_m(sampled) / bending_m(exact)) == pytest.approx(1, abs=0.3)
+
+
+def test_only_a_way_of_bending_that_outweighs_the_rest_is_widened():
+    rng = np.random.default_rng(0)
+    even_m, hinge_m = rng.normal(size=(50, 2, 24)), 20 * rng.normal(size=(50, 2, 1)) * rng.normal(size=24)
+    even, hinged = (
+        bending_m2(shifts_m, np.ones(50)).sum(axis=0).trace() / np.mean(shifts_m**2, axis=2).sum()
+        for shifts_m in (even_m, even_m + hinge_m)
+    )
+    assert even == pytest.approx(2)
+    assert hinged == pytest.approx(4, rel=0.02)
 
 
 def test_arrays_lie_within_their_ellipses_on_every_site():

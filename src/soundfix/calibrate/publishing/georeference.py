@@ -49,6 +49,10 @@ class Georeference:
     shift_variance_m2: float
     scale_variance: float
     heading_variance: float
+    reach_m: float = 0.0
+    """From the centre to the farthest tie."""
+    bent_variance: float = 0.0
+    """Of the heading beyond that reach. Bending turns neighbouring ties together, so it does not average."""
     rejected: tuple[tuple[int, str], ...] = ()
     """The index and the cause of each tie that was set aside."""
 
@@ -67,10 +71,12 @@ class Georeference:
         outward, sideways = arm_m[:, :2], arm_m[:, [1, 0]] * [-1, 1]
         even_m2 = self.shift_variance_m2 + (_TILT_SIGMA_RAD * arm_m[:, 2]) ** 2
         arc = 2 * self.heading_variance**2  # a wrong heading also falls short of the tangent
+        beyond = 1 - self.reach_m**2 / np.maximum(np.vecdot(outward, outward), self.reach_m**2 + 1e-12)
+        turn = self.heading_variance + self.bent_variance / MARGIN * beyond  # bending has its own margin
         covariance: Floats = MARGIN * (
             even_m2[:, None, None] * np.eye(2)
             + (self.scale_variance + arc) * outward[:, :, None] * outward[:, None, :]
-            + self.heading_variance * sideways[:, :, None] * sideways[:, None, :]
+            + turn[:, None, None] * sideways[:, :, None] * sideways[:, None, :]
         )
         return covariance
 
@@ -91,12 +97,13 @@ def georeference(
         return None
     origin = _origin(ties, origin_lat_lon)
     map_variance_m2 = np.trace(position_covariance_m2, axis1=1, axis2=2) / 2
+    map_sigma_m = np.sqrt(map_variance_m2)
     map_variance_m2 += (_TILT_SIGMA_RAD * (positions_m[:, 2] - np.median(positions_m[:, 2]))) ** 2
     sigma_m = np.array([tie.accuracy_m for tie in ties]) / _SIGMAS_68
     # When two ties disagree, one is as likely to be a blunder, whose error across their line is unseen.
     for doubt in _DOUBTS if len(ties) > 2 else _DOUBTS[:1]:
         weights = 1 / ((doubt * sigma_m) ** 2 + map_variance_m2)
-        fits = _Fits(origin, positions_m, _project(origin, ties), weights, scale_sigma)
+        fits = _Fits(origin, positions_m, _project(origin, ties), weights, scale_sigma, map_sigma_m)
         used = fits.majority()
         if overruling := fits.overrule_scale(0 if used is None else int(used.sum())):
             return overruling
@@ -114,6 +121,7 @@ class _Fits:
     fixes_m: _Points
     weights: Floats
     scale_sigma: float
+    map_sigma_m: Floats
 
     def fit(self, used: Mask) -> Georeference:
         weights = self.weights * used
@@ -201,11 +209,14 @@ class _Fits:
         if excess * fit.heading_variance > _MAX_HEADING_SIGMA_RAD**2:
             return None
         misses_m = self.misses_m(fit)
+        arm_m = np.linalg.norm((self.positions_m - fit.centre_m)[:, :2], axis=1) * used
         return replace(
             fit,
             shift_variance_m2=excess * fit.shift_variance_m2,
             scale_variance=excess * fit.scale_variance,
             heading_variance=excess * fit.heading_variance,
+            reach_m=float(arm_m.max()),
+            bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),
         )
 

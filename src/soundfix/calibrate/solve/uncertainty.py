@@ -26,6 +26,9 @@ _SLOPE_RIDGE_M = 30.0  # neighbours that spread less than this in some direction
 _TAIL_FACTOR = 1.4
 # Every fix of a site shares one draw of the bending, so its variance is widened until few sites fail.
 _BENDING_MARGIN = 2.0
+# A hinge is one way of bending that outweighs all the others. It rests on a few faint paths, whose errors
+# were measured to use up that margin, and one bad draw of it fails every fix. So it has this margin besides.
+_HINGE_MARGIN = 2.0
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
 # path is ever short, so its scatter is lopsided. That skew is read twice, since either reading alone misses
 # some sites. A row is the sharpest share of the sounds, a band of range in quantiles, and the sigmas for one
@@ -69,7 +72,6 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
     air_alone = system.stitch.sigmas_alone()[rows[2] - len(samples)]
     hidden = _HIDDEN_SHARE * _unevenness(fitted.air, heard_air)
     delay = _delay_sigma(fitted, system.outcome()[1])
-    bending_m2 = _BENDING_MARGIN * shared[:, :2] @ shared[:, :2].mT / samples.shape[1]
     return Uncertainty(
         position_sigma_m=np.sqrt(own[:, :2].mean(axis=1)),
         height_sigma_m=np.sqrt(own[:, 2]),
@@ -79,11 +81,22 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
         drift_sigma=np.sqrt(clocks[:, 1]),
         speed_sigma_mps=air_alone[:, 0],
         wind_sigma_mps=air_alone[:, 1:].max(axis=1),
-        bending_covariance_m2=bending_m2,
+        bending_covariance_m2=bending_m2(shared[:, :2], weights),
         scale_sigma=float(np.sqrt((swelling**2).mean())),
         hidden_bow_m2=(_HIDDEN_SLOPE_SIGMA**2 + hidden**2) * _bow_m2(positions_m, weights),
         hidden_scale_sigma=float(np.hypot(delay, hidden)),
     )
+
+
+def bending_m2(shifts_m: Floats, weights: Floats) -> Floats:
+    """Return the (poses, 2, 2) covariance of (poses, 2, samples) shifts, with its margins."""
+    count = shifts_m.shape[2]
+    flat_m = (np.sqrt(weights)[:, None, None] * shifts_m).reshape(-1, count)
+    powers, mixes = np.linalg.eigh(flat_m.T @ flat_m)
+    lead = max(powers[-1] - powers[:-1].sum(), 0.0)
+    hinge_m = shifts_m @ mixes[:, -1:] * np.sqrt(lead / powers[-1] if lead else 0.0)
+    total_m2 = shifts_m @ shifts_m.mT + (_HINGE_MARGIN - 1) * hinge_m @ hinge_m.mT
+    return np.asarray(_BENDING_MARGIN * total_m2 / count)
 
 
 def _delay_sigma(fitted: Problem, residuals: Table) -> float:
