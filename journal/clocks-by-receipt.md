@@ -53,3 +53,16 @@ as stepped only if 15% of it does that.
 
 If peak traffic resumes at once after a silent day, about one clock in ten locks on to the wrong shot of a volley, and is
 mended as a step. A recording with no `received` has no receipts, and waits for the linker.
+
+## Late reports moved the whole site's clock
+
+Every ten minutes a frame's clock is put back on the service's, by the median array's least delayed report. On the second generator's
+`quiet` seed 316 the shot after the silent day was never located: 18 arrays reported it, and all were read 48 s out. We first suspected
+the newly learned wander, but the rates were right to 1 ppm. The check had counted heartbeats as evidence, and in the silence its only
+reports were a few that the radio had held back. A backlog of the whole site did the same, as a test written to see then showed.
+
+| Way | Result |
+|---|---|
+| Never move the clock forward by more than crystals drift | Not built. After a true step of the service's clock, every report would be too old for ever. |
+| Count only detections | Cures the silence, and not the backlog. |
+| **That, and believe a lag over 0.5 s only when a check a minute later finds the same** | Cures both, since a backlog drains. A true step is followed a minute later than before. |

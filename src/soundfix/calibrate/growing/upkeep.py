@@ -15,6 +15,8 @@ _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothin
 # Crystals drift by 12 ms between checks. So many reports an array hold a prompt one, and more add nothing.
 _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
+# A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
+_DOUBTFUL_LAG_S, _SECOND_CHECK_S = 0.5, 60.0
 
 
 class Upkeep:
@@ -24,6 +26,8 @@ class Upkeep:
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._refined_s: dict[int, float] = {}
         self._clock_checked_s, self._clock_checked_id = -np.inf, 0
+        self._unread_id: dict[int, int] = {}
+        self._doubted_s: dict[int, float] = {}
 
     def frame_to_refine(self, now_s: float) -> int | None:
         """Return a frame that has enough new evidence, tidied for its solve. That renumbers the clocks."""
@@ -53,14 +57,26 @@ class Upkeep:
         """Put the frames' clocks back on the service's, if that is due. Return whether any was shifted."""
         chart, intake = self._chart, self._intake
         wanted = _CLOCK_CHECK_REPORTS * len(chart.arrays)
-        if now_s - self._clock_checked_s < _CLOCK_CHECK_S or intake.last_id - self._clock_checked_id < wanted:
+        wait_s = _SECOND_CHECK_S if self._doubted_s.keys() & chart.frames() else _CLOCK_CHECK_S
+        if now_s - self._clock_checked_s < wait_s or intake.last_id - self._clock_checked_id < wanted:
             return False
-        first_id = max(self._clock_checked_id, intake.last_id - _CLOCK_READ_REPORTS * len(chart.arrays))
         self._clock_checked_s, self._clock_checked_id, shifted = now_s, intake.last_id, False
         for frame in chart.frames():
-            shift_s = lag_s(intake.of(chart.frame_of_arrays() == frame, first_id), chart)
-            if abs(shift_s) > _CLOCK_TOLERANCE_S:
+            own = chart.frame_of_arrays() == frame
+            reports = intake.of(own, self._unread_id.get(frame, 0), _CLOCK_READ_REPORTS * int(own.sum()))
+            # Heartbeats have ids too, and the few reports that trickle in through a silence are late ones.
+            if len(reports) < _CLOCK_CHECK_REPORTS * own.sum():
+                continue
+            self._unread_id[frame], shift_s = intake.last_id, lag_s(reports, chart)
+            if self._is_believed(frame, shift_s) and abs(shift_s) > _CLOCK_TOLERANCE_S:
                 chart.shift_time(frame, shift_s)
                 self._evidence.transform(frame, Motion(), shift_s)
                 shifted = True
         return shifted
+
+    def _is_believed(self, frame: int, shift_s: float) -> bool:
+        before_s = self._doubted_s.pop(frame, np.inf)
+        if shift_s < _DOUBTFUL_LAG_S or abs(shift_s - before_s) < _CLOCK_TOLERANCE_S:
+            return True
+        self._doubted_s[frame] = shift_s
+        return False
