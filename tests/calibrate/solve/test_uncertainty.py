@@ -43,7 +43,7 @@ def test_only_a_way_of_bending_that_outweighs_the_rest_is_widened():
         for shifts_m in (even_m, even_m + hinge_m)
     )
     assert even == pytest.approx(2)
-    assert hinged == pytest.approx(4, rel=0.02)
+    assert hinged == pytest.approx(4.8, rel=0.02)
 
 
 def test_arrays_lie_within_their_ellipses_on_every_site():

@@ -29,6 +29,7 @@ _BENDING_MARGIN = 2.0
 # A hinge is one way of bending that outweighs all the others. It rests on a few faint paths, whose errors
 # were measured to use up that margin, and one bad draw of it fails every fix. So it has this margin besides.
 _HINGE_MARGIN = 2.0
+_ACROSS_SHARE = 0.2  # of its variance, in any direction: a front also makes the parts swell and slide
 # Delay that grows in proportion to range looks exactly like a larger site. Its mean cannot be seen, but no
 # path is ever short, so its scatter is lopsided. That skew is read twice, since either reading alone misses
 # some sites. A row is the sharpest share of the sounds, a band of range in quantiles, and the sigmas for one
@@ -96,6 +97,7 @@ def bending_m2(shifts_m: Floats, weights: Floats) -> Floats:
     lead = max(powers[-1] - powers[:-1].sum(), 0.0)
     hinge_m = shifts_m @ mixes[:, -1:] * np.sqrt(lead / powers[-1] if lead else 0.0)
     total_m2 = shifts_m @ shifts_m.mT + (_HINGE_MARGIN - 1) * hinge_m @ hinge_m.mT
+    total_m2 += _ACROSS_SHARE * (hinge_m.mT @ hinge_m) * np.eye(2)
     return np.asarray(_BENDING_MARGIN * total_m2 / count)
 
 
