@@ -34,7 +34,7 @@ to about 0.8°. The ellipses mostly say so: the stated sigma is 8 to 25 m. Ties 
 copy of each sound in the strip, and the hinge stiffens as sounds build up, which two frames never do.
 
 On seeds 101 to 105, nine worlds of ten joined. On one (the second generator's 102) the sigma fell to 6 m while the error stayed at 16 m, and 5.5%
-of final ellipses missed. So the hinge has a bias that more sounds do not remove. We did not find its cause, and added no margin on one world's word.
+of final ellipses missed. More worlds showed that it was no accident: see [a-margin-for-a-hinge.md](a-margin-for-a-hinge.md).
 
 A bridge of 47 matches put one array 56 m out, so a longer guest now needs more: 22 matches a kilometre of lever. That is fitted to
 nine worlds, and one solve has since reached 55 m. The sigmas of the piers' headings (1.2 to 2.0°) did not tell good bridges from bad.
