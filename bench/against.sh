@@ -4,6 +4,7 @@
 #
 #   bash NEW_CHECKOUT/bench/against.sh SEED
 #
+# A checkout with no requirements.lock needs the new one's.
 # Side by side, it plays Fernmoor live on even and on uneven traffic, each with a kill, and replays the latter.
 set -eu
 seed=$1 scratch=$(mktemp -d)

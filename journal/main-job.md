@@ -47,6 +47,24 @@ So the answers are better, and no gain in speed can be quoted: the limit was set
 That is the finding. We had tuned on even traffic, where a cold start takes 75-140 s. With some districts several
 times quieter than others it misses its target of 300 s, and the replay runs at about 2 times real time.
 
+The comparison was made again with 9a0f073, after the work in `uneven-traffic.md` and `deciding-sooner.md`, live and with room for every run
+to finish (`bench/against.sh`; the table is in `docs/results.md`). On even traffic the p99 went from 151 to 102 ms by medians. On uneven traffic
+the baseline never calibrated in 420 s, and 9a0f073 took 256 to 302 s. Replay was 2.3 times as fast. The median acknowledgement got 3 ms worse,
+and we did not find out why.
+
+## Peers must be tuned as hard as we are
+
+Our first PyOcto ran at 120 to 180 reports a second, which made us 300 times as fast. Searching one level of ground in each tile, on a less busy
+machine, it ran at 690 to 840 with better recall (`bench/peers/run_pyocto.py`), and the ratio fell to about 120.
+
+| Change from the first settings, `fernmoor` seed 1 | Reports a second | Recall | Ghosts |
+|---|---|---|---|
+| none | 407 | 76% | 20% |
+| time slices of 3 s | 256 | 78% | 23% |
+| nodes of 80 m | 421 | 45% | 9% |
+| a pick fraction of 0.25 | 635 | 71% | 55% |
+| **one level of ground** | 756 | 75% | 18% |
+
 ## Wrong guesses
 
 - That the wait would be the hard part. The first version met its p99. What took the work was the map: frames that
