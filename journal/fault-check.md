@@ -63,9 +63,12 @@ still fails. Both changes leave the check as strict as it was.
 |---|---|---|
 | The first node to be ready took both seats, and kept them. | Every start. | Fixed: the leader hands the calibrator's seat on. |
 | A frame tied from few ties was wrong and overconfident. | With the calibrator killed every 30 to 60 s: for 50 s, up to 131 of 203 arrays over 50 m out, and 54% outside their ellipses. | Tying has changed since. That run was not repeated. |
-| An uneven site calibrates slowly. | Seed 1: 88% of arrays after 480 s, live and in replay. Seed 4: 90% after 1,156 s. | Open. Events in the quiet parts are late until then. |
+| An uneven site calibrates slowly. | Seed 1: 88% of arrays after 480 s, live and in replay. Seed 4: 90% after 1,156 s. | Better: seed 4 took 628 s on cedc7fd, the 480 s of backlog included. |
 | Sounds from a long outage wait for the backfill. | 40 to 105 s for the oldest third; under 15 s for most others. | Open. They are marked delayed. |
-| Stalls pass 1 s at the unluckiest client. | 1.05, 1.09 and 1.12 s, in 25 faults on three 2-core machines; 1.43 s in a short second run. | Open. The median client's worst is 0.82 s. |
+| Stalls pass 1 s at the unluckiest client. | 1.05, 1.09 and 1.12 s, in 25 faults on three 2-core machines; 1.43 s in a short second run. | Mended: see the next row. |
+| The largest part of a stall was the resume. | The timeline of a pause: 0.61 s of silence, then 0.20 to 0.35 s for a node to answer 70 clients at once. On a starved machine the clients gave up and came again: 1.85 s. | A node had accepted one connection for each turn of its loop. It now answers in about 0.06 s, and the longest stall is 0.76 s. |
+| Two silent machines of five pass 1 s. | 1.29 s: a client waited 0.6 s on each, as the second was next on its list. | Open. The promise is for one machine. |
+| At five times the peak, sounds are split in two. | 387 and 354 of about 1,200, in two runs; about a dozen in the other 23,000. The two events are within 10 m and 0.03 s in the cases read, and share no array. | Open. The cause was not found. |
 
 ## What went wrong in the check
 
@@ -88,5 +91,7 @@ still fails. Both changes leave the check as strict as it was.
 - **Planned times.** Partitions and power losses were noted at the times for which they were planned, but each power loss
   put the later faults back by 0.5 s. The minority rule allows 3 s, so a long plan would have failed it falsely. Each
   fault is now noted as it is caused.
+- **Ties that were never taken.** One slow server was still compiling when the recorder began, and the recorder would have
+  gone on without its ties. That run was begun again before its first fault. The recorder now stops.
 - **Times across machines.** The recorder notes a fault up to about 1 s from when a server acts, so restart times on
   separate machines are that uncertain.

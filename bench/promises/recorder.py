@@ -92,7 +92,8 @@ def _cast(site: Site, folder: Path, num_clients: int) -> list[Follower]:
 async def _record(site: Site, folder: Path, run: Run, first: Follower, last_cursor: Synchronized) -> None:
     async with open_session() as session, asyncio.TaskGroup() as tasks:
         asker, reader = Asker(site, session, folder), Reader(site, session, folder)
-        await reader.call(site.names[0], "PUT /v1/ties", (folder / "world/ties.csv").read_bytes())
+        if not await reader.call(site.names[0], "PUT /v1/ties", (folder / "world/ties.csv").read_bytes()):
+            raise RuntimeError(f"{site.names[0]} did not take the ties: is the site running?")
         asking = tasks.create_task(asker.run())
         following = tasks.create_task(Following(first, site, asker.hear).run(last_cursor, folder))
         with contextlib.suppress(TimeoutError):  # the check names what was never acknowledged
