@@ -20,9 +20,13 @@ option at 60,000 to 75,000 reports a second.
 | Workers on other machines | not built; at best 16 | | A seat and a standby for each part, a link for proposals, and epochs kept in step with the arbiter's |
 
 The kernels already ran without Python's lock, so threads needed no new message, seat or fault. The price is
-that **more machines do not add to the locating**: every node runs all the parts, as a hot standby. Workers
-elsewhere would have freed about half a core on the leader. They would not have raised the site's ceiling much,
-since every node applies every record, and its event loop fills at about the same load (`docs/sizing.md`).
+that **more machines do not add to the locating**: every node runs all the parts, as a hot standby.
+
+**Wrong guess: that workers elsewhere would gain little.** We expected the nodes' event loops to fill at about the
+same load as the core. On separate machines eight nodes acknowledged 35,000 reports a second, while the leader's core
+fell behind at 26,000, though alone on four cores it carries 41,000. It shares its machine with the node, etcd and
+the backfill, and got 1.4 cores. So the site's ceiling is still under twice the park's load, and **three times was
+not reached**. Moving the parts to other machines is the next step, and the rules below would serve it unchanged.
 
 **Wrong guess: that threads would help at the park's own load.** In steps of 10 ms, 170 reports each, they cost
 more than they gave. Waking a thread and passing the lock took about a millisecond a step.
@@ -69,7 +73,9 @@ anything to inherit. Handing a new part what its neighbour has learned was not t
 
 Load is counted in reports, so that a replay does not depend on the machine. With nine tenths of the sounds in a
 twentieth of the park there were *fewer* reports, as the arrays were deaf much of the time, but each cost three to
-five times as much. So a busy array's reports now weigh more.
+five times as much. So a busy array's reports now weigh more. **It is not enough.** The crowd is 10 km across, so four
+parts with their margins double its cost (97 to 197 µs a report), and for the first 20 s one part has all of it. On four
+cores the wait reached 19 s, against 25 s with one locator.
 
 ## Pauses
 
