@@ -84,7 +84,7 @@ cores the wait reached 19 s, against 25 s with one locator.
 | First step as leader | 660 ms | Reading 30 s of events back, and checking 9,000 tracks against them | A standby follows the feed from its archive; tracks are checked 1,000 a step | about 100 ms |
 | An ordinary epoch | about 90 ms | Laying it out | Another thread does that | about 25 ms |
 | An epoch that moves every array | 190 ms | Copying and re-reading 300,000 reports | Rows are copied as bytes, and the parts share the reading | about 110 ms; 0.3 to 0.45 s on a busy node |
-| Every three minutes, live | 1 s | Most likely a full garbage collection: it took 0.13 s for 22,000 cached events, and a leader holds up to 100,000 | None while leading. Four minutes of a leader's work left no cycle to collect | |
+| Every three minutes, live | 1 s | Most likely a full garbage collection: it took 0.13 s for 22,000 cached events, and a leader holds up to 100,000 | None while leading. Four minutes of a leader's work left no cycle to collect | The longest gap in 12 minutes was 0.68 s, against 1.12 s |
 | The first refit on a new machine | 2.5 s | The warm-up stopped short of one kernel | It is reached, and a test checks | |
 
 ## What only a live run showed
