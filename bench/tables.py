@@ -24,7 +24,7 @@ from soundfix.simulator.truth import load_world
 
 SCORED = {row.figure: row for row in ROWS}
 RIGHT_ANSWERS = ("misses.all", "misses.first", "ghosts.ever", "twins.ever", "recall.three", "order.breaches")
-LIVE_S, FIRST_FAULT_S = 600, 300
+LIVE_S, FIRST_FAULT_S = 420, 210
 # The cost of a calibrated site is that of a whole recording less that of its beginning.
 WARM_UP_S, CALIBRATED_S, PARK_CALIBRATED_S = 600, 600, 180
 
