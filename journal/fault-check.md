@@ -66,7 +66,9 @@ still fails. Both changes leave the check as strict as it was.
 | An uneven site calibrates slowly. | Seed 1: 88% of arrays after 480 s, live and in replay. Seed 4: 90% after 1,156 s. | Better: seed 4 took 628 s on cedc7fd, the 480 s of backlog included. |
 | Sounds from a long outage wait for the backfill. | 40 to 105 s for the oldest third; under 15 s for most others. | Open. They are marked delayed. |
 | Stalls pass 1 s at the unluckiest client. | 1.05, 1.09 and 1.12 s, in 25 faults on three 2-core machines; 1.43 s in a short second run. | Mended: see the next row. |
-| The largest part of a stall was the resume. | The timeline of a pause: 0.61 s of silence, then 0.20 to 0.35 s for a node to answer 70 clients at once. On a starved machine the clients gave up and came again: 1.85 s. | A node had accepted one connection for each turn of its loop. It now answers in about 0.06 s, and the longest stall is 0.76 s. |
+| The largest part of a stall was the resume. | The timeline of a pause: 0.61 s of silence, then 0.20 to 0.35 s for a node to answer 70 clients at once. On a starved machine the clients gave up and came again: 1.85 s. | A node had accepted one connection for each turn of its loop. The longest stall in six runs on separate machines is now 0.91 s. |
+| On an uneven site and slow machines, 99% within 2 s of the sound is a toss-up. | 97.67 to 99.35% with no fault, in six runs. The radios allowed 99.1 to 99.8% where noted, and the worst run was still calibrating. | Open. |
+| The waits miss their targets on 2-core virtual machines. | Acknowledgement p99 of 46 to 184 ms, against 19 ms on one larger machine with 24 clients. The busiest server is 57 to 72% busy, of which its own processes take at most 44. | Open. How much the tunnels cause was not measured. |
 | Two silent machines of five pass 1 s. | 1.29 s: a client waited 0.6 s on each, as the second was next on its list. | Open. The promise is for one machine. |
 | At five times the peak, sounds are split in two. | 387 and 354 of about 1,200, in two runs; about a dozen in the other 23,000. The two events are within 10 m and 0.03 s in the cases read, and share no array. | Open. The cause was not found. |
 
