@@ -32,11 +32,10 @@ async def watch(
                 states.clear()
                 click.echo(f"FEED LOST, still trying: {plain(news.cause)}", err=True)
             elif isinstance(news, RegionState):
-                if news.arrays and states.get(news.region) != news.state:
-                    click.echo(
-                        f"region {news.region} is {news.state}, {news.reachable:.0%} reachable", err=True
-                    )
-                states[news.region] = news.state
+                state = news.state + (f" ({plain(news.reason)})" if news.reason else "")
+                if news.arrays and states.get(news.region) != state:
+                    click.echo(f"region {news.region} is {state}, {news.reachable:.0%} reachable", err=True)
+                states[news.region] = state
             else:
                 click.echo(msgspec.json.encode(news) if as_json else plain(_describe(news)))
                 printed += 1

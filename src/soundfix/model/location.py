@@ -1,6 +1,7 @@
 """What the feed carries: revisions of events, and the states of regions."""
 
 import math
+from enum import StrEnum
 from typing import Literal
 
 import msgspec
@@ -64,11 +65,24 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     cursor: str
 
 
+class RegionReason(StrEnum):
+    """Why a region is not healthy."""
+
+    UNPLACED = "unplaced"
+    """Its arrays have no place yet."""
+    UNREACHABLE = "unreachable"
+    """Most of its arrays cannot deliver."""
+    DEAFENED = "deafened"
+    """Most of its arrays are swamped by false reports, as in heavy rain."""
+
+
 class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     """One region's state. Before the first calibration there is a single region, with no frame."""
 
     region: str
     state: Literal["calibrating", "healthy", "degraded"]
+    reason: str | None = None
+    """Why it is not healthy: a word of `RegionReason`, or one that a later release has added."""
     reachable: float
     """The share of its arrays that can deliver."""
     arrays: int

@@ -4,7 +4,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Mask
 from soundfix.model.calibration import Frame
-from soundfix.model.location import RegionState
+from soundfix.model.location import RegionReason, RegionState
 from soundfix.site.epoch import Epoch, geolocate
 
 UNPLACED = "unplaced"
@@ -38,10 +38,15 @@ class Regions:
         """Return every region's state. A region is degraded while most of its arrays are unreachable."""
         epoch = self._epoch
         counts = np.bincount(self._rows, reachable[epoch.placed], len(self._sizes))
+        reasons: list[str | None] = [
+            RegionReason.UNREACHABLE.value if 2 * count < size else None
+            for count, size in zip(counts, self._sizes, strict=True)
+        ]
         states = [
             RegionState(
                 region=epoch.region_names[row],
-                state="degraded" if 2 * counts[row] < self._sizes[row] else "healthy",
+                state="degraded" if reasons[row] else "healthy",
+                reason=reasons[row],
                 reachable=round(float(counts[row] / self._sizes[row]), 2),
                 arrays=int(self._sizes[row]),
                 published=now_s,
@@ -58,6 +63,7 @@ class Regions:
                 RegionState(
                     region=UNPLACED,
                     state="calibrating",
+                    reason=RegionReason.UNPLACED.value,
                     reachable=share,
                     arrays=num_unplaced,
                     published=now_s,
@@ -69,7 +75,8 @@ class Regions:
 def is_news(states: list[RegionState], published: list[RegionState]) -> bool:
     """Whether the states differ enough from those last published."""
     return len(states) != len(published) or any(
-        (new.region, new.state, new.frame, new.bbox_m) != (old.region, old.state, old.frame, old.bbox_m)
+        (new.region, new.state, new.reason) != (old.region, old.state, old.reason)
+        or (new.frame, new.bbox_m) != (old.frame, old.bbox_m)
         or abs(new.reachable - old.reachable) >= _NEWS_SHARE
         or abs(new.arrays - old.arrays) > _NEWS_SHARE * old.arrays
         for new, old in zip(states, published, strict=True)

@@ -17,6 +17,7 @@ from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
 from soundfix.site.chair import Chair
 from soundfix.site.epoch import Epoch
@@ -252,11 +253,11 @@ class Site:
             del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
         states = self._regions.states(reachable, now_s)
-        degraded = {state.region for state in states if state.state == "degraded"}
+        cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
         if self._leader:
             self._parts.rebalance(self._heard_s)
         self._parts.set_reachable(
-            reachable, np.array([name in degraded for name in self._epoch.region_names], bool)
+            reachable, np.array([name in cut_off for name in self._epoch.region_names], bool)
         )
         if self._leader and self._chair:
             spoken_s, unreachable = self._chair.do_chores(self._progress(), now_s), np.flatnonzero(~reachable)
