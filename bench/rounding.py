@@ -20,7 +20,8 @@ from msgspec.structs import replace
 
 from bench.scenarios import GENERATORS, SOUNDFIX, call
 from soundfix.formats.frames import decode_frame, encode_frames
-from soundfix.model.report import HEARTBEAT, Report, parse_reports
+from soundfix.model.kinds import HEARTBEAT
+from soundfix.model.report import Report, parse_reports
 
 FIGURES = ("final.median_m", "final.p95_m", "final.semi_major_m", "misses.all", "recall.three", "ghosts.left")
 THERMOMETER_EVERY_S = 600.0

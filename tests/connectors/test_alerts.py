@@ -1,9 +1,11 @@
 """Alerts from a real node, and from `soundfix test-alert`, to stand-ins for the three tools."""
 
+import asyncio
 import base64
 import ssl
 import time
 from datetime import datetime
+from email.utils import formatdate
 
 import pytest
 from click.testing import CliRunner
@@ -12,8 +14,11 @@ from soundfix.cli.main import main
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import load_settings
 from soundfix.connectors import cot, outbox
+from soundfix.connectors.alert import Alert, Undelivered
+from soundfix.connectors.assembly import open_tool
+from soundfix.site.incidents import summarise
 from tests.connectors.tools import KEY, EarthRanger, Receiver, Tak, loopback_identity
-from tests.web.scripted import Node, degrees, wait_for
+from tests.web.scripted import Author, Node, degrees, wait_for
 
 
 class Site:
@@ -138,6 +143,56 @@ def test_a_tool_gets_what_it_missed_but_nothing_from_before_it_was_set_up(site, 
         wait_for(lambda: site.counts() == (1, 1, 1, 2))
     assert site.first.news == site.second.news == [("incident.opened", shot.incident)]
     assert "503" in caplog.text and "hush" not in caplog.text
+
+
+def test_five_like_shots_all_stay_on_a_tak_map(site):
+    with site.node() as node:
+        until_placed(node)
+        node.publish(*(node.line(300 * n, 100) for n in range(5)))
+        wait_for(lambda: count(node, "tak", "opened") == 5)
+    callsigns = {event.find("detail/contact").get("callsign") for event in site.tak.items.values()}
+    assert len(site.tak.items) == len(callsigns) == 10
+
+
+@pytest.mark.parametrize(("clock_ahead_s", "lasts_s"), [(0, 3), (120, 300)])
+def test_a_retracted_marker_is_not_replayed_to_a_ranger_who_connects_later(site, clock_ahead_s, lasts_s):
+    site.tak.clock_ahead_s = clock_ahead_s
+    with site.node() as node:
+        until_placed(node)
+        (ghost,) = node.publish(node.line())
+        wait_for(lambda: count(node, "tak", "opened"))
+        node.publish(node.line(revises=ghost, status="retracted"))
+        wait_for(lambda: count(node, "tak", "retracted"))
+    assert len(site.tak.replayed) == 2
+    for stale_s, callsign in site.tak.replayed.values():
+        assert stale_s <= time.time() + lasts_s and callsign.startswith("RETRACTED")
+
+
+@pytest.mark.parametrize(
+    ("header", "wait_s"),
+    [("90", 90), (lambda: formatdate(time.time() + 90, usegmt=True), 90), ("soon", 0), ("9" * 400, 0)],
+)
+def test_retry_after_is_honoured_as_seconds_or_as_a_date(site, header, wait_s):
+    async def send():
+        tool = open_tool(load_settings(site.folder / "soundfix.toml").alerts[0])
+        try:
+            await tool.send(Alert("opened", summarise([Author().line()]), 1))
+        finally:
+            await tool.aclose()
+
+    site.first.status, site.first.retry_after = 429, header() if callable(header) else header
+    with pytest.raises(Undelivered) as refusal:
+        asyncio.run(send())
+    assert wait_s - 30 < refusal.value.wait_s <= wait_s
+
+
+def test_the_kinds_of_a_tool_match_however_they_are_spelt(site):
+    site.edit('name = "first",', 'name = "first", kinds = ["Gunshot", "ELEPHANT"],')
+    with site.node() as node:
+        until_placed(node)
+        lines = node.publish(node.line(kind="chainsaw"), node.line(), node.line(kind="Elephant"))
+        wait_for(lambda: len(site.first.by_id) == 2)
+    assert {name for _, name in site.first.news} == {line.incident for line in lines[1:]}
 
 
 def test_an_alert_delayed_ten_minutes_has_not_expired(site):

@@ -84,6 +84,26 @@ def test_other_messages_are_ignored_and_bad_ones_are_named(node):
     assert stored(node) == []
 
 
+def test_a_things_stack_uplink_needs_only_one_of_its_devices_ids(node):
+    message = json.loads(things_stack(frame(1)))
+    assert (
+        post(node, json.dumps(message | {"end_device_ids": {"dev_eui": EUI}}), "things-stack").status == 200
+    )
+    assert "dev_eui" in post(node, json.dumps(message | {"end_device_ids": {}}), "things-stack").json["error"]
+    assert [each["array"] for each in stored(node)] == [EUI.lower()]
+
+
+def test_a_label_is_stored_as_the_kind_that_it_means(node):
+    labels = ["Gunshot", "Gunshot, gunfire", "gun_shot", "Chain saw", "not_gunshot", "Éléphant", "HEARTBEAT"]
+    reports = [
+        {"array": "a", "boot": 1, "seq": seq, "time": time.time() + seq, "reliability": 0, "kind": label}
+        for seq, label in enumerate(labels)
+    ]
+    node.ask("POST", "/v1/reports", "\n".join(map(json.dumps, reports)), token="device")
+    kinds = ["gunshot"] * 3 + ["chainsaw", "not_gunshot", "Éléphant", "heartbeat"]
+    assert [each["kind"] for each in stored(node)] == kinds
+
+
 def test_a_payload_that_the_server_has_not_decrypted_is_refused(node):
     things = json.loads(things_stack(frame(1)))
     things["uplink_message"]["app_s_key"] = {"kek_label": "forest", "encrypted_key": "AAEC"}
@@ -167,6 +187,21 @@ def test_a_node_finds_its_broker_again_and_gets_what_was_kept_for_it(broker, tmp
     broker.publish(chirpstack(frame(1)), qos=1)
     with Node(tmp_path, brokers=brokers) as node:
         wait_for(lambda: len(stored(node)) == 1)
+
+
+@pytest.mark.parametrize("earlier", [None, "application/#"])
+def test_a_narrowed_topic_stores_nothing_from_another_application(broker, tmp_path, earlier):
+    with Node(tmp_path, brokers=[replace(broker.settings("chirpstack"), topic=earlier)]) as node:
+        until_connected(node)
+    other = TOPIC.replace("7f3c", "cattle")
+    broker.publish(chirpstack(frame(1)), other, qos=1)
+    narrowed = replace(broker.settings("chirpstack"), topic="application/7f3c/device/+/event/up")
+    with Node(tmp_path, brokers=[narrowed]) as node:
+        until_connected(node)
+        broker.publish(chirpstack(frame(2)), other, qos=1)
+        broker.publish(chirpstack(frame(3)), qos=1)
+        wait_for(lambda: 3 in [each["seq"] for each in stored(node)] and metric(node, "held_reports") == 0)
+        assert [each["seq"] for each in stored(node)] == [3]
 
 
 def test_uplinks_that_a_stopped_node_had_not_stored_come_again_from_the_broker(broker, tmp_path, monkeypatch):

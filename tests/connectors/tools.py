@@ -7,6 +7,7 @@ import re
 import socketserver
 import threading
 import time
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from xml.etree import ElementTree
 
@@ -38,6 +39,7 @@ class HttpServer(Server):
 
     def __init__(self):
         self.answering, self.status, self.num_requests = threading.Event(), None, 0
+        self.retry_after = None
         self.answering.set()
         owner = self
 
@@ -51,6 +53,8 @@ class HttpServer(Server):
                     return
                 self.send_response(status)
                 self.send_header("Location", "/elsewhere")
+                if owner.retry_after:
+                    self.send_header("Retry-After", owner.retry_after)
                 self.end_headers()
                 self.wfile.write(json.dumps({"data": data, "status": {"code": status}}).encode())
 
@@ -124,23 +128,44 @@ class EarthRanger(HttpServer):
 
 
 class Tak(Server):
-    """A TAK server's stream, and the map that ATAK's importers would draw from it."""
+    """A TAK server's stream, and the map that ATAK's importers would draw from it.
+
+    As OpenTAKServer 1.7 does, it takes a connection's first contact for the sender, whose callsign must be
+    unique and who leaves the map with the connection. As taky 0.10 does, it keeps `replayed` for whoever
+    connects later: the last event of each uid that was not stale on arrival, deleted or not.
+    """
 
     def __init__(self, tls=None):
-        self.items = items = {}
+        self.items, self.replayed, self._senders, self.clock_ahead_s = {}, {}, {}, 0.0
+        owner = self
 
         class Handler(socketserver.StreamRequestHandler):
             def handle(self):
                 self.wfile.write(b'<event type="t-x-takp-v"/>')
-                for event in ElementTree.fromstring(b"<all>" + self.rfile.read() + b"</all>"):
-                    assert {"version", "uid", "type", "time", "start", "stale", "how"} <= set(event.attrib)
-                    assert set(event.find("point").attrib) == {"lat", "lon", "hae", "ce", "le"}
-                    if event.get("type") != "t-x-d-d":
-                        items[event.get("uid")] = event
-                    elif event.find("detail/__forcedelete") is not None:
-                        items.pop(event.find("detail/link").get("uid"), None)
+                parser, sender = ElementTree.XMLPullParser(), None
+                parser.feed(b"<all>")
+                while piece := self.rfile.read1():
+                    parser.feed(piece)
+                    for event in (event for _, event in parser.read_events() if event.tag == "event"):
+                        if sender is None and (contact := event.find("detail/contact")) is not None:
+                            sender = event.get("uid")
+                            assert owner._senders.setdefault(contact.get("callsign"), sender) == sender
+                        self.wfile.write(owner._take(event))
+                owner.items.pop(sender, None)
 
         server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         super().__init__(server)
+
+    def _take(self, event):
+        assert {"version", "uid", "type", "time", "start", "stale", "how"} <= set(event.attrib)
+        assert set(event.find("point").attrib) == {"lat", "lon", "hae", "ce", "le"}
+        if not event.get("type").startswith("t-"):
+            self.items[event.get("uid")] = event
+            stale_s = datetime.fromisoformat(event.get("stale")).timestamp()
+            if stale_s > time.time() + self.clock_ahead_s:
+                self.replayed[event.get("uid")] = stale_s, event.find("detail/contact").get("callsign")
+        elif event.get("type") == "t-x-d-d" and event.find("detail/__forcedelete") is not None:
+            self.items.pop(event.find("detail/link").get("uid"), None)
+        return b'<event type="t-x-c-t-r"/>' if event.get("type") == "t-x-c-t" else b""

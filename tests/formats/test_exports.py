@@ -6,7 +6,7 @@ import math
 import gpxpy
 import pytest
 from pyproj import Proj
-from shapely import Point, from_geojson
+from shapely import Point, bounds, from_geojson, get_parts
 
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, flatten
 from soundfix.site.incidents import summarise
@@ -24,17 +24,20 @@ def event(**fields):
     return flatten(Author().line(time=1799150000.25, **fields), EVENT_COLUMNS)
 
 
-@pytest.mark.parametrize(("lat", "lon"), [(54.3, -2.4), (-17.0, 179.99999)])
+@pytest.mark.parametrize(("lat", "lon"), [(54.3, -2.4), (-17.0, 179.99999), (-17.0, -179.9999)])
 def test_geojson_has_the_point_and_a_polygon_that_holds_the_ellipse(lat, lon):
     point, ellipse = from_geojson(write("geojson", [event(lat=lat, lon=lon)])).geoms
     assert (point.x, point.y) == (lon, lat)
-    assert ellipse.is_valid and ellipse.exterior.is_ccw
+    pieces = get_parts(ellipse)
+    assert ellipse.is_valid and all(piece.exterior.is_ccw for piece in pieces)
+    assert len(pieces) == (2 if abs(lon) > 179 else 1)
+    assert all(-180 <= west < east <= min(west + 0.001, 180) for west, _, east, _ in bounds(pieces))
     local = Proj(proj="aeqd", lat_0=lat, lon_0=lon, datum="WGS84")
 
     def holds(range_m, azimuth_deg):
         east, north = (range_m * part(math.radians(azimuth_deg)) for part in (math.sin, math.cos))
         far_lon, far_lat = local(east, north, inverse=True)
-        return ellipse.contains(Point(lon + (far_lon - lon + 180) % 360 - 180, far_lat))
+        return ellipse.contains(Point(far_lon, far_lat))
 
     assert [holds(20, 30), holds(20.3, 30), holds(10, 120), holds(10.3, 120)] == [True, False, True, False]
 

@@ -9,6 +9,7 @@ from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
 
 HEADER = "array,lat,lon,accuracy_m\n"
+NOTED = "array,lat,lon,accuracy_m,note\n"
 PLAIN = HEADER + "a0417,54.31204,-2.47133,8\nmaß 7,54.3,-2.45,12.5\n"
 TIES = [Tie("a0417", 54.31204, -2.47133, 8), Tie("maß 7", 54.3, -2.45, 12.5)]
 AS_SAVED = {
@@ -21,6 +22,14 @@ AS_SAVED = {
     "units as a phone shows them": PLAIN.replace("04,", "04°,").replace(",8", ",±8 m").encode(),
     "blank rows": ("\n" + PLAIN.replace("\n", "\n,,,\n \n")).encode(),
     "a title": ("Ties, north ridge\nsep=,\n" + PLAIN).encode(),
+    "a comma in a heading": (
+        'array,"Site, as marked",lat,lon,accuracy_m,altitude\n'
+        "a0417,ridge,54.31204,-2.47133,8,212\nmaß 7,ford,54.3,-2.45,12.5,148"
+    ).encode(),
+    "cells of two lines": (
+        'array,lat,lon,"Accuracy\n(m)",note\n'
+        'a0417,54.31204,-2.47133,8,"oak,\n12 m up, by the ford"\nmaß 7,54.3,-2.45,12.5,6" nail'
+    ).encode(),
     "other headings and order": (
         'Note, Longitude,"Latitude",ARRAY,Accuracy (m)\n"oak, tall",-2.47133,"54,31204",a0417,8\n'
         ",-2.45,54.3,maß 7,12.5"
@@ -51,6 +60,12 @@ def test_a_tie_that_is_merely_far_off_is_left_to_the_calibration():
         ("array,lat,lat,lon,accuracy_m", "twice"),
         (HEADER + "a,151.2,-33.8,8", "line 2: .*swapped"),
         (PLAIN + "\nb,-2.46,54.31,8", "line 5: .*swapped"),
+        (HEADER + "a,-2.46,54.31,8\nb,54.3,-2.45,8", "either a on line 2 or b on line 3"),
+        (HEADER + "a,-2.46,54.31,8\nb,54.3,-2.45,8\nc,54.3,-2.44,8", "^line 2: .*swapped"),
+        (NOTED + 'a,54,-2,8,oak\nb,54,-2,8,"\nc,54,-2,8,ash\n', 'line 3: .*stray "'),
+        (NOTED + 'a,54,-2,8,oak\nb,54,-2,8,"\nc,54,-2,8,"\nd,54,-2,8,elm', 'line 3: .*stray "'),
+        ("array,lat,lon,accuracy_m,time\na,54,-2,8,46392.4375", "line 2: .*looks like a date"),
+        ("array,lat,lon,accuracy_m,time\na,54,-2,8,20270105", "line 2: .*looks like a date"),
         (HEADER + "a,54,31,-2,47,8", "line 2: more cells"),
         (HEADER + "a,54°18'N,-2,8", "line 2: `lat`.*not a decimal number"),
         (HEADER + "a,nan,-2,8", "not a decimal number"),

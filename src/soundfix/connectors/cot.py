@@ -1,7 +1,8 @@
 """Alerts as Cursor on Target, for a TAK server: a marker and an ellipse, each with a uid of the incident's.
 
 Nothing acknowledges a CoT event, and a dead connection swallows writes for minutes. So each alert opens
-its own, whose handshake shows that the server is there now.
+its own, whose handshake shows that the server is there now, and ends with a ping, whose answer shows that
+the server has read the alert.
 """
 
 import asyncio
@@ -17,10 +18,19 @@ from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
+_PING, _PONG = "t-x-c-t", "t-x-c-t-r"
+_SENDER = "soundfix"
 _UNKNOWN = "9999999"
+# A withdrawn incident has no place, and OpenTAKServer ignores an update at 0° N, 0° E.
+_NOWHERE = (-90.0, 0.0)
+# taky replays what it has to whoever connects, heeds no deletion, and ignores an update that is already
+# stale by its own clock. The first of these allows for that clock being ahead, and the second is prompt.
+_WITHDRAWN_STALE_S = (300.0, 3.0)
 _RED, _FAINT_RED = "-65536", "872349696"  # ARGB, as signed integers
 # Long enough to hear a server turn our certificate down, which TLS 1.3 does only after the handshake.
 _LINGER_S = 0.3
+# OpenTAKServer starts a process for each connection, and can take this long to read it. Not all answer pings.
+_PONG_WAIT_S = 2.0
 
 
 class CotTool:
@@ -54,23 +64,37 @@ class CotTool:
 async def _linger(reader: asyncio.StreamReader) -> None:
     """Discard what the server sends. Closing with it unread would reset the connection, and lose ours."""
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_LINGER_S):
-            while await reader.read(1 << 16):
-                pass
+        async with asyncio.timeout(max(_PONG_WAIT_S, _LINGER_S)) as limit:
+            answered = False
+            while piece := await reader.read(1 << 16):
+                if not answered and (answered := _PING.encode() in piece):
+                    limit.reschedule(asyncio.get_running_loop().time() + _LINGER_S)
             raise Undelivered("it closed the connection: check `tls`, `certificate` and `key`")
 
 
 def render(alert: Alert, now_s: float, stale_s: float) -> bytes:
     """Return the events. They go stale counting from now, so a late alert still shows for the whole time."""
-    uid = f"soundfix-{alert.incident.incident}"
+    name = alert.incident.incident
+    marker, area = f"soundfix-{name}", f"soundfix-{name}-ellipse"
     if alert.news == "retracted":
-        events = [_deletion(uid), _deletion(f"{uid}-ellipse")]
+        events = [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in (marker, area)]
+        events += [(_deletion(marker), stale_s), (_deletion(area), stale_s)]
     else:
-        events = [_marker(uid, alert), _ellipse(f"{uid}-ellipse", alert)]
-    now, stale = format_time(now_s), format_time(now_s + stale_s)
-    for event in events:
-        event.attrib.update(version="2.0", how="m-f", time=now, start=now, stale=stale)
-    return NOT_XML.sub("", "".join(tostring(event, "unicode") for event in events)).encode()
+        events = [(_marker(marker, alert), stale_s), (_ellipse(area, alert), stale_s)]
+    ping, _ = _event(f"{_SENDER}-ping", _PING, 0.0, 0.0, _UNKNOWN)
+    events = [(_greeting(), stale_s), *events, (ping, stale_s)]
+    now = format_time(now_s)
+    for event, last_s in events:
+        event.attrib.update(version="2.0", how="m-f", time=now, start=now, stale=format_time(now_s + last_s))
+    return NOT_XML.sub("", "".join(tostring(event, "unicode") for event, _ in events)).encode()
+
+
+def _greeting() -> Element:
+    """OpenTAKServer takes a connection's first contact for the sender, and deletes it from every map when
+    the connection ends. So the first is ours, in a type that no map draws."""
+    event, detail = _event(_SENDER, _PONG, 0.0, 0.0, _UNKNOWN)
+    SubElement(detail, "contact", callsign=_SENDER)
+    return event
 
 
 def _event(uid: str, kind: str, lat: float | None, lon: float | None, ce: str) -> tuple[Element, Element]:
@@ -84,7 +108,7 @@ def _marker(uid: str, alert: Alert) -> Element:
     assert incident.ellipse and incident.first_time is not None and incident.last_time is not None
     one_sigma_m = incident.ellipse.semi_major_m / SIGMAS_95
     event, detail = _event(uid, _MARKER, incident.lat, incident.lon, f"{one_sigma_m:.1f}")
-    SubElement(detail, "contact", callsign=alert.title)
+    SubElement(detail, "contact", callsign=f"{alert.title} [{incident.incident}]")
     SubElement(detail, "remarks").text = (
         f"Incident {incident.incident}. First heard {format_time(incident.first_time)}, "
         f"last heard {format_time(incident.last_time)}. The ellipse holds it 95% of the time."
@@ -103,6 +127,12 @@ def _ellipse(uid: str, alert: Alert) -> Element:
     SubElement(detail, "contact", callsign=f"95% area of {incident.incident}")
     SubElement(detail, "strokeColor", value=_RED)
     SubElement(detail, "fillColor", value=_FAINT_RED)
+    return event
+
+
+def _withdrawal(uid: str) -> Element:
+    event, detail = _event(uid, _MARKER, *_NOWHERE, _UNKNOWN)
+    SubElement(detail, "contact", callsign=f"RETRACTED {uid}")
     return event
 
 

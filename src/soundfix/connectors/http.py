@@ -1,7 +1,9 @@
 """Calls to a tool that speaks HTTP. A redirect is a failure: it could carry a secret elsewhere."""
 
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
+from email.utils import mktime_tz, parsedate_tz
 
 import aiohttp
 from aiohttp import hdrs
@@ -28,8 +30,17 @@ class Answer:
         if not 200 <= self.status < 300:
             # Only a complaint about the alert is quoted. Other pages may echo the address or the token.
             quoted = self.body.decode(errors="replace")[:_QUOTED_CHARACTERS] if self.status == 400 else ""
-            wait_s = min(float(self.retry_after), _MAX_RETRY_AFTER_S) if self.retry_after.isdecimal() else 0
+            wait_s = min(max(_wait_s(self.retry_after), 0.0), _MAX_RETRY_AFTER_S)
             raise Undelivered(f"it answered {self.status}" + (f": {quoted!r}" if quoted else ""), wait_s)
+
+
+def _wait_s(retry_after: str) -> float:
+    """`Retry-After` is a number of seconds or a date. One that is neither asks for no wait."""
+    try:
+        date = parsedate_tz(retry_after)
+        return mktime_tz(date) - time.time() if date else float(int(retry_after))
+    except (ValueError, OverflowError):
+        return 0.0
 
 
 class HttpTool:

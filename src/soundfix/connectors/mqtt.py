@@ -86,11 +86,14 @@ class Subscription:
             (granted,) = await client.subscribe(topic, qos=int(lasting))
             if granted not in (0, 1):
                 raise aiomqtt.MqttError(f"it refuses the topic {topic}")
+            if lasting and topic != _TOPICS[settings.server]:
+                await client.unsubscribe(_TOPICS[settings.server])
             _logger.info("%s: subscribed to %s", settings.name, topic)
             self._complaints.clear()
             self._connected.set(True)
             async for message in client.messages:
-                stored = await self._hold(message)
+                # A lasting session keeps every earlier subscription, and MQTT cannot list them.
+                stored = await self._hold(message) if message.topic.matches(topic) else None
                 if message.qos:
                     owed.put_nowait((message, stored))
 

@@ -14,6 +14,7 @@ from cachetools import LRUCache
 
 from soundfix.connectors.alert import Alert
 from soundfix.model.ids import number_of
+from soundfix.model.kinds import kind_key
 from soundfix.site.incidents import Incident
 from soundfix.store.queries import Line
 
@@ -64,7 +65,7 @@ class Outbox:
         """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor = place.cursor
         self._inherited_end = feed_end
-        self._kinds = kinds
+        self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
         self._told: LRUCache[str, _Told] = LRUCache(_REMEMBERED)
 
@@ -87,7 +88,7 @@ class Outbox:
             if now_s - new.published > GIVE_UP_S:
                 continue
             for revision in (new, *line.earlier[-1:]):
-                if revision.incident and revision.kind in self._kinds:
+                if revision.incident and kind_key(revision.kind) in self._kinds:
                     shrank = new.status != "located" or new.incident != revision.incident
                     self._owe(revision.incident, line.cursor, shrank, now_s)
 

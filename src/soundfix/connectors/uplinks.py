@@ -53,7 +53,7 @@ class _ChirpStackEvent(msgspec.Struct, rename="camel"):
 
 
 class _ThingsDevice(msgspec.Struct):
-    device_id: _Name
+    device_id: _Name | None = None
     dev_eui: _Name | None = None
 
 
@@ -76,7 +76,8 @@ def _open_chirpstack(body: bytes) -> _Uplink:
 def _open_things_stack(body: bytes) -> _Uplink:
     message = msgspec.json.decode(body, type=_ThingsMessage)
     device, uplink = message.end_device_ids, message.uplink_message
-    name = device.dev_eui or device.device_id
+    if not (name := device.dev_eui or device.device_id):
+        raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
     return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key))
 
 

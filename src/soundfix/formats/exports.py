@@ -17,6 +17,7 @@ import numpy as np
 import pyproj
 
 from soundfix.formats.times import format_time
+from soundfix.model.arrays import Floats, Mask
 
 Row = Mapping[str, Any]
 """An event or an incident, flat: its values by column, None where unknown, times in Unix seconds."""
@@ -82,7 +83,7 @@ def _geojson_features(row: Row) -> str:
     shapes: dict[str, Any] = {"position": None}
     if row["lat"] is not None:
         shapes["position"] = {"type": "Point", "coordinates": [row["lon"], row["lat"]]}
-        shapes["ellipse"] = {"type": "Polygon", "coordinates": [_ring(row)]}
+        shapes["ellipse"] = _polygon(_ring(row))
     properties = _readable(row)
     features = [
         {"type": "Feature", "geometry": geometry, "properties": {**properties, "shape": shape}}
@@ -91,8 +92,35 @@ def _geojson_features(row: Row) -> str:
     return msgspec.json.encode(features)[1:-1].decode()
 
 
-def _ring(row: Row) -> list[list[float]]:
-    """Return the ellipse as a closed anticlockwise ring. Across 180° its longitudes run on, unbroken."""
+def _polygon(ring: Floats) -> dict[str, Any]:
+    """Return a ring's geometry. RFC 7946 wants one that crosses 180° cut in two there."""
+    if np.abs(ring[:, 0]).max() <= 180:
+        return {"type": "Polygon", "coordinates": [_closed(ring)]}
+    edge_deg = math.copysign(180.0, ring[0, 0])
+    beyond = (ring[:, 0] - edge_deg) * edge_deg > 0
+    near, far = _cut(ring, ~beyond, edge_deg), _cut(ring, beyond, edge_deg) - (2 * edge_deg, 0)
+    return {"type": "MultiPolygon", "coordinates": [[_closed(near)], [_closed(far)]]}
+
+
+def _cut(ring: Floats, kept: Mask, edge_deg: float) -> Floats:
+    """Return the kept corners of a convex ring, and the points at which its sides cross the edge."""
+    corners = []
+    for index, corner in enumerate(ring):
+        if kept[index] != kept[index - 1]:
+            side = corner - ring[index - 1]
+            corners.append(corner + side * (edge_deg - corner[0]) / side[0])
+        if kept[index]:
+            corners.append(corner)
+    return np.array(corners)
+
+
+def _closed(ring: Floats) -> list[list[float]]:
+    corners: list[list[float]] = ring.round(7).tolist()
+    return [*corners, corners[0]]
+
+
+def _ring(row: Row) -> Floats:
+    """Return the ellipse's corners, anticlockwise. Across 180° its longitudes run on, unbroken."""
     along_m, left_m = row["semi_major_m"] * np.cos(_RING_RAD), row["semi_minor_m"] * np.sin(_RING_RAD)
     lon, lat, _ = _GEOD.fwd(
         np.full(len(_RING_RAD), row["lon"]),
@@ -101,8 +129,7 @@ def _ring(row: Row) -> list[list[float]]:
         _RING_STRETCH * np.hypot(along_m, left_m),
     )
     lon = row["lon"] + (lon - row["lon"] + 180) % 360 - 180
-    ring: list[list[float]] = np.column_stack([lon, lat]).round(7).tolist()
-    return [*ring, ring[0]]
+    return np.column_stack([lon, lat])
 
 
 def _gpx_waypoint(row: Row) -> str:

@@ -10,7 +10,8 @@ import math
 from collections.abc import Iterable, Iterator
 
 from soundfix.model.errors import InputError
-from soundfix.model.report import HEARTBEAT, Report
+from soundfix.model.kinds import HEARTBEAT
+from soundfix.model.report import Report
 
 PORT = 83
 """The LoRaWAN port of this version. Another layout would take another port."""

@@ -4,20 +4,27 @@ A file is taken whole or refused whole, with the line and the cause. A tie that 
 others is taken: the calibration sets it aside and names it.
 """
 
+import contextlib
 import csv
 import io
+import itertools
 import json
 import math
 import re
 import statistics
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from soundfix.formats.times import parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
 
+if TYPE_CHECKING:
+    from _csv import Reader
+
 MAX_TIES = 5000
 _REQUIRED = ("array", "lat", "lon", "accuracy_m")
+_OPTIONAL = ("time",)
 _SYNONYMS = {"latitude": "lat", "longitude": "lon", "lng": "lon", "long": "lon", "accuracy": "accuracy_m"}
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINES = 20
@@ -49,33 +56,47 @@ def parse_ties(data: bytes) -> list[Tie]:
 
 def _rows(lines: list[str]) -> Iterator[tuple[int, dict[str, str]]]:
     """Yield each row that is not blank, with its line number and its cells by column."""
-    header_line, delimiter, columns = _find_header(lines)
-    reader = csv.reader(lines[header_line:], delimiter=delimiter, skipinitialspace=True)
+    header_end, delimiter, columns = _find_header(lines)
+    reader, line = _reader(lines[header_end:], delimiter), header_end + 1
     try:
         for row in reader:
-            line, cells = header_line + reader.line_num, [cell.strip() for cell in row]
+            cells, end = [cell.strip() for cell in row], header_end + reader.line_num
+            # Two ditto marks are valid CSV: one cell, which holds the rows between them.
+            if any(_is_tie(held.split(delimiter), columns) for held in lines[line:end]):
+                raise csv.Error("a quoted cell holds the next row")
             if any(cells[len(columns) :]):
                 raise InputError(
                     f"line {line}: more cells than the header has. With decimal commas, separate cells by ;"
                 )
             if any(cells):
                 yield line, dict(zip(columns, cells, strict=False))
+            line = end + 1
     except csv.Error as error:
-        raise InputError(f"line {header_line + reader.line_num}: {error}") from None
+        raise InputError(f'line {line}: {error}. Does this line have a stray " in it?') from None
+
+
+def _reader(lines: list[str], delimiter: str) -> "Reader":
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
 
 
 def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
-    """Return the header's line number, its delimiter and its columns. Titles may stand above it."""
+    """Return the number of the header's last line, its delimiter and its columns. Titles may be above it."""
     missing = list(_REQUIRED)
-    for number, line in enumerate(lines[:_MAX_TITLE_LINES], 1):
-        for delimiter in _DELIMITERS:
-            columns = [_column(cell) for cell in line.split(delimiter)]
+    for above, delimiter in itertools.product(range(min(len(lines), _MAX_TITLE_LINES)), _DELIMITERS):
+        reader = _reader(lines[above : above + _MAX_TITLE_LINES], delimiter)
+        with contextlib.suppress(csv.Error):
+            columns = [_column(cell) for cell in next(reader)]
             missing = min(missing, [name for name in _REQUIRED if name not in columns], key=len)
-            if not missing:
-                if twice := [name for name in (*_REQUIRED, "time") if columns.count(name) > 1]:
-                    raise InputError(f"line {number}: the header has `{twice[0]}` twice")
-                return number, delimiter, columns
+        if not missing:
+            if twice := [name for name in (*_REQUIRED, *_OPTIONAL) if columns.count(name) > 1]:
+                raise InputError(f"line {above + 1}: the header has `{twice[0]}` twice")
+            return above + reader.line_num, delimiter, columns
     raise InputError(f"the header must be {','.join(_REQUIRED)}, but {', '.join(missing)} cannot be found")
+
+
+def _is_tie(row: list[str], columns: list[str]) -> bool:
+    cells = {name: cell.strip().strip('"') for name, cell in zip(columns, row, strict=False)}
+    return all(re.search(r"\d", cells.get(name, "")) for name in ("lat", "lon"))
 
 
 def _column(heading: str) -> str:
@@ -113,14 +134,21 @@ def _number(name: str, text: str) -> float:
 
 
 def _refuse_swapped(ties: dict[int, Tie]) -> None:
-    """Refuse a row that lies among the others only when its latitude and longitude change places."""
+    """Refuse rows that lie among the others only when their latitude and longitude change places."""
     if not ties:
         return
     median_lat = statistics.median_low(tie.lat for tie in ties.values())
-    usual_line, usual = next((line, tie) for line, tie in ties.items() if tie.lat == median_lat)
-    for line, tie in ties.items():
-        as_given = math.hypot(tie.lat - usual.lat, tie.lon - usual.lon)
-        if math.hypot(tie.lon - usual.lat, tie.lat - usual.lon) < _SITE_SPAN_DEG < as_given:
-            raise InputError(
-                f"line {line}: latitude and longitude look swapped, compared with line {usual_line}"
-            )
+    usual = next(tie for tie in ties.values() if tie.lat == median_lat)
+    near = [line for line, tie in ties.items() if _near(usual, tie.lat, tie.lon)]
+    swapped = [line for line, tie in ties.items() if line not in near and _near(usual, tie.lon, tie.lat)]
+    if not swapped:
+        return
+    fewer, more = sorted((near, swapped), key=len)
+    odd, other = (f"{ties[lines[0]].array} on line {lines[0]}" for lines in (fewer, more))
+    if len(fewer) == len(more):
+        raise InputError(f"either {odd} or {other} has its latitude and longitude swapped: check both")
+    raise InputError(f"line {fewer[0]}: latitude and longitude look swapped, compared with {other}")
+
+
+def _near(tie: Tie, lat: float, lon: float) -> bool:
+    return math.hypot(tie.lat - lat, tie.lon - lon) < _SITE_SPAN_DEG

@@ -8,6 +8,8 @@ from soundfix.model.report import MAX_TIME_S
 
 # The years 2017 to 2100 in milliseconds.
 _MILLISECONDS = (1.5e12, 4.1e12)
+# Years, a spreadsheet's days, and dates without hyphens. As Unix seconds they would all be before 1974.
+_BARE_DATES = (1900.0, 1e8)
 
 
 def parse_time(text: str) -> float:
@@ -18,6 +20,11 @@ def parse_time(text: str) -> float:
         return _parse_iso(text)
     if not abs(time_s) <= MAX_TIME_S:
         raise InputError(f"{text!r} is not a time in Unix seconds (is it in milliseconds?)")
+    if _BARE_DATES[0] <= time_s < _BARE_DATES[1]:
+        raise InputError(
+            f"{text!r} looks like a date, or a spreadsheet's day number, and not Unix seconds: "
+            "write it as ISO 8601, such as 2027-01-05T18:30:00Z"
+        )
     return time_s
 
 

@@ -16,8 +16,8 @@ import numpy as np
 from msgspec import Meta
 
 from soundfix.model.arrays import Table
+from soundfix.model.kinds import HEARTBEAT, kind_of
 
-HEARTBEAT = "heartbeat"
 MAX_LINE_BYTES = 4096  # ten times a report with every hint
 MAX_ARRAYS = 200_000  # ten times the largest site that was measured; it bounds the tables kept by array
 MAX_KINDS = 256  # the log holds a kind in one byte
@@ -47,7 +47,7 @@ class Report(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=F
     received: _Time | None = None
 
     def __post_init__(self) -> None:
-        if self.kind == HEARTBEAT:
+        if kind_of(self.kind) == HEARTBEAT:
             return
         if self.reliability is None:
             raise ValueError("`reliability` is missing")
@@ -150,7 +150,7 @@ def tabulate(reports: Sequence[Report], roster: Roster, first_id: int = 0) -> Ta
         return table
     table["id"] = np.arange(first_id, first_id + len(reports))
     table["array"] = [roster.arrays.add(report.array) for report in reports]
-    table["kind"] = [roster.add_kind(report.kind) for report in reports]
+    table["kind"] = [roster.add_kind(kind_of(report.kind)) for report in reports]
     table["boot"] = [report.boot for report in reports]
     table["seq"] = [report.seq for report in reports]
     table["array_time_s"] = [report.time for report in reports]
@@ -158,7 +158,7 @@ def tabulate(reports: Sequence[Report], roster: Roster, first_id: int = 0) -> Ta
     table["level_db"] = [report.level_db for report in reports]
     table["temperature_c"] = [report.temperature_c for report in reports]
     table["duration_s"] = [report.duration_s for report in reports]
-    aimed = [bool(report.reliability) and report.kind != HEARTBEAT for report in reports]
+    aimed = [bool(report.reliability) and kind_of(report.kind) != HEARTBEAT for report in reports]
     with_direction = [report for report, has in zip(reports, aimed, strict=True) if has]
     doa = np.fromiter(chain.from_iterable(report.doa or () for report in with_direction), float).reshape(
         -1, 3

@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.report import HEARTBEAT, Report, Roster
+from soundfix.model.kinds import HEARTBEAT
+from soundfix.model.report import Report, Roster
 from soundfix.store.archive import Archive
 
 # Measurements are stored to 16 bits, which is a little under five digits.
