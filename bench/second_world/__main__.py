@@ -5,7 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .folder import write_world
-from .scenarios import SCENARIOS
+from .scenarios import EFFECTS, SCENARIOS
 from .world import generate
 
 MIN_ARRAYS = 8  # each phone tie needs an array of its own
@@ -19,9 +19,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, help="seconds of sound")
     parser.add_argument("--arrays", type=int, help="area and event rate scale with it")
+    parser.add_argument("--with", dest="effects", nargs="+", default=[], choices=EFFECTS, help="add effects")
     parser.add_argument("--out", type=Path, required=True)
     args = parser.parse_args()
     scenario = SCENARIOS[args.scenario]
+    scenario = replace(scenario, effects=scenario.effects | set(args.effects))
     if args.arrays is not None:
         scenario = replace(scenario, arrays=args.arrays)
     if args.duration is not None:
@@ -30,7 +32,9 @@ def main() -> None:
         parser.error(f"needs {MIN_ARRAYS} arrays, {MIN_DURATION_S:g} s and a seed of 0 or more")
     world = generate(scenario, args.seed)
     write_world(world, args.out)
-    print(f"{args.out}: {len(world.sounds.time_s)} sounds, {len(world.deliveries.row)} lines")
+    lines = len(world.deliveries.row) + len(world.strangers)
+    effects = "".join(f", {effect}" for effect in sorted(world.scenario.effects))
+    print(f"{args.out}: {len(world.events.time_s)} sounds, {lines} lines{effects}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from numpy.random import Generator
 from scipy.spatial.transform import Rotation
 
 from .acoustics import HEARTBEAT, PATH_BEND_RAD, Arrivals, faintness, unit
+from .faults import Hardware
 from .fleet import Fleet
 from .scenarios import Bools, Character, Floats, Ints
 from .sounds import HORN, OTHER
@@ -22,6 +23,7 @@ DEAD_TIME_S = (0.05, 0.14)
 REBOOT_DEAF_S = (2.0, 6.0)
 MAX_OFFSET_S = 3.0
 MAX_DRIFT = 20e-6
+FIRMWARE_SPEED_MPS = 343.0
 
 
 @dataclass(frozen=True)
@@ -48,16 +50,9 @@ def heartbeats(fleet: Fleet, period_s: float, end_s: float, rng: Generator) -> A
     beats_s = np.arange(0, end_s - period_s, period_s)
     time_s = (rng.uniform(0, period_s, (len(fleet.names), 1)) + beats_s)[fleet.array].ravel()
     count = len(time_s)
-    return Arrivals(
-        event=np.full(count, -1),
-        placement=np.repeat(np.arange(len(fleet.array)), len(beats_s)),
-        path=np.full(count, HEARTBEAT),
-        kind=np.full(count, OTHER),
-        time_s=time_s,
-        toward=np.tile([1.0, 0, 0], (count, 1)),
-        margin_db=np.zeros(count),
-        sigma_time_s=np.zeros(count),
-    )
+    placement = np.repeat(np.arange(len(fleet.array)), len(beats_s))
+    toward = np.tile([1.0, 0, 0], (count, 1))
+    return Arrivals.sourceless(placement, HEARTBEAT, np.full(count, OTHER), time_s, toward, np.zeros(count))
 
 
 def detect(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Arrivals:
@@ -88,12 +83,15 @@ def _outside_dead_time(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Bool
     return np.asarray(kept)
 
 
-def bearings(heard: Arrivals, fleet: Fleet, character: Character, rng: Generator) -> Bearings:
+def bearings(
+    heard: Arrivals, fleet: Fleet, character: Character, hardware: Hardware, speed_mps: Floats, rng: Generator
+) -> Bearings:
     """Fit a plane wave to four noisy delays, as firmware that trusts the drawing would."""
     array, arrays = fleet.array[heard.placement], len(fleet.names)
     count, faint = len(array), faintness(heard.margin_db)
     true = Rotation.from_quat(fleet.map_from_array[heard.placement]).inv().apply(heard.toward)
     built = MICROPHONES + rng.normal(0, BUILD_ERROR, (arrays, 4, 3))
+    built[hardware.flat, :, 2] -= MICROPHONES[:, 2]
     sigma_rad = character.direction_noise_rad * (0.6 + 1.3 * faint)
     sigma_rad *= rng.lognormal(0, 0.2, arrays)[array]
     sigma_rad *= np.where(rng.random(count) < 0.12, 2.2, 1.0)  # a reverberant moment
@@ -103,7 +101,9 @@ def bearings(heard: Arrivals, fleet: Fleet, character: Character, rng: Generator
     slipped = np.flatnonzero(rng.random(count) < 0.01 + 0.06 * faint)
     wrong_peak = rng.choice([-1, 1], len(slipped)) * rng.uniform(0.6, 2.5, len(slipped))
     lead[slipped, rng.integers(4, size=len(slipped))] += wrong_peak
-    doa = unit(lead @ np.linalg.pinv(MICROPHONES).T)
+    fitted, flat = lead @ np.linalg.pinv(MICROPHONES).T, hardware.flat[array]
+    fitted[flat] = _from_a_plane(fitted[flat, :2], hardware.folds[array[flat]], speed_mps[flat])
+    doa = unit(fitted)
     azimuth_rad = np.arctan2(doa[:, 1], doa[:, 0]) + rng.uniform(0, np.pi, arrays)[array]
     doa[:, :2] += (HOUSING_RAD * np.sin(2 * azimuth_rad))[:, None] * doa[:, [1, 0]] * [-1, 1]
     felt_rad = sigma_rad.copy()
@@ -111,12 +111,24 @@ def bearings(heard: Arrivals, fleet: Fleet, character: Character, rng: Generator
     reliability = _reliability(felt_rad / character.direction_noise_rad, array, character, rng)
     reliability[rng.random(count) < 0.03 * faint] = 0
     fixed_rad = np.sqrt(PATH_BEND_RAD**2 + HOUSING_RAD**2 / 2 + BUILD_ERROR**2 / 4)
+    fixed_rad = np.hypot(fixed_rad, heard.blur_rad)
     return Bearings(
-        unit(doa),
+        unit(doa) * hardware.axes,
         reliability,
         np.where(reliability > 0, np.hypot(sigma_rad, fixed_rad), np.pi),
-        np.where(reliability > 0, np.hypot(sigma_rad / MICROPHONES[0, 2], fixed_rad), np.pi),
+        np.where((reliability > 0) & ~flat, np.hypot(sigma_rad / MICROPHONES[0, 2], fixed_rad), np.pi),
     )
+
+
+def _from_a_plane(in_plane: Floats, folds: Bools, speed_mps: Floats) -> Floats:
+    """A flat array measures only the part of a direction that lies in its plane.
+
+    Firmware that folds takes the rest of a unit vector to point up. Near the plane, that
+    magnifies both the noise and the error in the speed of sound that it assumes.
+    """
+    in_plane = in_plane * (FIRMWARE_SPEED_MPS / speed_mps)[:, None]
+    up = np.sqrt(np.maximum(1 - (in_plane**2).sum(axis=1), 0))
+    return np.column_stack([in_plane, up * folds])
 
 
 def _reliability(noise: Floats, array: Ints, character: Character, rng: Generator) -> Floats:
@@ -153,12 +165,18 @@ def stamp(heard: Arrivals, fleet: Fleet, modulus: int, end_s: float, rng: Genera
                 boot[after] += 1
                 seq[after] -= seq[after][0]
                 error_s[after] += rng.uniform(-MAX_OFFSET_S, MAX_OFFSET_S) - error_s[after][0]
+            elif change.step_s is not None:
+                error_s[after] += change.step_s
             elif change.what == "step" and after.any():
                 # A correction, so toward the true time, though it may overshoot.
                 size_s = np.exp(rng.uniform(np.log(0.03), np.log(2.5)))
                 error_s[after] -= np.copysign(size_s, error_s[after][0])
         seq %= modulus
         stamps.clock_s[rows] += error_s
+    for copy, original in fleet.clones:
+        if edges[original] < edges[original + 1] and edges[copy] < edges[copy + 1]:
+            boot = stamps.boot[edges[copy] : edges[copy + 1]]
+            boot += stamps.boot[edges[original]] - boot[0]
     return stamps
 
 

@@ -21,12 +21,13 @@ DISTRICT_SHARE = 0.06  # of the arrays, on one power line or gateway
 
 @dataclass(frozen=True)
 class Change:
-    """Something that befalls an array. Only an outage has an end."""
+    """Something that befalls an array. Only an outage has an end, and a step may have its size planned."""
 
     array: int
     what: str
     time_s: float
     until_s: float | None = None
+    step_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class Fleet:
     map_from_array: Floats  # unit quaternions, x, y, z, w
     changes: list[Change]
     walks: list[Ints]  # in a rollout, the arrays that one ranger hangs in one shift, in order
+    clones: tuple[tuple[int, int], ...] = ()  # a copy and its original, which share a boot counter
 
 
 def deploy(scenario: Scenario, ground: Ground, rng: Generator) -> Fleet:

@@ -1,5 +1,6 @@
 """Writes a world as the folder that `soundfix score` reads."""
 
+import heapq
 import json
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -8,6 +9,7 @@ import numpy as np
 from pyproj import Proj
 
 from .acoustics import DIRECT, HEARTBEAT, PATHS
+from .events import BANG, OPTIONAL_KINDS, SORTS
 from .sounds import KINDS
 from .world import World
 
@@ -19,8 +21,8 @@ def write_world(world: World, folder: Path) -> None:
     """Write the recording, the ties and the truth."""
     truth = folder / "truth"
     truth.mkdir(parents=True, exist_ok=True)
-    _write_lines(folder / "reports.jsonl", _reports(world))
-    _write_lines(truth / "origins.jsonl", _origins(world))
+    _write_lines(folder / "reports.jsonl", _merged(world, _reports(world), _stray_reports(world)))
+    _write_lines(truth / "origins.jsonl", _merged(world, _origins(world), _stray_origins(world)))
     _write_lines(truth / "events.jsonl", _events(world))
     _write_lines(truth / "arrays.jsonl", _placements(world))
     _write_lines(truth / "changes.jsonl", _changes(world))
@@ -33,6 +35,13 @@ def write_world(world: World, folder: Path) -> None:
         "end": world.start_unix_s + world.scenario.end_s,
         "origin": dict(zip(("lat", "lon"), world.origin_deg, strict=True)),
     }
+    if world.scenario.effects:
+        summary["effects"] = sorted(world.scenario.effects)
+    if world.spells:
+        summary["spells"] = [
+            {"what": spell.what, "from": _unix_s(world, spell.from_s), "until": _unix_s(world, spell.until_s)}
+            for spell in sorted(world.spells, key=lambda spell: spell.from_s)
+        ]
     _write_lines(truth / "world.json", [summary])
 
 
@@ -46,6 +55,27 @@ def _unix_s(world: World, time_s: float | None) -> float | None:
     if time_s is None or time_s == np.inf:
         return None
     return round(world.start_unix_s + float(time_s), 6)
+
+
+def _merged(world: World, ours: Iterable[Line], strays: Iterable[Line]) -> Iterator[Line]:
+    """The lines of the site's arrays and of strangers, in the order of receipt."""
+    strays_s = [stranger.received_s for stranger in world.strangers]
+    timed = zip(world.deliveries.received_s, ours, strict=True), zip(strays_s, strays, strict=True)
+    return (line for _, line in heapq.merge(*timed, key=lambda pair: pair[0]))
+
+
+def _stray_reports(world: World) -> Iterator[Line]:
+    for stranger in world.strangers:
+        line: Line = {"array": stranger.name, **stranger.fields}
+        if world.character.sends_level:
+            line["level_db"] = stranger.level_db
+        time_s = stranger.time_s + stranger.clock_error_s
+        yield line | {"time": _unix_s(world, time_s), "received": _unix_s(world, stranger.received_s)}
+
+
+def _stray_origins(world: World) -> Iterator[Line]:
+    for stranger in world.strangers:
+        yield {"event": None, "path": "false", "time": _unix_s(world, stranger.time_s)}
 
 
 def _reports(world: World) -> Iterator[Line]:
@@ -90,23 +120,34 @@ def _origins(world: World) -> Iterator[Line]:
             "time": _unix_s(world, heard.time_s[row]),
         }
         if heard.path[row] == DIRECT:
-            line |= {name: column[row] for name, column in sigmas.items()}
+            line |= {name: column[row] for name, column in sigmas.items() if not np.isnan(column[row])}
         yield line
 
 
 def _events(world: World) -> Iterator[Line]:
-    sounds = world.sounds
-    speed_mps = world.air.speed_mps(sounds.xyz_m, sounds.time_s).round(3)
-    wind_mps = world.air.wind_mps(sounds.xyz_m, sounds.time_s).round(3)
-    for event, xyz_m in enumerate(sounds.xyz_m.round(3)):
-        yield {
+    events = world.events
+    speed_mps = world.air.speed_mps(events.xyz_m, events.time_s).round(3)
+    wind_mps = world.air.wind_mps(events.xyz_m, events.time_s).round(3)
+    for event, xyz_m in enumerate(events.xyz_m.round(3)):
+        line: Line = {
             "event": event,
-            "time": _unix_s(world, sounds.time_s[event]),
+            "time": _unix_s(world, events.time_s[event]),
             **dict(zip("xyz", xyz_m, strict=True)),
-            "kind": KINDS[sounds.kind[event]],
+            "kind": KINDS[events.kind[event]],
             "speed_mps": speed_mps[event],
             "wind_mps": wind_mps[event].tolist(),
         }
+        if events.sort[event] != BANG:
+            line["sort"] = SORTS[events.sort[event]]
+        if events.until_s[event] > events.time_s[event]:
+            line["until"] = _unix_s(world, events.until_s[event])
+        if (track := events.track[event]) is not None:
+            line["track"] = [[_unix_s(world, point[0]), *point[1:].round(2)] for point in track]
+        if events.own[event]:
+            line["own"] = True
+        if events.kind[event] in OPTIONAL_KINDS:
+            line["optional"] = True
+        yield line
 
 
 def _placements(world: World) -> Iterator[Line]:
@@ -123,12 +164,13 @@ def _placements(world: World) -> Iterator[Line]:
 
 def _changes(world: World) -> Iterator[Line]:
     for change in world.fleet.changes:
-        yield {
+        line: Line = {
             "array": world.fleet.names[change.array],
             "change": change.what,
             "time": _unix_s(world, change.time_s),
             "until": _unix_s(world, change.until_s),
         }
+        yield line if change.step_s is None else line | {"step_s": change.step_s}
 
 
 def _ties(world: World) -> Iterator[str]:

@@ -11,6 +11,7 @@ LAPSE_C_PER_M = 0.0065
 FRONT_SPEED_MPS = 12.0
 FRONT_WIDTH_M = 900.0
 FRONT_DROP_C = 8.0
+STEEPEST_MEAN_SLOPE = np.tan(np.radians(28))  # forest does not hold on much more
 
 
 def heading(angle_rad: Floats) -> Floats:
@@ -31,6 +32,25 @@ class Field:
         return np.asarray(waves.sum(axis=-1) * np.sqrt(2 / len(self._phase)))
 
 
+class _Ridges:
+    """Massifs with rounded crests, of a given relief unless a small site would be too steep for it."""
+
+    def __init__(self, cells_m: Floats, relief_m: float, rng: Generator) -> None:
+        scale_m = rng.uniform(1100, 1900)
+        self._massifs, self._crests = Field(rng, scale_m, scale_m), Field(rng, scale_m, scale_m)
+        sample_m = cells_m[rng.integers(len(cells_m), size=4000)]
+        shape = self._shape(sample_m)
+        slope = np.hypot(*(self._shape(sample_m + step_m) - shape for step_m in np.eye(2)))
+        self._mean = shape.mean()
+        self._scale_m = min(relief_m / np.ptp(shape), STEEPEST_MEAN_SLOPE / slope.mean())
+
+    def _shape(self, xy_m: Floats) -> Floats:
+        return np.asarray(self._massifs(xy_m) - 0.7 * np.hypot(self._crests(xy_m), 0.25))
+
+    def __call__(self, xy_m: Floats) -> Floats:
+        return np.asarray(self._scale_m * (self._shape(xy_m) - self._mean))
+
+
 class Ground:
     """Hills, and the cells that belong to the site."""
 
@@ -38,11 +58,27 @@ class Ground:
         self._hills = Field(rng, 900, 900)
         self._knolls = Field(rng, 200, 200)
         self._relief_m = rng.uniform(12, 35)
-        self.cells_m = _outline(scenario, rng)
+        self.cells_m = _islands(scenario, rng) if scenario.has("islands") else _outline(scenario, rng)
+        self._ridges: _Ridges | None = None
+        self._gradient = np.zeros(2)
+        if scenario.has("mountains"):
+            self._ridges = _Ridges(self.cells_m, rng.uniform(600, 1000), rng)
+        elif scenario.has("flat") and rng.random() < 0.5:
+            self._ridges = _Ridges(self.cells_m, rng.uniform(200, 450), rng)
+        if scenario.has("slope"):
+            uphill = heading(np.array(rng.uniform(0, 2 * np.pi)))
+            self._gradient = np.tan(np.radians(rng.uniform(17, 23))) * uphill
+            self._relief_m *= 0.4
+
+    @property
+    def rugged(self) -> bool:
+        """Whether there are ridges high enough to cast a shadow."""
+        return self._ridges is not None
 
     def height_m(self, xy_m: Floats) -> Floats:
         """The ground's height."""
-        return self._relief_m * (self._hills(xy_m) + 0.1 * self._knolls(xy_m))
+        hills_m = self._relief_m * (self._hills(xy_m) + 0.1 * self._knolls(xy_m))
+        return hills_m + xy_m @ self._gradient + (self._ridges(xy_m) if self._ridges else 0)
 
     def lift(self, xy_m: Floats, above_m: Floats) -> Floats:
         """Points in space, at the given heights over the ground."""
@@ -71,6 +107,31 @@ def _outline(scenario: Scenario, rng: Generator) -> Floats:
     inside_m = cells_m[np.argsort(remoteness_m, kind="stable")[: int(area_m2 / CELL_M**2)]]
     turn_rad = rng.uniform(0, np.pi)
     return np.asarray(inside_m @ heading(np.array([turn_rad, turn_rad + np.pi / 2])))
+
+
+def _islands(scenario: Scenario, rng: Generator) -> Floats:
+    """A chain of woods. Each gap is out of earshot, barely within it, or bridged by a line of trees."""
+    count = rng.integers(2, 4) if scenario.arrays >= 100 else 2
+    share = rng.uniform(1, 2, count)
+    radii_m = np.sqrt(share / share.sum() * scenario.arrays * AREA_PER_ARRAY_M2 / np.pi)
+    centre_m, course_rad, parts = np.zeros(2), rng.uniform(0, 2 * np.pi), []
+    for island, radius_m in enumerate(radii_m):
+        if island:
+            course_rad += rng.uniform(-0.9, 0.9)
+            along, across = heading(np.array([course_rad, course_rad + np.pi / 2]))
+            link = rng.choice(["apart", "near", "bridged"], p=[0.5, 0.25, 0.25])
+            gap_m = rng.uniform(550, 850) if link == "near" else rng.uniform(1500, 2200)
+            shore_m = centre_m + radii_m[island - 1] * along
+            if link == "bridged":
+                spine_m = shore_m + np.arange(0, gap_m, CELL_M)[:, None] * along
+                parts += [spine_m + row * CELL_M * across for row in range(-3, 4)]
+            centre_m = shore_m + (gap_m + radius_m) * along
+        axis_m = np.arange(-1.5 * radius_m, 1.5 * radius_m, CELL_M)
+        cells_m = np.stack(np.meshgrid(axis_m, axis_m), axis=-1).reshape(-1, 2)
+        remoteness = np.hypot(*cells_m.T) / radius_m + 0.07 * Field(rng, radius_m / 2, radius_m / 2)(cells_m)
+        parts.append(centre_m + cells_m[remoteness < 1])
+    inside_m = np.concatenate(parts)
+    return np.asarray(inside_m - inside_m.mean(axis=0))
 
 
 class Air:

@@ -1,7 +1,8 @@
 """The scenarios, and the site-wide noise levels that each seed draws for itself."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
 from typing import Self
+from zlib import crc32
 
 import numpy as np
 from numpy.random import Generator
@@ -13,6 +14,33 @@ Bools = NDArray[np.bool_]
 
 AREA_PER_ARRAY_M2 = 75_000.0  # 800 arrays on 60 km2
 DAY_S = 86_400.0
+
+# A mixed world takes at most one effect from each group, since those in a group exclude each other.
+_MIXABLE = (
+    ("rain",), ("rifles",), ("saws",), ("sky",), ("dawn", "chorus", "offpeak"), ("islands",),
+    ("steps", "leap"), ("mountains", "slope"), ("flat",), ("boxed",), ("strangers",), ("namesakes",),
+)  # fmt: skip
+EFFECTS = (*(effect for group in _MIXABLE for effect in group), "mirrored")
+_SLOW_STARTS_S = {"offpeak": 1500, "chorus": 1500, "islands": 900}  # these need longer to calibrate
+
+
+@dataclass(frozen=True)
+class Table:
+    """A base for records whose fields are columns of one length."""
+
+    def take(self, rows: Ints | Bools) -> Self:
+        """The given rows."""
+        return type(self)(*(getattr(self, field.name)[rows] for field in fields(self)))
+
+    @classmethod
+    def join(cls, *parts: Self) -> Self:
+        """All the parts' rows."""
+        return cls(*(np.concatenate([getattr(p, f.name) for p in parts]) for f in fields(cls)))
+
+
+def log_uniform(rng: Generator, low: float, high: float, size: int | None = None) -> Floats:
+    """A draw for which each doubling between the two limits is as likely as any other."""
+    return np.exp(rng.uniform(np.log(low), np.log(high), size))
 
 
 @dataclass(frozen=True)
@@ -32,11 +60,37 @@ class Scenario:
     slow_radio: bool = False
     rollout: bool = False
     silence_s: float = 0.0
+    effects: frozenset[str] = frozenset()
+    mixed: bool = False
 
     @property
     def end_s(self) -> float:
         """The end of the world: its sounds, then any silence."""
         return self.duration_s + self.silence_s
+
+    @property
+    def area_km2(self) -> float:
+        """The site's area."""
+        return self.arrays * AREA_PER_ARRAY_M2 / 1e6
+
+    def has(self, *effects: str) -> bool:
+        """Whether any of these effects is in force."""
+        return not self.effects.isdisjoint(effects)
+
+    def stream(self, seed: int, purpose: str) -> Generator:
+        """Random numbers for one purpose, which no other part of the world disturbs."""
+        return np.random.default_rng([seed, crc32(self.name.encode()), crc32(purpose.encode())])
+
+    def settled(self, seed: int) -> Self:
+        """The scenario with this seed's choice of effects, and of how many arrays have thermometers."""
+        rng, effects = self.stream(seed, "mix"), self.effects
+        if self.mixed:
+            groups = rng.choice(len(_MIXABLE), rng.integers(3, 6), replace=False)
+            effects |= {str(rng.choice(_MIXABLE[group])) for group in groups}
+        if not effects:
+            return self
+        share = rng.uniform(0.15, 1.0) if "boxed" in effects else rng.choice([0, 0.1, 0.25, 0.25, 1])
+        return replace(self, effects=effects, mixed=False, thermometer_share=float(share))
 
 
 SCENARIOS = {
@@ -49,6 +103,8 @@ SCENARIOS = {
         Scenario("weather", 300, 1200, false_share=(0.25, 0.4), storm=True, two_parts=True),
         Scenario("quiet", 60, 3 * 3600, 0.2 / 60, slow_radio=True, silence_s=DAY_S),
         Scenario("rollout", 120, 3 * DAY_S, 0.02 / 120, rollout=True),
+        *(Scenario(name, 150, _SLOW_STARTS_S.get(name, 720), effects=frozenset({name})) for name in EFFECTS),
+        Scenario("mixed", 150, 1080, mixed=True),
     )
 }
 
@@ -72,7 +128,7 @@ class Character:
     def draw(cls, scenario: Scenario, seed: int, rng: Generator) -> Self:
         """Draw the levels. Firmware follows the seed, so three seeds in a row cover it."""
         beat_s = max(30.0, scenario.end_s / 300)
-        return cls(
+        character = cls(
             direction_noise_rad=float(np.radians(rng.uniform(1.3, 3.2))),
             path_bias_s=rng.uniform(0.0015, 0.004),
             echo_share=rng.uniform(0.10, 0.15),
@@ -84,3 +140,17 @@ class Character:
             sends_extras=seed % 3 == 2,
             heartbeat_s=beat_s if scenario.slow_radio or seed % 3 == 2 else None,
         )
+        if scenario.effects:
+            # Each hint comes and goes by itself, so that none can stand in for another.
+            level, extras, beats = (rng.random(3) < [0.6, 0.5, 0.35]).tolist()
+            heartbeat_s = beat_s if beats or scenario.slow_radio else None
+            character = replace(character, sends_level=level, sends_extras=extras, heartbeat_s=heartbeat_s)
+        if scenario.has("islands"):
+            character = replace(
+                character,
+                direction_noise_rad=float(np.radians(rng.uniform(2.8, 4.2))),
+                path_bias_s=rng.uniform(0.004, 0.008),
+                echo_share=rng.uniform(0.15, 0.22),
+                false_share=rng.uniform(0.35, 0.5),
+            )
+        return character

@@ -1,5 +1,6 @@
 """What makes a noise, where and when. Sounds are in time order; a sound's id is its row."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -8,15 +9,17 @@ from numpy.random import Generator
 
 from .fleet import Fleet
 from .landscape import Ground, heading
-from .scenarios import Floats, Ints, Scenario
+from .scenarios import Floats, Ints, Scenario, Table
 
-KINDS = ("gunshot", "chainsaw", "other", "horn")
-GUNSHOT, CHAINSAW, OTHER, HORN = range(len(KINDS))
+KINDS = ("gunshot", "chainsaw", "other", "horn", "bird", "thunder", "vehicle", "aircraft")
+GUNSHOT, CHAINSAW, OTHER, HORN, BIRD, THUNDER, VEHICLE, AIRCRAFT = range(len(KINDS))
 BLASTS_PER_LEG = 20  # of the horn, between one array and the next
+
+Traffic = Callable[[Floats], Floats]  # the share of the peak's sounds that are made at each time
 
 
 @dataclass(frozen=True)
-class Sounds:
+class Sounds(Table):
     """Every sound, heard or not. `loudness_db` is relative to the usual one of its kind."""
 
     time_s: Floats
@@ -65,26 +68,39 @@ class _Haunts:
         return np.where(at_haunt, near_m, self._ground.scatter(count, rng))
 
 
+def _traffic(scenario: Scenario, rng: Generator) -> Traffic | None:
+    """Some sites are switched on off peak, and a rainy one falls quiet after its downpour."""
+    if scenario.has("offpeak", "chorus"):
+        share = rng.uniform(0.2, 0.4)
+        return lambda time_s: np.full_like(time_s, share)
+    if scenario.has("rain"):
+        fading_s, late = np.array([0.5, 0.56]) * scenario.duration_s, rng.uniform(0.1, 0.25)
+        return lambda time_s: np.interp(time_s, fading_s, [1, late])
+    return None
+
+
 def make_sounds(scenario: Scenario, ground: Ground, fleet: Fleet, rng: Generator) -> Sounds:
-    """All the sounds of a world."""
+    """All the ordinary sounds of a world."""
+    traffic = _traffic(scenario, rng)
     haunts = _Haunts(scenario, ground, rng)
-    parts = [_bouts(habit, scenario, ground, haunts, rng) for habit in _HABITS]
+    parts = [_bouts(habit, scenario, ground, haunts, traffic, rng) for habit in _HABITS]
     parts += [_horn(leg, ground, fleet, rng) for walk in fleet.walks for leg in pairwise(walk)]
     if scenario.silence_s:
         middle_m = np.median(fleet.xyz_m[:, :2], axis=0) + rng.normal(0, 150, (1, 2))
         time_s = np.array([scenario.end_s - 30])
         parts.append(Sounds(time_s, ground.lift(middle_m, np.ones(1)), np.array([GUNSHOT]), np.zeros(1)))
-    time_s = np.concatenate([part.time_s for part in parts])
-    order = np.argsort(time_s)
-    return Sounds(
-        time_s[order],
-        np.concatenate([part.xyz_m for part in parts])[order],
-        np.concatenate([part.kind for part in parts])[order],
-        np.concatenate([part.loudness_db for part in parts])[order],
-    )
+    sounds = Sounds.join(*parts)
+    return sounds.take(np.argsort(sounds.time_s))
 
 
-def _bouts(habit: _Habit, scenario: Scenario, ground: Ground, haunts: _Haunts, rng: Generator) -> Sounds:
+def _bouts(
+    habit: _Habit,
+    scenario: Scenario,
+    ground: Ground,
+    haunts: _Haunts,
+    traffic: Traffic | None,
+    rng: Generator,
+) -> Sounds:
     """Bouts also begin before the world does, so that the rate is steady from the start."""
     fewest, most = habit.repeats
     lead_s = most * habit.gap_s[1]
@@ -94,6 +110,8 @@ def _bouts(habit: _Habit, scenario: Scenario, ground: Ground, haunts: _Haunts, r
     time_s = rng.uniform(-lead_s, scenario.duration_s, (count, 1)) + gaps_s.cumsum(axis=1)
     sounded = np.arange(most) < rng.integers(fewest, most + 1, (count, 1))
     sounded &= (time_s >= 0) & (time_s < scenario.duration_s)
+    if traffic:
+        sounded &= rng.random((count, 1)) < traffic(time_s)
     bout = np.nonzero(sounded)[0]
     xy_m = haunts.draw(count, rng)[bout] + rng.normal(0, habit.fidget_m, (len(bout), 2))
     above_m = 0.5 + (habit.highest_m - 0.5) * rng.beta(1, 3, count)

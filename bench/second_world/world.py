@@ -5,13 +5,15 @@ from zlib import crc32
 
 import numpy as np
 
-from . import device
+from . import birds, device, engines, faults, rifles, thunder
 from .acoustics import Arrivals, Forest
+from .events import Events, Heard, Spell, in_time_order
 from .fleet import Fleet, deploy
 from .landscape import Air, Ground
 from .radio import Deliveries, deliver
+from .rain import Rain
 from .scenarios import Character, Floats, Ints, Scenario
-from .sounds import Sounds, make_sounds
+from .sounds import make_sounds
 
 TIES = 8
 RADIUS_68_SIGMAS = 1.51  # of a round Gaussian in the plane
@@ -38,7 +40,8 @@ class World:
     origin_deg: tuple[float, float]  # latitude, longitude
     air: Air
     fleet: Fleet
-    sounds: Sounds
+    events: Events
+    spells: list[Spell]
     heard: Arrivals
     bearings: device.Bearings
     stamps: device.Stamps
@@ -48,21 +51,28 @@ class World:
     temperature_c: Floats  # NaN without a thermometer
     deliveries: Deliveries
     ties: Ties
+    strangers: list[faults.Stranger]
 
 
 def generate(scenario: Scenario, seed: int) -> World:
     """The world of this scenario and seed."""
+    scenario = scenario.settled(seed)
     rng = np.random.default_rng([seed, crc32(scenario.name.encode())])
     character = Character.draw(scenario, seed, rng)
     ground, air = Ground(scenario, rng), Air(scenario, rng)
-    fleet = deploy(scenario, ground, rng)
-    sounds = make_sounds(scenario, ground, fleet, rng)
-    arrivals = Forest(scenario, character, ground, air, fleet, rng).arrivals(sounds)
+    fleet = faults.with_clock_steps(deploy(scenario, ground, rng), scenario, seed)
+    fleet = faults.with_namesakes(fleet, scenario, seed)
+    hardware = faults.Hardware.draw(scenario, seed)
+    rain = Rain(scenario, ground, scenario.stream(seed, "rain"))
+    forest = Forest(scenario, character, ground, air, fleet, rng, rain.masking_db)
+    events, arrivals, spells = _soundscape(forest, rain, seed)
     if character.heartbeat_s is not None:
         beats = device.heartbeats(fleet, character.heartbeat_s, scenario.end_s, rng)
         arrivals = Arrivals.join(arrivals, beats)
     heard = device.detect(arrivals, fleet, rng)
     array, count = fleet.array[heard.placement], len(heard.time_s)
+    at_m = fleet.xyz_m[heard.placement]
+    over_quiet_db = heard.margin_db + rain.masking_db(at_m, heard.time_s)
     gain_db = rng.normal(0, 3, scenario.arrays)
     return World(
         scenario=scenario,
@@ -72,19 +82,47 @@ def generate(scenario: Scenario, seed: int) -> World:
         origin_deg=(round(rng.uniform(-45, 62), 5), round(rng.uniform(-170, 170), 5)),
         air=air,
         fleet=fleet,
-        sounds=sounds,
+        events=events,
+        spells=spells,
         heard=heard,
-        bearings=device.bearings(heard, fleet, character, rng),
+        bearings=device.bearings(heard, fleet, character, hardware, air.speed_mps(at_m, heard.time_s), rng),
         stamps=device.stamp(heard, fleet, character.seq_modulus, scenario.end_s, rng),
         label=device.labels(heard, character, rng),
-        level_db=THRESHOLD_DB + heard.margin_db + gain_db[array] + rng.normal(0, 1.5, count),
-        duration_s=np.array([0.15, 1.5, 0.4, 0.8])[heard.kind] * rng.lognormal(0, 0.4, count),
-        temperature_c=air.temperature_c(fleet.xyz_m[heard.placement], heard.time_s)
+        level_db=THRESHOLD_DB + over_quiet_db + gain_db[array] + rng.normal(0, 1.5, count),
+        duration_s=heard.length_s * rng.lognormal(0, 0.4, count),
+        temperature_c=air.temperature_c(at_m, heard.time_s)
+        + hardware.box_warmth_c[array]
         + _thermometer_errors_c(scenario, rng)[array]
         + rng.normal(0, 0.15, count),
         deliveries=deliver(heard, fleet, rng, slow=scenario.slow_radio),
         ties=_ties(fleet, rng),
+        strangers=faults.strangers(scenario, fleet, seed),
     )
+
+
+def _soundscape(forest: Forest, rain: Rain, seed: int) -> tuple[Events, Arrivals, list[Spell]]:
+    """Everything that sounds, everything that reaches an array, and the spells of rain or birdsong."""
+    scenario = forest.scenario
+    sounds = make_sounds(scenario, forest.ground, forest.fleet, forest.rng)
+    if scenario.has("rifles"):
+        ordinary = rifles.with_rifles(forest, sounds, scenario.stream(seed, "rifles"))
+    else:
+        ordinary = Heard(Events.bangs(sounds), forest.bangs(sounds))
+    false = forest.false(len(ordinary.arrivals.event))
+    spells, others = rain.spells, []
+    if scenario.has("dawn", "chorus"):
+        spell, songs = birds.chorus(forest, scenario.stream(seed, "birds"))
+        spells, others = [*spells, spell], [songs]
+    if scenario.has("saws", "offpeak"):
+        others.append(engines.saws(forest, scenario.stream(seed, "saws")))
+    if scenario.has("sky"):
+        others.append(engines.motorbikes(forest, scenario.stream(seed, "motorbikes")))
+        others.append(engines.helicopters(forest, scenario.stream(seed, "helicopters")))
+        others.append(thunder.storm(forest, scenario.stream(seed, "thunder")))
+    for spell in spells:
+        ordinary.events.own[(sounds.time_s >= spell.from_s) & (sounds.time_s < spell.until_s)] = True
+    events, real = in_time_order(ordinary, *others)
+    return events, Arrivals.join(real, false, *rain.drops(forest.fleet, len(false.event))), spells
 
 
 def _thermometer_errors_c(scenario: Scenario, rng: np.random.Generator) -> Floats:
