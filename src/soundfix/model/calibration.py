@@ -30,7 +30,7 @@ class State(IntEnum):
 
 
 class Reason(IntEnum):
-    """Why an array is not `calibrated`, for the operator."""
+    """Why an array is not `calibrated`, or how it has changed, for the operator."""
 
     NONE = 0
     UNLINKED = 1
@@ -40,6 +40,7 @@ class Reason(IntEnum):
     MOVED = 5
     TURNED = 6
     RESIDUALS = 7
+    SHARED_NAME = 8
 
 
 # One row for each array of the roster that the calibrator has seen, by the roster's index.
@@ -82,7 +83,8 @@ PLACEMENT = np.dtype(
 )
 
 # A stretch of one boot in which the clock runs smoothly and the placement is the same.
-# Rows are in any order. Those of one array and boot do not overlap.
+# Rows are in any order. Those of one array and boot overlap only round a step. A report's receipt then
+# chooses between them: see `ClockIndex.read`.
 CLOCK = np.dtype(
     [
         ("array", "i4"),
@@ -117,7 +119,25 @@ REGION = np.dtype(
     align=True,
 )
 
+# Something that happened to an array. Rows are in any order, and only its newest few of each kind are kept.
+CHANGE = np.dtype(
+    [
+        ("number", "i8"),  # rises from 1 in the order in which they were recorded
+        ("array", "i4"),
+        ("what", "i4"),  # a Reason: REBOOTED, CLOCK_STEPPED, MOVED, TURNED or SHARED_NAME
+        ("time_s", "f8"),  # site time
+        ("first_id", "i8"),  # the first report after it; NO_ROW if it was too slight to spoil any
+        ("step_s", "f8"),  # how far forward its clock went
+        ("moved_m", "f4"),  # on the level
+        ("turned_rad", "f4"),
+    ],
+    align=True,
+)
+
 NO_ROW = -1
+# No report comes before its sound, so a reading that is early counts as this many times as far out as one
+# that is late. It is not ruled out, because site time may be a little ahead of the service's.
+_EARLY_PENALTY = 20.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,6 +169,7 @@ class Calibration:
     noise: Noise = field(default_factory=Noise)
     rejected_ties: tuple[tuple[int, str], ...] = ()
     """The array and the cause, for each tie that was set aside."""
+    changes: Table = field(default_factory=lambda: np.zeros(0, CHANGE))
 
 
 def position_covariance_m2(calibration: Calibration, placements: Table) -> Floats:
@@ -180,7 +201,11 @@ class ClockIndex:
         self.starts = np.concatenate([[0], np.cumsum(np.bincount(clocks["array"]))])
 
     def read(self, reports: Table) -> tuple[Ints, Floats]:
-        """Return each report's clock row and site time; NO_ROW and NaN where none covers it."""
+        """Return each report's clock row and site time; NO_ROW and NaN where none covers it.
+
+        A clock that has stepped back shows some times twice. Of two rows that cover a report, the one is
+        taken by which its receipt is most plausible.
+        """
         return _read_clocks(reports, self.clocks, self.order, self.starts)
 
 
@@ -192,11 +217,15 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
         array, time_s = reports[i]["array"], reports[i]["array_time_s"]
         if array + 1 >= len(starts):
             continue
+        least_s = np.inf
         for k in range(starts[array], starts[array + 1]):
             clock = clocks[order[k]]
             covers = clock["from_array_time_s"] <= time_s < clock["until_array_time_s"]
             if covers and clock["boot"] == reports[i]["boot"]:
-                rows[i] = order[k]
                 since_s = time_s - clock["reference_array_time_s"]
-                site_time_s[i] = time_s - clock["offset_s"] - clock["drift"] * since_s
+                read_s = time_s - clock["offset_s"] - clock["drift"] * since_s
+                delay_s = reports[i]["received_s"] - read_s
+                out_s = max(delay_s, -_EARLY_PENALTY * delay_s)
+                if rows[i] == NO_ROW or out_s <= least_s:
+                    rows[i], site_time_s[i], least_s = order[k], read_s, out_s
     return rows, site_time_s

@@ -1,13 +1,27 @@
 """An epoch as the API's calibration lines, one an array."""
 
+import math
+
 import msgspec
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, Calibration, Reason, State, position_covariance_m2
 from soundfix.model.location import Ellipse
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
+
+
+class ChangeLine(msgspec.Struct, omit_defaults=True, kw_only=True):
+    """Something that happened to an array."""
+
+    what: str
+    time: float
+    step_s: float | None = None
+    """How far forward its clock went."""
+    moved_m: float | None = None
+    turned_deg: float | None = None
 
 
 class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
@@ -33,6 +47,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     clock_drift_ppm: float | None = None
     tie_rejected: str | None = None
     """Why this array's tie was set aside."""
+    changes: list[ChangeLine] | None = None
+    """Its newest few of each kind, oldest first."""
 
 
 def calibration_lines(
@@ -55,7 +71,21 @@ def calibration_lines(
     ]
     _add_placements(lines, Epoch(epoch, calibration))
     _add_clocks(lines, calibration, published_s)
+    _add_changes(lines, calibration.changes)
     return lines
+
+
+def _add_changes(lines: list[ArrayLine], changes: Table) -> None:
+    fields = ["array", "what", "time_s", "step_s", "moved_m", "turned_rad"]
+    for array, what, time_s, step_s, moved_m, turned_rad in np.sort(changes, order="time_s")[fields].tolist():
+        change = ChangeLine(
+            what=Reason(what).name.lower(),
+            time=round(time_s, 1),
+            step_s=round(step_s, 3) or None,
+            moved_m=round(moved_m, 1) or None,
+            turned_deg=round(math.degrees(turned_rad), 1) or None,
+        )
+        lines[array].changes = [*(lines[array].changes or ()), change]
 
 
 def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:

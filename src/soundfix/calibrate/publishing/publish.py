@@ -99,6 +99,7 @@ class Publisher:
             recast(clocks, CLOCK),
             noise if _noise_differs(self._last.noise, noise) else self._last.noise,
             tied.rejected,
+            chart.changes.table,
         )
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()
         self._published_s, self._published_id = now_s, self._intake.last_id

@@ -15,6 +15,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.solve.partition import NEW, partition
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
+from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.calibrate.state.motion import Motion
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -64,6 +65,8 @@ WATCHED = extended(
     ("num_reports", "i8"),  # without heartbeats
     ("since_id", "i8"),  # the first report that its present clock, or the last one, may not fit
     ("since_reports", "i8"),  # `num_reports` at that report
+    ("stepped_array_time_s", "f8"),  # no new clock of this boot reaches back beyond a step here; or -inf
+    ("boot_id", "i8"),  # the first report of its present boot
     ("due_reports", "i8"),  # it is not examined again before `num_reports` reaches this
     ("polish_reports", "i8"),  # when its young placement is to be fitted again; 0 for never
     ("stray_share", "f8"),  # of its reports, those that no sound explains
@@ -79,6 +82,12 @@ WATCHED = extended(
     ("last_id", "i8"),
     ("num_deliveries", "i8"),
 )
+
+
+def array_time_s(clocks: Table, site_time_s: Floats | float) -> Floats:
+    """Return what some clocks show at these site times."""
+    roughly_s = site_time_s + clocks["offset_s"]
+    return np.asarray(roughly_s + clocks["drift"] * (roughly_s - clocks["reference_array_time_s"]))
 
 
 @dataclass(slots=True)
@@ -118,12 +127,13 @@ class Chart:
     placements: Table = field(default_factory=lambda: np.zeros(0, PLACED))
     clocks: Table = field(default_factory=lambda: np.zeros(0, TRACKED))
     radio: Radio = field(default_factory=Radio)
+    changes: ChangeLog = field(default_factory=ChangeLog)
     next_id: int = 0
 
     @classmethod
     def resume(cls, previous: Calibration) -> "Chart":
         """Carry on from a published calibration."""
-        chart = cls(Calibration(noise=previous.noise))
+        chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
         chart.sheets = [Sheet(frame.scale_sigma, frame) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(
@@ -135,6 +145,8 @@ class Chart:
         chart.know_arrays(len(previous.arrays))
         for name in ARRAY.names or ():
             chart.arrays[name] = previous.arrays[name]
+        reboots = previous.changes[previous.changes["what"] == Reason.REBOOTED]
+        np.maximum.at(chart.arrays["boot_id"], reboots["array"], reboots["first_id"])
         chart.placements, chart.clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
         chart.placements["id"], chart.clocks["id"] = (
             np.arange(len(chart.placements)),
@@ -166,6 +178,7 @@ class Chart:
         if count > len(self.arrays):
             new = np.zeros(count - len(self.arrays), WATCHED)
             new["clock"] = new["placement"] = new["boot"] = NO_ROW
+            new["stepped_array_time_s"] = -np.inf
             new["reason"], new["temperature_c"], new["stray_share"] = (
                 Reason.UNLINKED,
                 np.nan,
@@ -223,6 +236,30 @@ class Chart:
         self.arrays["reason"][arrays] = Reason.NONE
         self.clocks = joined(self.clocks, self._opened(clocks))
         self.void_clocks(replaced)
+        self.clear_watch(arrays)
+
+    def withdraw_clocks(
+        self, arrays: Ints, until_s: Floats | float, since_ids: Ints | int, unfit: Table, reason: Reason
+    ) -> None:
+        """End some arrays' present clocks at these site times, so that new ones are sought.
+
+        The search uses each array's reports from its `since_ids` on. `unfit` holds at least those reports.
+        """
+        rows = self.arrays["clock"][arrays]
+        clocks = self.clocks[rows]
+        self.clocks["until_array_time_s"][rows] = array_time_s(clocks, until_s).clip(
+            clocks["from_array_time_s"]
+        )
+        self.arrays["clock"][arrays], self.arrays["reason"][arrays] = NO_ROW, reason
+        self.begin_again(arrays, since_ids, unfit)
+
+    def begin_again(self, arrays: Ints, since_ids: Ints | int, reports: Table) -> None:
+        """Have some arrays that lack clocks sought by their reports from these ids on, among `reports`."""
+        watched = self.arrays
+        watched["since_id"][arrays], watched["polish_reports"][arrays] = since_ids, 0
+        since = reports["array"][reports["id"] >= watched["since_id"][reports["array"]]]
+        num_since = np.bincount(since, minlength=len(watched))
+        watched["since_reports"][arrays] = watched["num_reports"][arrays] - num_since[arrays]
         self.clear_watch(arrays)
 
     def stand_ins(self) -> Mask:
@@ -320,6 +357,11 @@ class Chart:
         clocks["id"], clocks["placement"] = (
             self._new_ids(len(clocks)),
             self.arrays["placement"][clocks["array"]],
+        )
+        clocks["from_array_time_s"] = np.where(
+            clocks["from_array_time_s"] == -np.inf,
+            self.arrays["stepped_array_time_s"][clocks["array"]],
+            clocks["from_array_time_s"],
         )
         clocks["until_array_time_s"], clocks["wander"] = np.inf, WANDER
         clocks["updated_array_time_s"] = clocks["reference_array_time_s"]

@@ -11,7 +11,7 @@ import numpy as np
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.chart import Chart, array_time_s
 from soundfix.calibrate.tracking.estimates import (
     AIR_WALK,
     LEAST_OFFSET_VARIANCE,
@@ -92,7 +92,7 @@ class Group:
             covariance[part] -= shares @ covariance[part]
             covariance[:, part] -= (covariance[:, part] @ shares)[:, None]
         clocks = self._chart.clocks[self.rows]
-        moved = _restate(clocks, _array_times_s(clocks, self._time_s), step, covariance, self._nearest)
+        moved = _restate(clocks, array_time_s(clocks, self._time_s), step, covariance, self._nearest)
         self._chart.clocks[self.rows] = self._stated = clocks
         both, offsets = covariance[:count, AIR], covariance[:count, :count] + _KNOWN_S**2 * np.eye(count)
         variances = (covariance[AIR, AIR] - both.T @ np.linalg.solve(offsets, both)).diagonal()
@@ -132,7 +132,7 @@ class Group:
     def _admit(self, known: Mask, xy_m: Floats) -> None:
         """Give each clock that is not known the error of its known neighbours, and its own besides."""
         covariance, new = self.covariance, np.flatnonzero(~known)
-        times_s = _array_times_s(self._stated, self._time_s)
+        times_s = array_time_s(self._stated, self._time_s)
         if len(old := np.flatnonzero(known & (clock_sigma_s(self._stated, times_s) < _WITNESS_SIGMA_S))):
             beside = old[KDTree(xy_m[old]).query(xy_m[new], range(1, min(_WITNESSES, len(old)) + 1))[1]]
             to, source = (np.concatenate([clocks, len(known) + clocks]) for clocks in (new, beside))
@@ -165,11 +165,6 @@ def _shares(variances: Floats) -> Floats:
     """Return each clock's say in a mean: about equal, but little for a vague one."""
     weights = 1 / (variances + np.median(variances))
     return np.asarray(weights / weights.sum())
-
-
-def _array_times_s(clocks: Table, site_time_s: float) -> Floats:
-    roughly_s = site_time_s + clocks["offset_s"]
-    return np.asarray(roughly_s + clocks["drift"] * (roughly_s - clocks["reference_array_time_s"]))
 
 
 @compiled

@@ -1,0 +1,57 @@
+"""The lasting record of what has happened to each array: its reboots, steps, moves and turns.
+
+Each array keeps its newest few of each kind, so nightly reboots never push out a move. A new change takes
+the row of the one that it pushes out, because epochs are stored as differences. Older ones remain in the
+epochs of their time.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import CHANGE, NO_ROW, Reason
+
+_KEPT_OF_A_KIND = 3  # enough to show a habit; the largest site's table then stays under 20 MB
+
+
+class ChangeLog:
+    """`CHANGE` rows, carried on from those of an epoch."""
+
+    def __init__(self, earlier: Table | None = None) -> None:
+        self._table: Table | None = np.zeros(0, CHANGE) if earlier is None else earlier
+        self._records = self._table.tolist()
+        self._next_number = int(self._table["number"].max(initial=0)) + 1
+        self._rows: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+        """By array and kind, oldest first."""
+        for row in np.argsort(self._table["number"]).tolist():
+            self._rows[self._table[["array", "what"]][row].item()].append(row)
+
+    @property
+    def table(self) -> Table:
+        """Every change that is kept. The caller must not alter it."""
+        if self._table is None:
+            self._table = np.array(self._records, CHANGE)
+        return self._table
+
+    def add(
+        self,
+        array: int,
+        what: Reason,
+        time_s: float,
+        first_id: int = NO_ROW,
+        *,
+        step_s: float = 0.0,
+        moved_m: float = 0.0,
+        turned_rad: float = 0.0,
+    ) -> None:
+        """Record a change. The arguments are the fields of `CHANGE`."""
+        record = (self._next_number, array, int(what), time_s, first_id, step_s, moved_m, turned_rad)
+        rows = self._rows[int(array), int(what)]
+        if len(rows) < _KEPT_OF_A_KIND:
+            rows.append(len(self._records))
+            self._records.append(record)
+        else:
+            rows.append(rows.pop(0))
+            self._records[rows[-1]] = record
+        self._next_number, self._table = self._next_number + 1, None
