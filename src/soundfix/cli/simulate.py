@@ -12,7 +12,7 @@ import uvloop
 
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.player import LEAD_S, Playback, play
-from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.scenario import EFFECTS, SCENARIOS
 from soundfix.simulator.stage import DEFAULT_START_UNIX_S, draw_stage
 
 _LAST_START_S = 2.0**32
@@ -44,6 +44,10 @@ def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option("--start", type=float, help="Unix time of the world's start. Give every shard the same.")
 @click.option("--duration", "duration_s", type=float, help="Seconds of sound.")
 @click.option("--arrays", "num_arrays", type=int, help="Resize the site. Area and traffic follow.")
+@click.option(
+    "--with", "effects", type=click.Choice(EFFECTS), multiple=True, help="Add an effect. May be repeated."
+)
+@click.option("--noise", type=float, help="Multiply the drawn errors, and the odds of a false detection.")
 @click.option("--false-share", type=float, help="Share of detections that are false.")
 @click.option("--heartbeat", "heartbeat_s", type=float, help="Seconds between heartbeats; 0 for none.")
 @click.option("--gateways/--no-gateways", default=None, help="Whether reports name their radio gateway.")
@@ -59,9 +63,11 @@ def simulate(
     shard: tuple[int, int],
     start: float | None,
     received: bool,
+    effects: tuple[str, ...],
     **changes: Any,
 ) -> None:
     """Write a simulated world, or play it. Options left out take the scenario's own values."""
+    changes["effects"] = SCENARIOS[scenario].effects.union(effects)
     chosen = replace(
         SCENARIOS[scenario], **{name: value for name, value in changes.items() if value is not None}
     )
@@ -74,7 +80,8 @@ def simulate(
     elif out and not more_urls and shard == (0, 1):
         stage = draw_stage(chosen, seed, start or DEFAULT_START_UNIX_S)
         count = write_world(stage, out, received=received)
-        click.echo(f"{out}: {chosen.num_arrays:,} arrays, {len(stage.sounds):,} sounds, {count:,} reports")
+        num_sounds = len(stage.sounds) + len(stage.sources)
+        click.echo(f"{out}: {chosen.num_arrays:,} arrays, {num_sounds:,} sounds, {count:,} reports")
     else:
         raise click.UsageError("give --out DIR, or --to URL... with any --shard")
 

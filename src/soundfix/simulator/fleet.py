@@ -21,6 +21,9 @@ _WANDER_PERIODS_S = np.array([900.0, 5000.0, DAY_S])
 _WANDER_RATES = np.array([0.1e-6, 0.3e-6, 1e-6])  # a crystal's rate follows its temperature
 _ARRAYS_PER_GATEWAY = 80
 
+SIGNED, FOLDED, LEVEL = range(3)
+"""What an array sends of a direction's z: its value, its size, or 0."""
+
 DEVICE = np.dtype(
     [
         ("sensitivity", "f8"),  # scales the range of detection
@@ -34,6 +37,7 @@ DEVICE = np.dtype(
         ("wander_phase_rad", "f8", 3),
         ("seq_modulus", "i8"),
         ("gateway", "i8"),
+        ("elevation", "i1"),  # SIGNED, FOLDED or LEVEL
     ]
 )
 PLACEMENT = np.dtype(
@@ -60,7 +64,7 @@ CHANGE = np.dtype([("array", "i8"), ("change", "U6"), ("time_s", "f8"), ("until_
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Fleet:
-    names: list[str]
+    names: list[str]  # the arrays, then any strangers, which have a device and a clock but no placement
     devices: Table
     placements: Table
     clocks: Table

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.simulator import lines
-from soundfix.simulator.laws import DIRECT, ECHO, KINDS, PATHS
+from soundfix.simulator.laws import BIRD, CRACK, DIRECT, ECHO, KINDS, PATHS
 from soundfix.simulator.radio import deliveries
 from soundfix.simulator.stage import Stage
 
@@ -48,6 +48,8 @@ def _write_stage(stage: Stage, folder: Path) -> None:
         end=stage.start_unix_s + stage.scenario.end_s,
         origin=lines.Origin(*stage.origin_deg),
         laws={name: np.round(value, 5).tolist() for name, value in asdict(stage.laws).items()},
+        effects=tuple(sorted(stage.scenario.effects)),
+        spells=_spells(stage),
     )
     (truth / "world.json").write_bytes(_ENCODER.encode_lines([header]))
     (truth / "arrays.jsonl").write_bytes(_placement_lines(stage))
@@ -56,6 +58,17 @@ def _write_stage(stage: Stage, folder: Path) -> None:
     with (truth / "events.jsonl").open("wb") as events:
         for first in range(0, len(stage.sounds), _EVENTS_PER_WRITE):
             events.write(_event_lines(stage, first))
+        events.write(_source_lines(stage))
+
+
+def _spells(stage: Stage) -> tuple[lines.Spell, ...]:
+    spans_s = [("rain", shower.from_s, shower.until_s) for shower in stage.showers]
+    spans_s += [("birdsong", *stage.birdsong_s)] if stage.birdsong_s else []
+    start_s = stage.start_unix_s
+    return tuple(
+        lines.Spell(what, float(start_s + from_s), float(start_s + until_s))
+        for what, from_s, until_s in spans_s
+    )
 
 
 def ties_csv(stage: Stage) -> str:
@@ -91,7 +104,7 @@ def _origin_lines(stage: Stage, delivered: Table) -> bytes:
     direct = detections["path"] == DIRECT
     sigmas = ("sigma_time_s", "sigma_azimuth_rad", "sigma_elevation_rad")
     events = detections["event"].astype(object)
-    events[~direct & (detections["path"] != ECHO)] = None
+    events[~np.isin(detections["path"], (DIRECT, ECHO, CRACK))] = None
     return _encode(
         lines.OriginLine,
         events.tolist(),
@@ -103,15 +116,48 @@ def _origin_lines(stage: Stage, delivered: Table) -> bytes:
 
 def _event_lines(stage: Stage, first: int) -> bytes:
     sounds = stage.sounds[first : first + _EVENTS_PER_WRITE]
+    bird = sounds["maker"] == BIRD
+    rifle = np.isin(first + np.arange(len(sounds)), stage.bullets["event"])
     return _encode(
         lines.EventLine,
         range(first, first + len(sounds)),
         _column(stage.start_unix_s + sounds["time_s"], 6),
         *(_column(axis_m, 3) for axis_m in sounds["position_m"].T),
-        [KINDS[kind] for kind in sounds["kind"].tolist()],
+        np.where(bird, "bird", np.take(KINDS, sounds["kind"])).tolist(),
         _column(stage.air.speed_mps(sounds["position_m"], sounds["time_s"]), 3),
         _column(stage.air.wind_mps(sounds["position_m"], sounds["time_s"]), 3),
+        ["rifle" if supersonic else "bang" for supersonic in rifle.tolist()],
+        (rifle | (_in_a_spell(stage, sounds) & ~bird)).tolist(),
+        bird.tolist(),
     )
+
+
+def _in_a_spell(stage: Stage, sounds: Table) -> Mask:
+    from_s, until_s = stage.birdsong_s or (0.0, 0.0)
+    within: Mask = (sounds["time_s"] >= from_s) & (sounds["time_s"] < until_s)
+    for shower in stage.showers:
+        within |= shower.strength(sounds["position_m"], sounds["time_s"]) > 0
+    return within
+
+
+def _source_lines(stage: Stage) -> bytes:
+    rows = []
+    for event, source in enumerate(stage.sources, len(stage.sounds)):
+        track = (source.track + np.array([stage.start_unix_s, 0, 0, 0])).round(4)
+        place = source.track[:1, 1:], source.track[:1, 0]
+        time_s, x, y, z = track[0].tolist()
+        line = lines.EventLine(
+            *(event, time_s, x, y, z, source.maker),
+            speed_mps=_column(stage.air.speed_mps(*place), 3)[0],
+            wind_mps=_column(stage.air.wind_mps(*place), 3)[0],
+            sort=source.sort,
+            own=source.sort != "aloft",
+            optional=source.optional,
+            until=float(track[-1, 0]) if source.period_s else None,
+            track=None if source.sort == "lasting" else track.tolist(),
+        )
+        rows.append(line)
+    return _ENCODER.encode_lines(rows)
 
 
 def _placement_lines(stage: Stage) -> bytes:

@@ -1,8 +1,9 @@
 """The ground of a world: its outline, hills and reflectors. Metres, x east, y north, z up."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.model.arrays import Floats
 from soundfix.simulator.scenario import Scenario
@@ -10,6 +11,7 @@ from soundfix.simulator.scenario import Scenario
 _RASTER_CELLS = 400  # across the outline's bounding square
 _REFLECTORS_PER_M2 = 20e-6
 _STRIP_WIDTH_M = 450.0  # room for a single loose file of arrays
+_STEEPEST_GRADE = 0.5  # root mean square; it lowers the mountains of a site too small to hold them
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,9 +40,12 @@ class Land:
     cell_size_m: float
     hills: Waves
     relief_m: float  # standard deviation of the ground's height
+    massifs: tuple[Waves, ...] = ()  # larger landforms under the hills, with amplitudes in metres
+    grade: tuple[float, float] = (0.0, 0.0)  # the rise of the whole site, eastward and northward
 
     def ground_m(self, xy_m: Floats) -> Floats:
-        return self.relief_m * self.hills.at(xy_m)
+        ground_m: Floats = self.relief_m * self.hills.at(xy_m) + xy_m @ self.grade
+        return ground_m + sum(massif.at(xy_m) for massif in self.massifs)
 
     def above_ground(self, xy_m: Floats, height_m: Floats) -> Floats:
         """(n, 3) points at these heights over the ground."""
@@ -81,6 +86,37 @@ def draw_land(scenario: Scenario, rng: np.random.Generator) -> Land:
         hills=Waves.draw(rng, 500.0, 5000.0),
         relief_m=rng.uniform(12, 30),
     )
+
+
+def as_islands(land: Land, scenario: Scenario, rng: np.random.Generator) -> Land:
+    """The same area as a chain of two or three lobes. Sound crosses a gap seldom, as a hinge, or never."""
+    count = int(rng.integers(2, 4))
+    radius_m = np.sqrt(scenario.area_m2 / count / np.pi)
+    axis_m, cell_size_m = np.linspace(-2.4 * radius_m, 2.4 * radius_m, _RASTER_CELLS // 2, retstep=True)
+    grid_m = np.stack(np.meshgrid(axis_m, axis_m), axis=-1).reshape(-1, 2)
+    lobes_m = [grid_m[_lobe_radius(rng, grid_m) < radius_m] for _ in range(count)]
+    headings = unit_circle(rng.uniform(0, 2 * np.pi) + rng.uniform(-0.5, 0.5, count))
+    for number in range(1, count):
+        gap_m = rng.uniform(450, 900) if rng.random() < 0.5 else rng.uniform(1600, 4000)
+        shore = KDTree(np.concatenate(lobes_m[:number]))
+        lobes_m[number] += lobes_m[number - 1].mean(axis=0) + headings[number] * (4 * radius_m + gap_m)
+        while (spare_m := shore.query(lobes_m[number][::7])[0].min() - gap_m) > cell_size_m:
+            lobes_m[number] -= headings[number] * spare_m
+    cells_m = np.concatenate(lobes_m)
+    return replace(land, cells_m=cells_m - cells_m.mean(axis=0), cell_size_m=float(cell_size_m))
+
+
+def with_massif(land: Land, relief_m: float, rng: np.random.Generator) -> Land:
+    """Adds ridges and valleys that span this height within the site."""
+    shape = Waves.draw(rng, 2000.0, 9000.0, 6)
+    grade = np.linalg.norm(shape.wavenumbers * shape.amplitudes) / np.sqrt(2)
+    scale_m = min(relief_m / np.ptp(shape.at(land.cells_m)), _STEEPEST_GRADE / grade)
+    return replace(land, massifs=(*land.massifs, replace(shape, amplitudes=scale_m * shape.amplitudes)))
+
+
+def with_slope(land: Land, rng: np.random.Generator) -> Land:
+    ((east, north),) = np.tan(np.radians(rng.uniform(16, 24))) * unit_circle(rng.uniform(0, 2 * np.pi, 1))
+    return replace(land, grade=(east, north))
 
 
 def _lobe_radius(rng: np.random.Generator, xy_m: Floats) -> Floats:

@@ -1,6 +1,6 @@
 """The kinds of sound, and the noise laws that each seed draws, so that no estimator can rely on one set."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -11,8 +11,13 @@ GUNSHOT, CHAINSAW, OTHER, HORN, HEARTBEAT = range(len(KINDS))
 NUM_LABELS = 3
 """A detector that errs picks among the first three kinds."""
 
-PATHS = ("direct", "echo", "false", "heartbeat")
-DIRECT, ECHO, FALSE, BEAT = range(len(PATHS))
+PATHS = ("direct", "echo", "false", "heartbeat", "crack")
+DIRECT, ECHO, FALSE, BEAT, CRACK = range(len(PATHS))
+
+SORTS = ("bang", "rifle", "lasting", "moving", "aloft")
+
+ORDINARY, BIRD = range(2)
+"""What made a bang."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -45,4 +50,26 @@ def draw_laws(rng: np.random.Generator) -> Laws:
         echo_share=rng.uniform(0.10, 0.15),
         false_share=rng.triangular(0.05, 0.12, 0.40),
         wrong_label_share=rng.uniform(0.05, 0.20),
+    )
+
+
+def noisier(laws: Laws, factor: float) -> Laws:
+    """Multiplies the errors of time and direction, and the odds that a detection is false."""
+    false_odds = factor * laws.false_share / (1 - laws.false_share)
+    return replace(
+        laws,
+        jitter_s=factor * laws.jitter_s,
+        faint_lag_s=factor * laws.faint_lag_s,
+        path_bias_s=factor * laws.path_bias_s,
+        direction_median_rad=factor * laws.direction_median_rad,
+        false_share=false_odds / (1 + false_odds),
+    )
+
+
+def very_noisy(laws: Laws, rng: np.random.Generator) -> Laws:
+    """Laws at and beyond the bad end of the usual ranges."""
+    return replace(
+        noisier(laws, rng.uniform(1.1, 1.5)),
+        direction_median_rad=np.radians(rng.uniform(5.5, 8)),
+        false_share=rng.uniform(0.3, 0.5),
     )

@@ -42,6 +42,11 @@ class EventLine(Line):
     kind: str
     speed_mps: float
     wind_mps: tuple[float, float]
+    sort: str = "bang"
+    own: bool = False
+    optional: bool = False
+    until: float | None = None
+    track: list[tuple[float, float, float, float]] | None = None
 
 
 class PlacementLine(Line, rename={"since": "from"}):
@@ -70,6 +75,12 @@ class Origin(Line):
         return Proj(proj="aeqd", lat_0=self.lat, lon_0=self.lon, datum="WGS84")
 
 
+class Spell(Line, rename={"since": "from"}):
+    what: str
+    since: float
+    until: float
+
+
 class Header(Line):
     format: int
     scenario: str
@@ -78,3 +89,5 @@ class Header(Line):
     end: float
     origin: Origin
     laws: dict[str, object] | None = None  # for people; the scorer does not read it
+    effects: tuple[str, ...] = ()
+    spells: tuple[Spell, ...] = ()

@@ -34,7 +34,8 @@ class Sightings:
         self._wind_mps = np.pad(events["wind_mps"], ((0, 0), (0, 1)))
         self._onset_s = origins["time_s"] - events["time_s"]
         self._map_from_array = Rotation.from_quat(placements["orientation"], scalar_first=True).as_matrix()
-        self._angles_rad = _angles_rad(world.reports["doa"][rows].astype(np.float64))
+        hand = -1 if "mirrored" in world.header.effects else 1
+        self._angles_rad = _angles_rad(world.reports["doa"][rows] * np.array([1.0, hand, 1.0]))
 
     def linearise(self, source: Floats) -> tuple[Floats, Floats]:
         """(n, 3) residuals of onset, azimuth and elevation, and the prediction's (n, 3, 4) Jacobian."""
@@ -64,7 +65,7 @@ class Sightings:
 
 @dataclass(frozen=True, slots=True)
 class OracleFixes:
-    """Row for row with the world's events; NaN where fewer than MIN_REPORTS arrays reported one directly."""
+    """Row for row with the world's events; NaN unless it is a bang that MIN_REPORTS arrays heard."""
 
     offset_m: Floats  # (n, 2) from the true position
     covariance_m2: Floats  # (n, 2, 2)
@@ -73,7 +74,7 @@ class OracleFixes:
 def oracle_fixes(world: World) -> OracleFixes:
     fixes = OracleFixes(np.full((len(world.events), 2), np.nan), np.full((len(world.events), 2, 2), np.nan))
     rows = np.flatnonzero(world.direct)
-    rows = rows[world.num_direct()[world.origins["event"][rows]] >= MIN_REPORTS]
+    rows = rows[(world.bangs & (world.num_direct() >= MIN_REPORTS))[world.origins["event"][rows]]]
     num_batches = -(-len(rows) // _REPORTS_PER_BATCH)
     for batch in range(num_batches):
         sightings = Sightings(world, rows[world.origins["event"][rows] % num_batches == batch])

@@ -11,8 +11,9 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
+from soundfix.simulator.detector import DETECTION
 from soundfix.simulator.fleet import row_in_force
-from soundfix.simulator.hearing import DETECTION, Hearing
+from soundfix.simulator.hearing import Hearing
 from soundfix.simulator.laws import BEAT, HEARTBEAT
 from soundfix.simulator.stage import Stage, random_stream
 
@@ -59,12 +60,12 @@ def _split(table: Table, time_s: Floats, limit_s: float) -> tuple[Table, Table]:
 
 
 def _heartbeats(stage: Stage, from_s: float, until_s: float) -> Table:
-    period_s, fleet = stage.scenario.heartbeat_s, stage.fleet
+    period_s, count, fleet = stage.scenario.heartbeat_s, stage.scenario.num_arrays, stage.fleet
     if not period_s:
         return np.zeros(0, DETECTION)
     beats = np.arange(from_s // period_s, until_s // period_s + 1)
-    time_s = (beats + fleet.devices["heartbeat_phase"][:, None]) * period_s
-    first_placement = np.searchsorted(fleet.placements["array"], np.arange(len(fleet.names)))
+    time_s = (beats + fleet.devices["heartbeat_phase"][:count, None]) * period_s
+    first_placement = np.searchsorted(fleet.placements["array"], np.arange(count))
     since_s = fleet.placements["from_s"][first_placement].clip(from_s)
     due = (time_s >= since_s[:, None]) & (time_s < until_s)
     heartbeats = np.zeros(np.count_nonzero(due), DETECTION)
@@ -99,7 +100,9 @@ class _Transmitters:
         detections = detections[self._awake(detections)]
         array, onset_s = detections["array"].copy(), detections["onset_s"].copy()
         clock = row_in_force(fleet.clocks, array, onset_s)
-        position_m = fleet.placements["position_m"][row_in_force(fleet.placements, array, onset_s)]
+        # A stranger has no place, so its thermometer reads the air at some real array's.
+        placed = array % self._stage.scenario.num_arrays
+        position_m = fleet.placements["position_m"][row_in_force(fleet.placements, placed, onset_s)]
         reading_c = self._stage.air.temperature_c(position_m, onset_s) + self._rng.normal(0, 0.2, len(array))
         detections["temperature_c"] = reading_c + fleet.devices["thermometer_bias_c"][array]
 

@@ -10,7 +10,17 @@ DAY_S = 86_400.0
 MIN_ARRAYS = 8  # one for each phone tie
 MAX_ARRAYS = 100_000
 MAX_FALSE_SHARE = 0.9
+MAX_NOISE = 5.0
 MAX_EVENTS = 20_000_000  # the table of sounds is held whole, at about 100 bytes each
+_SONGS_PER_ARRAY_S = 1.0  # the most that a chorus can draw
+
+EFFECTS = (
+    *("rain", "rifles", "saws", "sky", "dawn", "islands", "steps", "leap", "mountains", "slope", "flat"),
+    *("boxed", "offpeak", "chorus", "strangers", "namesakes", "mirrored", "mixed"),
+)
+"""Each can be added to any scenario, and has a scenario of its own. `mixed` draws several of the others."""
+
+_LONGER_S = {"offpeak": 1200.0, "chorus": 1500.0, "islands": 900.0, "mixed": 1200.0}  # slow cold starts
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,11 +55,19 @@ class Scenario:
     churn: bool = False  # reboots, clock steps, moves, an outage and a wrong tie
     rollout: bool = False  # two teams drop the arrays, each sounding a horn as it walks
     silence_s: float = 0.0  # follows `duration_s`, and ends with one shot
+    effects: frozenset[str] = frozenset()
+    noise: float = 1.0  # multiplies the drawn errors of time and direction, and the odds of a false detection
 
     def __post_init__(self) -> None:
         if not MIN_ARRAYS <= self.num_arrays <= MAX_ARRAYS:
             raise InputError(f"a world has {MIN_ARRAYS} to {MAX_ARRAYS:,} arrays, not {self.num_arrays:,}")
-        if not 0 < self.duration_s * self.events_per_s <= MAX_EVENTS:
+        if unknown := self.effects.difference(EFFECTS):
+            raise InputError(f"no effect is called {min(unknown)!r}; there are {', '.join(EFFECTS)}")
+        if not 0 < self.noise <= MAX_NOISE:
+            raise InputError(f"the noise factor must be above 0 and at most {MAX_NOISE:g}")
+        birds = bool(self.effects & {"dawn", "chorus", "mixed"})
+        songs_per_s = birds * _SONGS_PER_ARRAY_S * self.num_arrays
+        if not 0 < self.duration_s * (self.events_per_s + songs_per_s) <= MAX_EVENTS:
             raise InputError(f"duration times rate must be above 0 and at most {MAX_EVENTS:,} sounds")
         if not 0 <= (self.false_share or 0) <= MAX_FALSE_SHARE:
             raise InputError(f"the share of false detections must be from 0 to {MAX_FALSE_SHARE}")
@@ -97,6 +115,12 @@ SCENARIOS = {
             heartbeat_s=600.0,
             gateways=True,
             rollout=True,
+        ),
+        *(
+            Scenario(
+                name=name, num_arrays=150, duration_s=_LONGER_S.get(name, 720.0), effects=frozenset([name])
+            )
+            for name in EFFECTS
         ),
     )
 }

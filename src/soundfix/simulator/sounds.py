@@ -9,8 +9,15 @@ from soundfix.simulator.land import Land, Waves, unit_circle
 from soundfix.simulator.laws import CHAINSAW, GUNSHOT, HORN, OTHER
 from soundfix.simulator.scenario import Scenario
 
-SOUND = np.dtype([("time_s", "f8"), ("position_m", "f8", 3), ("kind", "i8"), ("loudness", "f8")])
-"""`loudness` scales the range at which the sound is detected."""
+SOUND = np.dtype(
+    [
+        ("time_s", "f8"),
+        ("position_m", "f8", 3),
+        ("kind", "i8"),  # what a detector takes it for
+        ("loudness", "f8"),  # scales the range at which it is detected
+        ("maker", "i1"),  # laws.ORDINARY or laws.BIRD
+    ]
+)
 
 _ARRAYS_PER_CAMP = 33
 _CAMP_RADIUS_M = 20.0

@@ -8,17 +8,22 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.simulator.air import Air, draw_air
 from soundfix.simulator.churn import with_churn
+from soundfix.simulator.faults import FAULTS
 from soundfix.simulator.fleet import Fleet, draw_fleet
-from soundfix.simulator.land import Land, draw_land
-from soundfix.simulator.laws import Laws, draw_laws
+from soundfix.simulator.land import Land, as_islands, draw_land, with_massif, with_slope
+from soundfix.simulator.laws import Laws, draw_laws, noisier, very_noisy
+from soundfix.simulator.rifles import BULLET, draw_bullets
 from soundfix.simulator.rollout import with_rollout
-from soundfix.simulator.scenario import MIN_ARRAYS, Scenario
+from soundfix.simulator.scenario import EFFECTS, MIN_ARRAYS, Scenario
 from soundfix.simulator.sounds import draw_sounds
+from soundfix.simulator.sources import Source, draw_saws, draw_sky
+from soundfix.simulator.spells import Shower, draw_birdsong, draw_showers, draw_songs, with_lull
 
 DEFAULT_START_UNIX_S = 1_799_150_000.0
 TIE = np.dtype([("array", "i8"), ("xy_m", "f8", 2), ("accuracy_m", "f8")])
 _RADIUS_68_PER_SIGMA = 1.51
 _WRONG_TIE_M = 250.0
+_RIVALS = (("slope", "mountains"), ("dawn", "chorus"), ("leap", "steps"))  # a mix has one of each at most
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -31,8 +36,12 @@ class Stage:
     land: Land
     air: Air
     fleet: Fleet
-    sounds: Table
+    sounds: Table  # bangs, in time order
     ties: Table
+    bullets: Table
+    sources: tuple[Source, ...]  # numbered as events after the last of `sounds`
+    showers: tuple[Shower, ...]
+    birdsong_s: tuple[float, float] | None
 
 
 def random_stream(scenario: Scenario, seed: int, purpose: str) -> np.random.Generator:
@@ -44,10 +53,17 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
     def stream(purpose: str) -> np.random.Generator:
         return random_stream(scenario, seed, purpose)
 
+    if "mixed" in scenario.effects:
+        scenario = replace(scenario, effects=scenario.effects - {"mixed"} | _draw_mix(stream("mixed")))
+    effects = scenario.effects
     laws = draw_laws(stream("laws"))
+    if "islands" in effects:
+        laws = very_noisy(laws, stream("very noisy"))
+    if scenario.noise != 1:
+        laws = noisier(laws, scenario.noise)
     if scenario.false_share is not None:
         laws = replace(laws, false_share=scenario.false_share)
-    land = draw_land(scenario, stream("land"))
+    land = _shaped(draw_land(scenario, stream("land")), scenario, stream("landforms"))
     fleet = draw_fleet(scenario, land, stream("fleet"))
     ties = _draw_ties(fleet, stream("ties"))
     horn_blasts = np.zeros((0, 3))
@@ -56,6 +72,15 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
     if scenario.churn:
         fleet = with_churn(fleet, scenario, land, stream("churn"), start_unix_s)
         ties["xy_m"][-1, 0] += _WRONG_TIE_M
+    for effect, fault in FAULTS.items():
+        if effect in effects:
+            fleet = fault(fleet, scenario, stream(effect))
+    sounds = with_lull(draw_sounds(scenario, land, stream("sounds"), horn_blasts), scenario, stream("lull"))
+    if birdsong_s := draw_birdsong(scenario, stream("birdsong")):
+        sounds = np.concatenate([sounds, draw_songs(scenario, land, laws, birdsong_s, stream("songs"))])
+        sounds = sounds.take(np.argsort(sounds["time_s"], kind="stable"))
+    saws = draw_saws(scenario, land, laws, stream("saws")) if effects & {"saws", "offpeak"} else []
+    sky = draw_sky(scenario, land, stream("sky")) if "sky" in effects else []
     latitude, longitude = stream("origin").uniform([-60, -180], [60, 180]).round(4).tolist()
     return Stage(
         scenario=scenario,
@@ -66,9 +91,33 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         land=land,
         air=draw_air(scenario, stream("air")),
         fleet=fleet,
-        sounds=draw_sounds(scenario, land, stream("sounds"), horn_blasts),
+        sounds=sounds,
         ties=ties,
+        bullets=draw_bullets(sounds, land, stream("rifles")) if "rifles" in effects else np.zeros(0, BULLET),
+        sources=(*saws, *sky),
+        showers=draw_showers(scenario, land, laws, stream("rain")),
+        birdsong_s=birdsong_s,
     )
+
+
+def _draw_mix(rng: np.random.Generator) -> set[str]:
+    """Three to five effects. A mirrored fleet is left out, since without ties nothing can reveal it."""
+    mix: set[str] = set()
+    count = rng.integers(3, 6)
+    for name in rng.permutation([name for name in EFFECTS if name not in ("mirrored", "mixed")]).tolist():
+        if len(mix) < count and not any(mix | {name} >= set(pair) for pair in _RIVALS):
+            mix.add(name)
+    return mix
+
+
+def _shaped(land: Land, scenario: Scenario, rng: np.random.Generator) -> Land:
+    if "islands" in scenario.effects:
+        land = as_islands(land, scenario, rng)
+    if "mountains" in scenario.effects:
+        land = with_massif(land, rng.uniform(600, 1000), rng)
+    elif "flat" in scenario.effects and rng.random() < 0.5:
+        land = with_massif(land, rng.uniform(200, 450), rng)
+    return with_slope(land, rng) if "slope" in scenario.effects else land
 
 
 def _draw_ties(fleet: Fleet, rng: np.random.Generator) -> Table:

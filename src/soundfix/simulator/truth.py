@@ -18,7 +18,7 @@ from soundfix.simulator.laws import ECHO, FALSE
 from soundfix.simulator.oracle import Sightings
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
-from soundfix.simulator.world import World, load_world
+from soundfix.simulator.world import NO_PLACEMENT, World, load_world
 
 __all__ = ["World", "load_world", "make_world", "true_calibration"]
 
@@ -32,7 +32,12 @@ _MIN_SAMPLE = 30
 
 
 def make_world(scenario: str = "grove", seed: int = 1, folder: Path | None = None, **changes: Any) -> World:
-    """Make a world, with `changes` to the fields of its `Scenario`. Its files stay only if given a folder."""
+    """Make a world, with `changes` to the fields of its `Scenario`. Its files stay only if given a folder.
+
+    Any `effects` are added to the scenario's own.
+    """
+    if "effects" in changes:
+        changes["effects"] = SCENARIOS[scenario].effects.union(changes["effects"])
     stage = draw_stage(replace(SCENARIOS[scenario], **changes), seed)
     with tempfile.TemporaryDirectory() as scratch:
         write_world(stage, folder or Path(scratch))
@@ -77,7 +82,7 @@ def _regions(world: World, event_region: Ints, count: int) -> Table:
 def _placements(world: World, region: Ints) -> Table:
     true = world.placements
     first = np.diff(true["array"], prepend=-1) != 0
-    stray = np.isin(world.origins["path"], (FALSE, ECHO))
+    stray = np.isin(world.origins["path"], (FALSE, ECHO)) & (world.origins["placement"] != NO_PLACEMENT)
     standing_s = np.minimum(true["until_s"], world.header.end) - true["from_s"]
     placements = np.zeros(len(true), model.PLACEMENT)
     for name in ("array", "until_s", "position_m"):
@@ -95,6 +100,7 @@ def _placements(world: World, region: Ints) -> Table:
 def _clocks(world: World) -> Table:
     """Straight lines through each array's clock error, broken at every boot, step and placement."""
     order = np.lexsort((world.origins["time_s"], world.reports["array"]))
+    order = order[world.origins["placement"][order] != NO_PLACEMENT]
     reports, origins = world.reports[order], world.origins[order]
     time_s, error_s = reports["array_time_s"], reports["array_time_s"] - origins["time_s"]
     same_boot = (np.diff(reports["array"]) == 0) & (np.diff(reports["boot"]) == 0)
@@ -136,7 +142,8 @@ def _arrays(world: World, clocks: Table) -> Table:
 
 def _noise(world: World) -> Noise:
     """The model's noise laws, measured from the direct reports' errors."""
-    rows = np.flatnonzero(world.direct)[:_NOISE_SAMPLE]
+    ordinary = world.bangs & ~world.events["optional"]
+    rows = np.flatnonzero(world.direct & ordinary[world.origins["event"]])[:_NOISE_SAMPLE]
     sightings = Sightings(world, rows)
     scales = np.abs(sightings.linearise(sightings.true_source)[0]) / _MEDIAN_PER_SCALE
     range_m = np.linalg.norm(sightings.true_source[:, :3] - sightings.listener_m, axis=1)

@@ -19,13 +19,13 @@ from soundfix.model.report import REPORT, Report, Roster, tabulate
 from soundfix.model.tie import Tie
 from soundfix.simulator import lines
 from soundfix.simulator.fleet import CHANGE, PLACEMENT, row_in_force
-from soundfix.simulator.laws import DIRECT, PATHS
+from soundfix.simulator.laws import DIRECT, PATHS, SORTS
 
-NO_EVENT = -1
+NO_EVENT = NO_PLACEMENT = -1
 ORIGIN = np.dtype(
     [
         ("event", "i8"),  # a row of World.events, or NO_EVENT
-        ("placement", "i8"),  # a row of World.placements
+        ("placement", "i8"),  # a row of World.placements, or NO_PLACEMENT for a stranger
         ("path", "i8"),  # index into laws.PATHS
         ("time_s", "f8"),  # the reported onset on the true clock
         ("sigma_time_s", "f8"),  # this and the next two are NaN unless the path is direct
@@ -34,7 +34,17 @@ ORIGIN = np.dtype(
     ]
 )
 EVENT = np.dtype(
-    [("time_s", "f8"), ("position_m", "f8", 3), ("kind", "i8"), ("speed_mps", "f8"), ("wind_mps", "f8", 2)]
+    [
+        ("time_s", "f8"),
+        ("position_m", "f8", 3),
+        ("kind", "i8"),
+        ("speed_mps", "f8"),
+        ("wind_mps", "f8", 2),
+        ("sort", "U7"),  # one of laws.SORTS
+        ("own", "?"),  # one of the sounds that its scenario is about
+        ("optional", "?"),  # need not be located
+        ("until_s", "f8"),  # equals `time_s` unless the source lasts
+    ]
 )
 
 _LINES_PER_READ = 100_000
@@ -48,6 +58,7 @@ class World:
     reports: Table  # model REPORT rows in order of receipt, without repeats
     origins: Table  # ORIGIN, row for row with `reports`
     events: Table  # EVENT
+    tracks: dict[int, Floats]  # by row of `events`: (n, 4) time of emission, x, y and z
     placements: Table  # fleet.PLACEMENT, in order of array, then time
     changes: Table  # fleet.CHANGE
     ties: list[Tie]
@@ -59,9 +70,37 @@ class World:
         direct: Mask = self.origins["path"] == DIRECT
         return direct
 
+    @property
+    def bangs(self) -> Mask:
+        """Which events are one sound, from one point near the ground."""
+        return np.isin(self.events["sort"], ("bang", "rifle"))
+
+    @property
+    def namesakes(self) -> Ints:
+        """The names that two devices bear at once."""
+        return np.unique(self.placements["array"][_overlapping(self.placements)])
+
+    def first_direct(self) -> Ints:
+        """The rows of each array's first direct report of each event, in order of receipt."""
+        rows = np.flatnonzero(self.direct)
+        pair = self.origins["event"][rows] * len(self.roster.arrays) + self.reports["array"][rows]
+        return np.sort(rows[np.unique(pair, return_index=True)[1]])
+
     def num_direct(self) -> Ints:
         """For each event, how many arrays reported it directly."""
-        return np.bincount(self.origins["event"][self.direct], minlength=len(self.events))
+        return np.bincount(self.origins["event"][self.first_direct()], minlength=len(self.events))
+
+    def during(self, time_s: Floats, *what: str) -> Mask:
+        """Whether each time is in a spell of one of these kinds."""
+        within = np.zeros(len(time_s), bool)
+        for spell in self.header.spells:
+            within |= (spell.what in what) & (time_s >= spell.since) & (time_s <= spell.until)
+        return within
+
+    def made_in(self, *what: str) -> Mask:
+        """Which events were made in such a spell, and where it could be heard."""
+        made: Mask = self.events["own"] & self.during(self.events["time_s"], *what)
+        return made
 
     def cut_off(self, array: Ints, time_s: Floats) -> Mask:
         """Whether each array's radio was down at that time. The arguments are broadcast together."""
@@ -100,7 +139,7 @@ def load_world(folder: Path | str) -> World:
     roster = Roster()
     batches = read_batches(truth.parent / "reports.jsonl", Report)
     reports = np.concatenate([np.zeros(0, REPORT), *(tabulate(batch, roster) for batch in batches)])
-    events, event_rows = _read_events(truth, roster)
+    events, tracks, event_rows = _read_events(truth, roster)
     origins = _read_origins(truth, event_rows)
     if len(origins) != len(reports):
         raise InputError(f"{folder} has {len(reports)} reports, but {len(origins)} origins")
@@ -108,7 +147,7 @@ def load_world(folder: Path | str) -> World:
     if not has_received:
         reports["received_s"] = np.maximum.accumulate(origins["time_s"])
     placements = _read_placements(truth, roster)
-    origins["placement"] = row_in_force(placements, reports["array"].astype(np.int64), origins["time_s"])
+    origins["placement"] = _senders(placements, reports["array"].astype(np.int64), origins, events)
     kept = _first_deliveries(reports)
     reports = reports.take(kept)
     reports["id"] = np.arange(len(reports))
@@ -118,11 +157,30 @@ def load_world(folder: Path | str) -> World:
         reports=reports,
         origins=origins.take(kept),
         events=events,
+        tracks=tracks,
         placements=placements,
         changes=_read_changes(truth, roster),
         ties=_read_ties(truth.parent),
         has_received=has_received,
     )
+
+
+def _overlapping(placements: Table) -> Ints:
+    """The rows that begin while the row before, of the same name, still stands."""
+    same = np.diff(placements["array"]) == 0
+    return np.flatnonzero(same & (placements["from_s"][1:] < placements["until_s"][:-1])) + 1
+
+
+def _senders(placements: Table, array: Ints, origins: Table, events: Table) -> Ints:
+    """The placement behind each report. Of two namesakes, it is taken to be the nearer to the sound."""
+    row = np.where(
+        np.isin(array, placements["array"]), row_in_force(placements, array, origins["time_s"]), NO_PLACEMENT
+    )
+    shared = np.flatnonzero(np.isin(row, _overlapping(placements)) & (origins["event"] != NO_EVENT))
+    source_m = events["position_m"][origins["event"][shared]]
+    range_m = np.linalg.norm(placements["position_m"][[row[shared], row[shared] - 1]] - source_m, axis=2)
+    row[shared] -= range_m.argmin(axis=0)
+    return row
 
 
 def _first_deliveries(reports: Table) -> Ints:
@@ -133,10 +191,19 @@ def _first_deliveries(reports: Table) -> Ints:
     return np.sort(order[first])
 
 
-def _read_events(truth: Path, roster: Roster) -> tuple[Table, dict[int | None, int]]:
+def _read_events(truth: Path, roster: Roster) -> tuple[Table, dict[int, Floats], dict[int | None, int]]:
     rows = read_lines(truth / "events.jsonl", lines.EventLine)
-    events = [(e.time, (e.x, e.y, e.z), roster.add_kind(e.kind), e.speed_mps, e.wind_mps) for e in rows]
-    return np.array(events, EVENT), {None: NO_EVENT} | {e.event: row for row, e in enumerate(rows)}
+    if unknown := {e.sort for e in rows}.difference(SORTS):
+        raise InputError(f"{truth / 'events.jsonl'}: {min(unknown)!r} is not one of {', '.join(SORTS)}")
+    events = [
+        (
+            *(e.time, (e.x, e.y, e.z), roster.add_kind(e.kind), e.speed_mps, e.wind_mps),
+            *(e.sort, e.own, e.optional, e.until or e.time),
+        )
+        for e in rows
+    ]
+    tracks = {row: np.array(e.track) for row, e in enumerate(rows) if e.track}
+    return np.array(events, EVENT), tracks, {None: NO_EVENT} | {e.event: row for row, e in enumerate(rows)}
 
 
 def _read_origins(truth: Path, event_rows: dict[int | None, int]) -> Table:

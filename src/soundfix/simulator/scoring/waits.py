@@ -17,9 +17,10 @@ _RECOVERY_WINDOW_S = 120.0  # the longest that a recovery may take
 
 
 def third_report_s(world: World) -> Floats:
-    """By event: when its third direct report was received; NaN if it has fewer."""
-    event, received_s = world.origins["event"][world.direct], world.reports["received_s"][world.direct]
-    counts = world.num_direct()
+    """By event: when a third array's direct report was received; NaN if it has fewer."""
+    rows = world.first_direct()
+    event, received_s = world.origins["event"][rows], world.reports["received_s"][rows]
+    counts = np.bincount(event, minlength=len(world.events))
     third_s = np.full(len(counts), np.nan)
     third_s[counts >= 3] = received_s[np.lexsort((received_s, event))][
         (np.cumsum(counts) - counts + 2)[counts >= 3]
