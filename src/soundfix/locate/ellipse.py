@@ -55,12 +55,12 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         variance = track["speed_var"] if cause == 2 else track["wind_var"]
         x, y = air_shift[cause, 0], air_shift[cause, 1]
         xx, xy, yy = xx + variance * x * x, xy + variance * x * y, yy + variance * y * y
-    map_xx, map_xy, map_yy = _map_covariance(scene, track)
+    map_xx, map_xy, map_yy = map_covariance(scene, track)
     return xx + map_xx, xy + map_xy, yy + map_yy
 
 
 @kernel
-def _map_covariance(scene: Scene, track: Record) -> tuple[float, float, float]:
+def map_covariance(scene: Scene, track: Record) -> tuple[float, float, float]:
     """The error that the nearest array shares with its neighbours, and that of the frame's scale."""
     shared, region = (
         scene.placements[track["placement"]]["shared_covariance_m2"],

@@ -49,7 +49,7 @@ def start(scene: Scene, memory: Memory, track: Record, x_m: float, y_m: float) -
     """Put the source at a first guess, on the ground, and at the time that its members suggest."""
     source = track["source"]
     source[0], source[1], source[3] = x_m, y_m, at(memory.heard, track["members"][0])["time_s"]
-    _settle(scene, memory, track)
+    settle(scene, memory, track)
     source[2] = track["ground_m"]
     early_s = 0.0
     for k in range(track["count"]):
@@ -84,7 +84,7 @@ def fit_roughly(scene: Scene, memory: Memory, track: Record) -> None:
 
 @kernel
 def _descend(scene: Scene, memory: Memory, track: Record, converged: float) -> None:
-    _settle(scene, memory, track)
+    settle(scene, memory, track)
     for steps_left in range(_MAX_ITERATIONS, -1, -1):
         if _linearise(scene, memory, track, True) < converged or not steps_left:
             break
@@ -162,7 +162,7 @@ def _update(
 
 
 @kernel
-def _settle(scene: Scene, memory: Memory, track: Record) -> None:
+def settle(scene: Scene, memory: Memory, track: Record) -> None:
     """Set what the fit takes as given: the ground, the region and its air, and the kind of sound."""
     source = track["source"]
     nearest_m2, heights, weights = math.inf, 0.0, 0.0

@@ -2,6 +2,7 @@
 
 import math
 
+from soundfix.locate.beams import lasting_hz
 from soundfix.locate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival, bearing_odds, cue_density
@@ -82,6 +83,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     read(scene, heard, report, clock_row, time_s)
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
+    heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
     _learn_dead_time(listener, time_s)
     note_heard(listener, time_s, serial)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)

@@ -171,7 +171,7 @@ def _take_proposals(memory: Memory) -> list[Proposal]:
     lines = memory.proposed[: desk["num_proposed"]].tolist()
     desk["num_proposed"] = desk["num_proposed_ids"] = 0
     proposals = []
-    for track, decided_s, first, stop, kind, time_s, region, x_m, y_m, z_m, xx, xy, yy, heir in lines:
+    for track, decided_s, first, stop, kind, time_s, region, x_m, y_m, z_m, xx, xy, yy, heir, *_ in lines:
         fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy))
         merged_into = None if heir == NOBODY else heir
         proposals.append(Proposal(track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into))

@@ -207,7 +207,7 @@ def _student(q: float, dof: int, dimensions: int) -> float:
 
 
 @kernel
-def _time_density(laws: Record, time: Row) -> float:
+def time_density(laws: Record, time: Row) -> float:
     dof, sigma_s = laws["time_dof"], math.sqrt(time.variance)
     density = laws["time_peak"] / sigma_s * _student(time.residual**2 / time.variance, dof, 1)
     density *= 1 - laws["late_share"]
@@ -218,7 +218,7 @@ def _time_density(laws: Record, time: Row) -> float:
 
 
 @kernel
-def _direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
+def direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
     if not heard["aimed"]:
         return 1.0
     dof, area = (
@@ -233,10 +233,10 @@ def _direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
 def log_odds(laws: Record, track: Record, heard: Record, seen: Comparison) -> float:
     """Return the log odds that the report is the track's direct sound, against any other cause."""
     relative_range = seen.range_m / (track["half_range_m"] * heard["range_scale"])
-    direct_hz = detection(laws, relative_range) * _time_density(laws, seen.time)
+    direct_hz = detection(laws, relative_range) * time_density(laws, seen.time)
     direct_hz *= label_odds(laws, track["family"], heard["family"])
     other_hz = heard["clutter_hz"] + heard["echo_hz"]
     other_hz *= heard["cue_chance"] / cue_density(laws, heard, relative_range)
-    # An unknown sound from the same spot would have the same cues.
-    other_hz += heard["repeat_hz"]
-    return math.log(direct_hz * _direction_odds(laws, heard, seen) / other_hz + 1e-30)
+    # An unknown sound or a lasting source at the same spot would have the same cues.
+    other_hz += heard["repeat_hz"] + heard["lasting_hz"]
+    return math.log(direct_hz * direction_odds(laws, heard, seen) / other_hz + 1e-30)

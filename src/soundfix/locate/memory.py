@@ -10,9 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.scene import MAX_NEAR
+from soundfix.locate.scene import FAMILIES, MAX_NEAR
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.report import REPORT
+from soundfix.model.tables import extended
 
 NOBODY = 0
 HORIZON_S = 12.0
@@ -27,6 +28,8 @@ RECENT = 64
 """An array's reports that it can be asked for: some seconds' worth, even if it is never quiet."""
 AWAITED = 256
 """The same for the tracks that are due at it, which are several times as many as it reports."""
+BEAMS = 8
+"""The runs that one array can be expected to hear at once."""
 MAX_PARTNERS = 48
 MAX_STARTS = 4
 LINE, RIVALS_LINE, DEAL, BEST_DEAL = 2, 3, 4, 6
@@ -68,6 +71,7 @@ HEARD = np.dtype(
         ("clutter_hz", "f4"),
         ("echo_hz", "f4"),  # the rate of echoes of known sounds at this moment
         ("repeat_hz", "f4"),  # the rate of unknown sounds from where its last reports pointed
+        ("lasting_hz", "f4"),  # the same for the known runs: see beams.py
         ("stray_focus", "f4"),  # a factor on the array's clutter and echoes, for its bearing
         ("direction_chance", "f4"),  # the density of a chance report's direction, per square radian
         ("cues", "f4", 2),  # reliability and level, which both fall with range; NaN if absent
@@ -117,11 +121,29 @@ TRACK = np.dtype(
     align=True,
 )
 
+# A lasting source, such as a running saw or an engine. Its members are the reports that it was last fitted
+# to, and it holds none of them. Its source and covariance are those for the report that it last met.
+RUN = extended(
+    TRACK,
+    ("state", "f8", 5),  # x, y, z and the horizontal velocity, at the next
+    ("state_s", "f8"),
+    ("state_covariance", "f8", (5, 5)),
+    ("swerve_mps2", "f8"),  # the sigma of its acceleration
+    ("sort_odds", "f8", 3),  # log chances that it is still, moving and aloft
+    ("loudness", "f8"),  # a factor on its family's half range
+    ("rate_hz", "f8"),  # how often an array that hears it well reports it
+    ("began_s", "f8"),
+    ("heard_s", "f8"),  # when it was last surely sounding
+    ("due_s", "f8"),  # when it is next followed
+    ("listed_s", "f8"),  # its reports up to this time have had their line
+    ("confirmed", "?"),  # it has lasted, so no chance or single sound made it
+)
+
 # A name in proposals, and its newest line.
 EVENT = np.dtype(
     [
         ("number", "i8"),
-        ("track", "i8"),  # the serial of its bearer; NOBODY for an orphan
+        ("track", "i8"),  # the serial of its bearer; NOBODY for an orphan; a run's with its sign turned
         ("line", "i8"),  # a serial; NOBODY once it is retracted
         ("born_s", "f8"),
         ("orphaned_until_s", "f8"),
@@ -147,6 +169,8 @@ LISTENER = np.dtype(
         ("allowance_s", "f8"),
         ("clock_sigma_s", "f8"),
         ("dead_s", "f8"),  # how long it is deaf after a report
+        ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
+        ("beam_hz", "f4", BEAMS),
         ("num_heard", "i8"),
         ("num_expected", "i8"),
         ("settled_s", "f8"),  # its reports up to this time are counted in the next two
@@ -179,6 +203,8 @@ PROPOSED = np.dtype(
         ("xy", "f8"),
         ("yy", "f8"),
         ("merged_into", "i8"),
+        ("sort", "i8"),
+        ("num_kin", "i8"),  # they follow its reports
     ]
 )
 
@@ -192,6 +218,12 @@ DESK = np.dtype(
         ("streaming", "?"),  # false in a batch, which proposes nothing and knows of no radio
         ("last_heard", "i8"),
         ("last_track", "i8"),
+        ("last_run", "i8"),
+        ("last_seed", "i8"),  # the reports up to this one have had their chance to start a run
+        ("sweep_s", "f8"),  # when the runs are next attended to; infinite if there is nothing to do
+        ("runs_seen", "f8", FAMILIES),  # lately, and the tracks made meanwhile, up to this one
+        ("tracks_seen", "f8"),
+        ("last_counted", "i8"),
         ("last_number", "i8"),
         ("last_line", "i8"),
         ("num_deadlines", "i8"),
@@ -228,6 +260,8 @@ RADIO_LAW = ("delay_counts", "delivered", "num_delays", "median_delay_s", "usual
 PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
 _OUTBOX = 8 * PROPOSALS_PER_STEP
 _REPORTS_PER_TRACK = 4
+# Few arrays tell more than three runs apart, and a run takes a dozen arrays.
+_ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
 
 
 class Memory(NamedTuple):
@@ -238,6 +272,8 @@ class Memory(NamedTuple):
     tracks: Table
     drafts: Table
     """Tracks that hold no reports: the one being tried, the best so far, and those from LINE on."""
+    runs: Table
+    """Each lies in its serial's slot, for however long it lasts."""
     events: Table
     listeners: Table
     """By array."""
@@ -251,13 +287,14 @@ class Memory(NamedTuple):
 
 def empty_memory(streaming: bool) -> Memory:
     desk = np.zeros(1, DESK)[0]
-    desk["streaming"], desk["now_s"] = streaming, -np.inf
+    desk["streaming"], desk["now_s"], desk["sweep_s"] = streaming, -np.inf, np.inf
     return Memory(
         desk=desk,
         reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
         heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
         tracks=np.zeros(1, TRACK),
         drafts=np.zeros(BEST_DEAL + 2, TRACK),
+        runs=np.zeros(_LEAST_RUNS, RUN),
         events=np.zeros(1, EVENT),
         listeners=_new_listeners(1),
         degraded=np.zeros(0, np.bool_),
@@ -273,6 +310,11 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
         listeners = _new_listeners(max(num_arrays, len(memory.listeners) * 5 // 4))
         listeners[: len(memory.listeners)] = memory.listeners
         memory = memory._replace(listeners=listeners)
+    if num_arrays // _ARRAYS_PER_RUN > len(memory.runs):
+        runs = np.zeros(1 << (num_arrays // _ARRAYS_PER_RUN - 1).bit_length(), RUN)
+        live = memory.runs[memory.runs["serial"] != NOBODY]
+        runs[live["serial"] % len(runs)] = live
+        memory = memory._replace(runs=runs)
     if num_reports > len(memory.heard):
         size = 1 << (num_reports - 1).bit_length()
         deadlines = np.zeros(size // _REPORTS_PER_TRACK, DEADLINE)

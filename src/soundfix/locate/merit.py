@@ -17,6 +17,8 @@ Triple = tuple[Record, Record, Record]
 _ROUGH_M = 3.0
 # Keeps the step finite when the reports leave a direction free.
 _DAMPING_M = 300.0
+# A run's rate is not scaled by cues, as chance is. They seldom speak against a report by more than this.
+_USUAL_CUES = 2.0
 
 
 class _Sight(NamedTuple):
@@ -57,6 +59,7 @@ def weigh_start(
         merit *= label_odds(laws, family, heard["family"])
         # Nearer arrays would have spoken first.
         merit /= 1 + 4 * relative_range**2
+        merit /= 1 + heard["lasting_hz"] / (_USUAL_CUES * (heard["clutter_hz"] + heard["echo_hz"]))
         if heard["aimed"]:
             q = (sight.across_m + sight.y * east_m - sight.x * north_m) ** 2 / sight.across_var
             merit *= WILD_DIRECTION_SHARE + bearing_odds(q, sight.across_var / sight.range_m**2)

@@ -1,0 +1,80 @@
+"""What an array should be hearing of the lasting sources about it, which the locator calls runs.
+
+A run has no common onset: each array reports it at its own moments, from one direction. So it is a rate of
+reports along a beam. A bang must beat that rate too, or onsets that agree by chance would make one.
+"""
+
+import math
+
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.measure import compare, direction_odds, foreseen
+from soundfix.locate.memory import BEAMS, NOBODY, Memory, at
+from soundfix.locate.scene import Scene, label_odds
+
+
+@kernel
+def place_for(run: Record, heard: Record) -> None:
+    """Set a run's source and covariance to those of the moment at which it made this report's sound."""
+    state, known, source, covariance = run["state"], run["state_covariance"], run["source"], run["covariance"]
+    since_s = heard["time_s"] - run["state_s"]
+    # Each round divides the error by the ratio of the speed of sound to the source's.
+    for _ in range(3):
+        x_m, y_m = state[0] + state[3] * since_s - heard["x_m"], state[1] + state[4] * since_s - heard["y_m"]
+        range_m = math.sqrt(x_m * x_m + y_m * y_m + (state[2] - heard["z_m"]) ** 2)
+        since_s = heard["time_s"] - run["state_s"] - range_m / run["speed_mps"]
+    source[0], source[1] = state[0] + state[3] * since_s, state[1] + state[4] * since_s
+    source[2], source[3] = state[2], run["state_s"] + since_s
+    for i in range(2):
+        for j in range(2):
+            by_velocity = known[i, 3 + j] + known[3 + i, j] + since_s * known[3 + i, 3 + j]
+            covariance[i, j] = known[i, j] + since_s * by_velocity
+        covariance[i, i] += swerve_var(run, since_s)
+    covariance[2, 2] = known[2, 2]
+
+
+@kernel
+def swerve_var(run: Record, since_s: float) -> float:
+    """Return the variance, on each axis, of how far a run has left a straight line after this long."""
+    return float((run["swerve_mps2"] * since_s * since_s / 2) ** 2)
+
+
+@kernel
+def likeness(laws: Record, run: Record, heard: Record) -> float:
+    """Return how much likelier a report's direction and label are from the run than by chance."""
+    place_for(run, heard)
+    aim = direction_odds(laws, heard, foreseen(run, compare(laws, run, heard)))
+    return aim * label_odds(laws, run["family"], heard["family"])
+
+
+@kernel
+def lasting_hz(scene: Scene, memory: Memory, heard: Record, but: int) -> float:
+    """Return the rate of clutter that would be as likely to give this report as the runs are, all but one."""
+    laws, listener, rate_hz = scene.laws, memory.listeners[heard["array"]], 0.0
+    for beam in range(BEAMS):
+        serial = listener["beam_runs"][beam]
+        if serial in (NOBODY, but):
+            continue
+        run = at(memory.runs, serial)
+        if run["serial"] != serial:
+            listener["beam_runs"][beam] = NOBODY
+        elif run["frame"] == heard["frame"]:
+            echoes = (
+                laws["echo_share"] * heard["stray_focus"] * label_odds(laws, run["family"], heard["family"])
+            )
+            rate_hz += listener["beam_hz"][beam] * (likeness(laws, run, heard) + echoes)
+    return rate_hz
+
+
+@kernel
+def set_beam(listener: Record, serial: int, rate_hz: float) -> None:
+    """Tell an array how often it should report a run. With no beam free, its faintest gives way."""
+    runs, rates_hz, chosen, least_hz = listener["beam_runs"], listener["beam_hz"], -1, rate_hz
+    for beam in range(BEAMS):
+        if runs[beam] == serial:
+            chosen = beam
+            break
+        held_hz = 0.0 if runs[beam] == NOBODY else rates_hz[beam]
+        if held_hz < least_hz:
+            chosen, least_hz = beam, held_hz
+    if chosen >= 0:
+        runs[chosen], rates_hz[chosen] = serial, rate_hz
