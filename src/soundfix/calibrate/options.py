@@ -18,6 +18,8 @@ class CalibratorOptions:
     """The same, as a speed in still air."""
     humidity_percent: float = 0.0
     """The site's usual relative humidity, with which every temperature is turned into a speed."""
+    true_clocks: bool = False
+    """The arrays' clocks are right, so ties that cover them give a map before any sound does."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

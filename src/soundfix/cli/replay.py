@@ -52,6 +52,7 @@ class _Logged(core.Inline):
 @click.option("--ties", type=_FILE, help="CSV of phone fixes, which put the map on the Earth.")
 @click.option("--temperature", type=float, help="Air temperature in °C, if no array has a thermometer.")
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
+@click.option("--true-clocks", is_flag=True, help="The clocks are right: start from ties for most arrays.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
 def replay(
     reports: Path,
@@ -59,10 +60,11 @@ def replay(
     ties: Path | None,
     temperature: float | None,
     humidity: float,
+    true_clocks: bool,
     workers: int | None,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
-    options = CalibratorOptions(temperature_c=temperature, humidity_percent=humidity)
+    options = CalibratorOptions(temperature_c=temperature, humidity_percent=humidity, true_clocks=true_clocks)
     fixes = parse_ties(ties.read_bytes()) if ties else []
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())

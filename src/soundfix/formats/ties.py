@@ -24,11 +24,19 @@ if TYPE_CHECKING:
 
 MAX_TIES = 5000
 _REQUIRED = ("array", "lat", "lon", "accuracy_m")
-_OPTIONAL = ("time",)
-_SYNONYMS = {"latitude": "lat", "longitude": "lon", "lng": "lon", "long": "lon", "accuracy": "accuracy_m"}
+_OPTIONAL = ("time", "alt_m", "heading_deg")
+_SYNONYMS = {
+    "latitude": "lat",
+    "longitude": "lon",
+    "lng": "lon",
+    "long": "lon",
+    "accuracy": "accuracy_m",
+    "altitude_m": "alt_m",
+}
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINES = 20
 _MAX_ACCURACY_M = 10_000.0
+_ALTITUDES_M = (-1000.0, 9000.0)
 _MAX_NAME_CHARS = 64
 # Wider than any site, so two fixes farther apart than this cannot both be right.
 _SITE_SPAN_DEG = 1.0
@@ -119,8 +127,19 @@ def _tie(cells: dict[str, str]) -> Tie:
         raise InputError(
             f"`accuracy_m` is {accuracy_m:g}, but must be above 0 and at most {_MAX_ACCURACY_M:g}"
         )
-    time = cells.get("time")
-    return Tie(cells["array"], lat, lon, accuracy_m, parse_time(time.replace(",", ".")) if time else None)
+    time_s = parse_time(cells["time"].replace(",", ".")) if cells.get("time") else None
+    alt_m = _optional(cells, "alt_m", "m", _ALTITUDES_M)
+    return Tie(
+        cells["array"], lat, lon, accuracy_m, time_s, alt_m, _optional(cells, "heading_deg", "°", (-360, 360))
+    )
+
+
+def _optional(cells: dict[str, str], name: str, unit: str, limits: tuple[float, float]) -> float | None:
+    if not cells.get(name):
+        return None
+    if not limits[0] <= (number := _number(name, cells[name].removesuffix(unit))) <= limits[1]:
+        raise InputError(f"`{name}` is {number:g}, but must be between {limits[0]:g} and {limits[1]:g}")
+    return number
 
 
 def _number(name: str, text: str) -> float:

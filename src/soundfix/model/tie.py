@@ -11,3 +11,6 @@ class Tie(msgspec.Struct, frozen=True):
     lon: float
     accuracy_m: float
     time: float | None = None
+    alt_m: float | None = None
+    heading_deg: float | None = None
+    """Where the array's +x axis points, clockwise from true north."""

@@ -83,6 +83,7 @@ class CalibrationSettings(Section, frozen=True):
     temperature_c: float | None = None
     speed_of_sound_mps: float | None = None
     humidity_percent: float = 0.0
+    true_clocks: bool = False
 
     def __post_init__(self) -> None:
         try:
@@ -91,7 +92,9 @@ class CalibrationSettings(Section, frozen=True):
             raise ValueError(str(error)) from None
 
     def options(self) -> CalibratorOptions:
-        return CalibratorOptions(self.temperature_c, self.speed_of_sound_mps, self.humidity_percent)
+        return CalibratorOptions(
+            self.temperature_c, self.speed_of_sound_mps, self.humidity_percent, true_clocks=self.true_clocks
+        )
 
 
 class TlsSettings(Section, frozen=True, kw_only=True):
@@ -226,6 +229,8 @@ listen = {_toml(listen)}
 # speed_of_sound_mps = 340.3
 # The usual relative humidity. Without it or ties, a warm, damp site's map is up to 0.5% too small.
 # humidity_percent = 80
+# Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
+# true_clocks = false
 
 # A LoRaWAN server's MQTT broker, to take uplinks from. There is none until one is added: see docs/radios.md.
 # [[mqtt]]
