@@ -340,7 +340,8 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
         grouped(args.clients, CLIENTS_PER_PROCESS),
         grouped(args.area_clients, AREA_CLIENTS_PER_PROCESS),
     )
-    following = (cluster.urls, cluster.tokens["viewer"], start_s + args.duration + SETTLE_S)
+    # The score needs each line's reports, which only an admin gets.
+    following = (cluster.urls, cluster.tokens["admin"], start_s + args.duration + SETTLE_S)
     with ProcessPoolExecutor(len(groups) + len(areas), multiprocessing.get_context("spawn")) as pool:
         jobs = [pool.submit(run_viewers, group, *following) for group in groups]
         area_jobs = [pool.submit(run_area_viewers, group, *following) for group in areas]

@@ -80,7 +80,7 @@ class Reader:
     async def _read_feed(self, node: str, last: int) -> list[bytes]:
         texts, cursor, deadline_s = [], 0, time.monotonic() + PROGRESS_S
         while cursor < last and time.monotonic() < deadline_s:
-            url, headers = f"{self._site.urls[node]}/v1/feed?after={cursor}", self._site.bearer("viewer")
+            url, headers = f"{self._site.urls[node]}/v1/feed?after={cursor}", self._site.bearer("admin")
             with contextlib.suppress(*FAILURES):
                 async with asyncio.timeout(PROGRESS_S), self._session.get(url, headers=headers) as feed:
                     async for blocks in blocks_of(feed):

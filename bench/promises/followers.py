@@ -114,7 +114,7 @@ class Following:
 
     async def _read(self, session: aiohttp.ClientSession, stream: Stream, leave: Callable[[], bool]) -> None:
         follower, loop = self._follower, asyncio.get_running_loop()
-        query, headers = {**follower.query, "keepalive": _KEEPALIVE_S}, self._site.bearer("viewer")
+        query, headers = {**follower.query, "keepalive": _KEEPALIVE_S}, self._site.bearer(follower.role)
         # Both ways of resuming get their turn.
         if len(follower.streams) % 2:
             query["after"] = self._cursor

@@ -4,7 +4,7 @@ world/            the simulated world, whose reports were sent
 run.json          Run
 NAME.jsonl        one of LINES
 clients/N.msgpack Follower
-feeds/NODE.jsonl  each node's whole feed at the end; reports/NODE.jsonl, its stored reports
+feeds/NODE.jsonl  each node's whole feed at the end, read as an admin; reports/NODE.jsonl, its reports
 result/           what `soundfix score` takes
 """
 
@@ -142,6 +142,7 @@ class Follower(Struct):
     """False for one that stays with its node whatever happens."""
     streams: list[Stream] = []
     packed: bytearray = bytearray()
+    role: str = "viewer"
 
     @property
     def deliveries(self) -> np.ndarray:

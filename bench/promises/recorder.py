@@ -29,6 +29,7 @@ from bench.promises.site import Site
 _SETTLE_S = 10.0  # for the last sounds' final revisions
 _CLIENTS_PER_PROCESS = 40
 _FERNMOOR_ARRAYS = 800
+_ADMIN_EVERY = 10  # clients; the rest are viewers
 _BOX_DEG = 0.01  # either side of a tie: about a kilometre
 
 
@@ -92,7 +93,8 @@ def _cast(site: Site, folder: Path, load: Load) -> list[Follower]:
         filters = [{"bbox": bbox}, {"kind": "gunshot"}, {"bbox": bbox, "kind": "chainsaw,other"}]
         filters = [each for each in filters if load.tied or "bbox" not in each]
         query = filters[number // 4 % len(filters)] if number % 4 == 3 else {}
-        followers.append(Follower(number, site.after(site.names[0], number), query, moves=True))
+        role = "admin" if number % _ADMIN_EVERY == 1 else "viewer"
+        followers.append(Follower(number, site.after(site.names[0], number), query, moves=True, role=role))
     return followers + [Follower(num_clients + i, name, {}, moves=False) for i, name in enumerate(site.names)]
 
 

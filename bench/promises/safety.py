@@ -72,6 +72,8 @@ def lines_have_their_fields(record: Record) -> Breaches:
             yield f"line {line['cursor']} was solved in epoch {line['solved_epoch']} of {line['epoch']}"
         elif located and not 0 < line["ellipse"]["semi_minor_m"] <= line["ellipse"]["semi_major_m"]:
             yield f"line {line['cursor']} has the ellipse {line['ellipse']}"
+        elif line.get("heard_by", 0) != len(line.get("reports", ())):
+            yield f"line {line['cursor']} miscounts its reports"
         elif line["status"] not in ("located", "delayed", "retracted"):
             yield f"line {line['cursor']} has the status {line['status']}"
         elif line["status"] == "delayed" and line.keys() & {*_POSITION, "lat", "lon"}:
@@ -136,11 +138,14 @@ def late_events_are_marked_delayed(record: Record) -> Breaches:
 
 def clients_see_no_gap_repeat_or_change(record: Record) -> Breaches:
     cursors = np.array([int(line["cursor"]) for line in record.lines], np.int64)
-    crcs = np.array([zlib.crc32(text) for text in record.texts], np.int64)
+    texts_by_role = {"admin": record.texts, "viewer": map(_as_a_viewer_sees, record.texts)}
+    crcs_by_role = {
+        role: np.fromiter(map(zlib.crc32, texts), np.int64) for role, texts in texts_by_role.items()
+    }
     wanted_by_query: dict[str, tuple[np.ndarray, np.ndarray]] = {}
     for follower in record.followers:
         got = follower.deliveries[follower.deliveries["cursor"] <= record.run.last_cursor]
-        who = f"client {follower.number} {follower.query or ''}"
+        who, crcs = f"client {follower.number} {follower.query or ''}", crcs_by_role[follower.role]
         yield from (f"{who} went back to {c}" for c in got["cursor"][1:][np.diff(got["cursor"]) <= 0])
         known = np.isin(got["cursor"], cursors)
         yield from (f"{who} got {c}, which the feed lacks" for c in got["cursor"][~known])
@@ -153,6 +158,12 @@ def clients_see_no_gap_repeat_or_change(record: Record) -> Breaches:
         yield from (f"{who} missed {c}" for c in cursors[must & ~seen])
         yield from (f"{who} got {c}, which it did not ask for" for c in cursors[seen & ~may])
         yield from (f"{who} missed the revision {c}" for c in _dropped(record.lines, seen, may & ~must))
+
+
+def _as_a_viewer_sees(text: bytes) -> bytes:
+    """The same bytes, less the names of the reports."""
+    fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode({name: value for name, value in fields.items() if name != "reports"})
 
 
 def _wanted(lines: list[dict], follower: Follower) -> tuple[np.ndarray, np.ndarray]:

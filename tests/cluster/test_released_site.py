@@ -25,6 +25,14 @@ def assert_kept(old, new):
     assert [{name: now[name] for name in then} for then, now in zip(old, new, strict=True)] == old
 
 
+def as_shown_to(role, line):
+    """Byte for byte the same, but that everyone gets the count of its reports and only an admin the names."""
+    if not (reports := json.loads(line.removeprefix("data: ")).get("reports")):
+        return line
+    names = ',"reports":' + json.dumps(reports, separators=(",", ":"))
+    return line.replace(names, f',"heard_by":{len(reports)}' + (names if role == "admin" else ""))
+
+
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release):
     site.up()
@@ -44,10 +52,13 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     for path, answer in given["answers"].items():
         assert_kept(parsed(answer), parsed(site.call(node, path, "admin")))
     assert len(json.loads(site.call(node, "/v1/ties", "admin"))["ties"]) == 8
-    headers = {"Authorization": f"Bearer {site.tokens['viewer']}"}
-    with LOOPBACK_ONLY.open(urllib.request.Request(node["url"] + "/v1/feed?after=0", None, headers)) as feed:
-        lines = (line.decode() for line in feed if b'"revision"' in line)
-        assert list(itertools.islice(lines, len(given["feed"]))) == given["feed"]
+    for role in ("admin", "viewer"):
+        headers = {"Authorization": f"Bearer {site.tokens[role]}"}
+        request = urllib.request.Request(node["url"] + "/v1/feed?after=0", None, headers)
+        with LOOPBACK_ONLY.open(request) as feed:
+            lines = (line.decode() for line in feed if b'"revision"' in line)
+            wanted = [as_shown_to(role, line) for line in given["feed"]]
+            assert list(itertools.islice(lines, len(wanted))) == wanted
 
     # The calibrator takes up the stored map: without the ties it has the same arrays, off the Earth.
     def placed():

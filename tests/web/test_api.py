@@ -1,6 +1,7 @@
 import gzip
 import json
 import socket
+import zlib
 from urllib.parse import quote
 
 import pytest
@@ -82,11 +83,27 @@ def test_a_body_that_declares_too_much_is_refused_before_it_is_sent(shared_node)
         (gzip.compress(b"x"), {"Content-Encoding": "gzip"}, 200),
         (gzip.compress(b" " * 4 * ingest.MAX_BODY_BYTES), {"Content-Encoding": "gzip"}, 413),
         (b"not gzip", {"Content-Encoding": "gzip"}, 400),
+        (b"x", {"Content-Encoding": "br"}, 415),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_the_limits_of_a_body(shared_node, body, headers, status):
     assert shared_node.ask("POST", "/v1/reports", body, headers=headers).status == status
+
+
+@pytest.mark.parametrize(("encoding", "pack"), [("gzip", gzip.compress), ("deflate", zlib.compress)])
+def test_a_zipped_body_that_is_cut_short_is_refused_whole(node, encoding, pack):
+    body, headers = pack("\n".join(map(report, range(200))).encode()), {"Content-Encoding": encoding}
+    for size in (0, 5, len(body) // 2, len(body) - 9, len(body) - 1):
+        answer = node.ask("POST", "/v1/reports", body[:size], headers=headers)
+        assert (answer.status, "cut short" in answer.json.get("error", "")) == (400, True), size
+    assert node.ask("GET", "/v1/reports").body == b""
+    assert node.ask("POST", "/v1/reports", body, headers=headers).json == {"accepted": 200, "rejected": []}
+
+
+def test_gzipped_files_may_be_joined_end_to_end(node):
+    body = b"".join(gzip.compress(f"{report(seq)}\n".encode()) for seq in range(3))
+    assert node.ask("POST", "/v1/reports", body, headers={"Content-Encoding": "gzip"}).json["accepted"] == 3
 
 
 def test_large_bodies_wait_their_turn_while_small_ones_pass(shared_node, monkeypatch):
@@ -214,12 +231,22 @@ def test_gpx_of_an_untied_map_is_refused_with_the_cause(shared_node):
         ("since=2&until=1", "later than"),
         ("limit=0", "limit"),
         ("format=kml", "geojson"),
+        ("kinds=gunshot", "`kinds` is not a parameter"),
+        ("since=1&since=2", "`since` is given more than once"),
     ],
 )
 def test_a_bad_parameter_is_named(shared_node, query, cause):
     answer = shared_node.ask("GET", f"/v1/events?{query}")
     assert answer.status == 400
     assert cause in answer.json["error"]
+
+
+def test_every_call_refuses_a_parameter_that_it_does_not_know(shared_node):
+    for call in (call for call in CALLS if call.role):
+        with shared_node.open(call.method, call.path.format(id="e1") + "?incident=i1") as answer:
+            assert answer.status == 400, call.path
+            assert b"`incident` is not a parameter" in answer.read()
+    assert shared_node.ask("GET", "/v1/events?kind=gunshot&kind=other").status == 200
 
 
 NUMBERS = st.floats().map(repr) | st.integers().map(str)

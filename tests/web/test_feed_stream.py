@@ -1,13 +1,14 @@
 import json
 import socket
 import threading
+import time
 
 import pytest
 
-from soundfix.web import feed
+from soundfix.web import feed, pacing
 from tests.web.scripted import Listener, cursors, region, wait_for
 
-BULK = [("a" * 60, 1, number) for number in range(100)]  # makes a line of 7 kB
+BULK = [("a" * 60, 1, number) for number in range(100)]  # makes an admin's line 7 kB
 
 
 def test_the_feed_starts_with_every_region_and_then_sends_only_changes(node):
@@ -79,7 +80,7 @@ def test_a_delayed_line_matches_by_its_region_even_once_that_has_gone(node):
 
 
 def test_a_client_that_pauses_holds_up_nobody_and_then_misses_nothing(node):
-    slow, quick, heard = node.follow(), node.follow(), []
+    slow, quick, heard = node.follow(token="admin"), node.follow(token="admin"), []
     lines = [node.line(reports=BULK) for _ in range(2500)]
     reader = threading.Thread(target=lambda: heard.extend(quick.cursors_until(lines[-1])))
     reader.start()
@@ -92,12 +93,36 @@ def test_a_client_that_pauses_holds_up_nobody_and_then_misses_nothing(node):
 
 
 def test_a_client_that_stops_reading_is_dropped(node, monkeypatch):
-    monkeypatch.setattr(feed, "STALL_S", 0.2)
-    stopped = node.follow()
+    monkeypatch.setattr(pacing, "STALL_S", 0.2)
+    stopped = node.follow(token="admin")
     node.publish(*(node.line(reports=BULK) for _ in range(2500)))
     wait_for(lambda: b"soundfix_feed_dropped_total 1" in node.ask("GET", "/metrics").body)
     wait_for(lambda: not node.app[feed.HUB].streams)
     stopped.response.close()
+
+
+def test_a_client_that_reads_slowly_but_steadily_is_kept(node, monkeypatch):
+    """One batch takes it ten times STALL_S, while the kernel takes nothing more from the node."""
+    monkeypatch.setattr(pacing, "STALL_S", 1.0)
+    node.publish(*(node.line(reports=BULK) for _ in range(1500)))
+    with socket.socket() as link:
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        link.connect(("127.0.0.1", node.port))
+        link.sendall(b"GET /v1/feed?after=0 HTTP/1.0\r\nAuthorization: Bearer admin\r\n\r\n")
+        for _ in range(150):
+            assert link.recv(2500)
+            time.sleep(0.02)
+        assert b"soundfix_feed_dropped_total 0" in node.ask("GET", "/metrics").body
+
+
+@pytest.mark.parametrize(("accept", "ending"), [("text/event-stream", b""), ("*/*", b"\n")])
+def test_a_standard_client_gets_no_blank_line_that_ends_no_event(node, accept, ending):
+    (line,) = node.publish(node.line())
+    stream = node.follow("after=0&keepalive=0.2", headers={"Accept": accept}).response
+    while not stream.readline().startswith(b"data: "):
+        pass
+    wanted = b"\n" + 3 * (b": cursor %b\n%b" % (line.cursor.encode(), ending))
+    assert stream.read(len(wanted)) == wanted
 
 
 def test_a_client_that_leaves_is_forgotten(node):

@@ -23,7 +23,18 @@ Row = Mapping[str, Any]
 """An event or an incident, flat: its values by column, None where unknown, times in Unix seconds."""
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
-EVENT_COLUMNS = ("event", "kind", "time", *_PLACE, "status", "delayed", "incident", "revision", "epoch")
+EVENT_COLUMNS = (
+    "event",
+    "kind",
+    "time",
+    *_PLACE,
+    "status",
+    "delayed",
+    "incident",
+    "revision",
+    "epoch",
+    "heard_by",
+)
 INCIDENT_COLUMNS = (
     "incident",
     "kind",

@@ -60,7 +60,10 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
+    heard_by: int | None = None
+    """The number of its reports."""
     reports: list[tuple[str, int, int]] | None = None
+    """For admins only, since names beside positions give the arrays away."""
     merged_into: str | None = None
     cursor: str
 

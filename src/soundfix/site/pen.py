@@ -81,6 +81,7 @@ class Pen:
             lat=lat,
             lon=lon,
             ellipse=ellipse,
+            heard_by=len(proposal.report_ids),
             reports=self._labels.of(proposal.report_ids),
             cursor=str(self._cursor),
         )

@@ -13,7 +13,7 @@ from soundfix.site.history import Revision
 from soundfix.site.incidents import Incident, summarise
 from soundfix.store.archive import Archive, as_json
 from soundfix.store.queries import Line, Page, Query
-from soundfix.store.records import Entry, decode_location, decode_outline, decode_report_ids
+from soundfix.store.records import Entry, decode_outline, decode_report_ids
 
 _PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18})")
 # Stands for no limit: beyond any report's time, yet its microseconds fit SQLite's integers.
@@ -92,7 +92,7 @@ def _newest(rows: Iterable[Sequence[Any]]) -> list[int]:
 
 def _lines(archive: Archive, cursors: Sequence[int]) -> list[Line]:
     entries = archive.entries(cursors)
-    return [Line(cursor, entries[cursor].json, decode_location(entries[cursor].json)) for cursor in cursors]
+    return [Line.of(cursor, entries[cursor].json) for cursor in cursors]
 
 
 def _page(

@@ -7,6 +7,8 @@ import msgspec
 
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
+from soundfix.store.records import REPORTS_FIELD, cut_at_reports, decode_location
+from soundfix.store.settings import Role
 
 MAX_PAGE = 1000
 
@@ -21,14 +23,34 @@ class Line(msgspec.Struct, frozen=True, gc=False):
 
     cursor: int
     json: bytes
-    """The location as it was published, with no line end."""
+    """The whole location, with no line end. It names the arrays, so only an admin may see it."""
     location: Location
-    """It may lack its `reports`: only `json` is whole."""
+    """Without its `reports`."""
     earlier: tuple[Location, ...] = ()
     """The event's earlier revisions, oldest first, so that a filter needs no memory of its own.
 
     Filled in on the feed, live and catching up; empty in look-ups and history.
     """
+    viewer_json: bytes = b""
+    """`json` without its `reports`."""
+
+    @classmethod
+    def of(
+        cls, cursor: int, stored: bytes, outline: Location | None = None, earlier: tuple[Location, ...] = ()
+    ) -> "Line":
+        """Return a stored line. `outline` is its `decode_outline`, if the caller has that."""
+        before, reports, after = cut_at_reports(stored)
+        location = outline or decode_location(before + after)
+        if reports and location.heard_by is None:
+            # Releases up to 0.3.0 stored no count.
+            heard_by = len(msgspec.json.decode(reports.removeprefix(REPORTS_FIELD)))
+            before += b',"heard_by":%d' % heard_by
+            stored, location = before + reports + after, msgspec.structs.replace(location, heard_by=heard_by)
+        return cls(cursor, stored, location, earlier, before + after)
+
+    def json_for(self, role: Role) -> bytes:
+        """Return what a token of this role is shown."""
+        return self.json if role == "admin" else self.viewer_json
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -22,6 +22,7 @@ _VERSION = b"\x01"
 PART_BYTES = 256 * 1024
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
 _TICKS_PER_S = 1024
+REPORTS_FIELD = b',"reports":'
 
 SeatName = Literal["leader", "calibrator"]
 LEADER: SeatName = "leader"
@@ -179,11 +180,19 @@ def decode_entry(data: bytes) -> list[Record]:
     return _decode_entry(memoryview(data)[1:])
 
 
+def cut_at_reports(line: bytes) -> tuple[bytes, bytes, bytes]:
+    """Return what comes before a line's `reports`, that field with its leading comma, and what follows."""
+    # No string can hold these quotes bare, and no list follows this one.
+    if (start := line.find(REPORTS_FIELD)) < 0:
+        return line, b"", b""
+    stop = line.rindex(b"]") + 1
+    return line[:start], line[start:stop], line[stop:]
+
+
 def decode_outline(line: bytes) -> Location:
-    """Return a line without its `reports`, which would be most of the memory that it takes."""
-    # They are also most of the decoding. No string can hold these quotes bare, and no list follows theirs.
-    before, found, rest = line.partition(b',"reports":[')
-    return decode_location(before + rest[rest.rindex(b"]") + 1 :] if found else line)
+    """Return a line without its `reports`, which would be most of its memory and of its decoding."""
+    before, _, after = cut_at_reports(line)
+    return decode_location(before + after)
 
 
 def encode_steps(batch: Batch) -> Iterator[bytes]:

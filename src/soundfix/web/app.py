@@ -40,7 +40,8 @@ def create_app(
     node_urls: Sequence[str] = (),
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
-    app = web.Application(middlewares=[refusals])
+    # aiohttp's own unzipping takes a body that is cut short for a whole one.
+    app = web.Application(middlewares=[refusals], handler_args={"auto_decompress": False})
     logging.getLogger("aiohttp.server").addFilter(_is_not_bad_http)
     app[SERVICE] = service
     app[ingest.BODIES] = ingest.Bodies(service.registry)

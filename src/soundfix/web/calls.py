@@ -5,6 +5,9 @@ declaration, so no call can be served unguarded or undocumented.
 """
 
 import asyncio
+import gzip
+import io
+import zlib
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -24,6 +27,8 @@ TOKEN = web.RequestKey("token", Token)
 MAX_SMALL_BODY_BYTES = 1 << 20
 # Long enough for the largest body at 1 Mbit/s.
 _BODY_TIMEOUT_S = 90.0
+_REPEATABLE = ("kind",)
+_CUT_SHORT = "the body is cut short or wrongly encoded"
 
 _Body = TypeVar("_Body")
 
@@ -48,10 +53,20 @@ class Call:
     """The meaning of each query parameter."""
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
-        """Check the token, then answer."""
+        """Check the token and the names of the parameters, then answer."""
         if self.role is not None:
             await authorise(request, self.role)
+            self._check_query(request)
         return await self.handler(request)
+
+    def _check_query(self, request: web.Request) -> None:
+        """A filter that was passed over would give an answer that looks filtered, and is not."""
+        for name in request.query:
+            if name not in self.query:
+                known = ", ".join(f"`{each}`" for each in self.query) or "none"
+                raise InputError(f"`{name}` is not a parameter of this call, which takes {known}")
+            if name not in _REPEATABLE and len(request.query.getall(name)) > 1:
+                raise InputError(f"`{name}` is given more than once")
 
 
 class Calls(list[Call]):
@@ -100,7 +115,44 @@ def too_large(cause: str) -> web.HTTPException:
 async def read_body(
     request: web.Request, max_bytes: int = MAX_SMALL_BODY_BYTES, held: Callable[[int], None] = lambda _: None
 ) -> bytes:
-    """Return the body, telling `held` the size of each piece. One that declares too much is not read."""
+    """Return the body unzipped, telling `held` the size of each piece."""
+    encoding = request.headers.get(hdrs.CONTENT_ENCODING, "").strip().lower() or "identity"
+    if encoding != "identity" and encoding not in _UNZIPPERS:
+        raise web.HTTPUnsupportedMediaType(text=f"the body is encoded with {encoding}: use gzip, or nothing")
+    body = await _read_whole(request, max_bytes, held)
+    if encoding == "identity":
+        return body
+    try:
+        # On a thread, since a hostile body can take seconds.
+        body = await asyncio.to_thread(_UNZIPPERS[encoding], body, max_bytes + 1)
+    except (EOFError, gzip.BadGzipFile, zlib.error):
+        raise InputError(_CUT_SHORT) from None
+    if len(body) > max_bytes:
+        raise too_large(f"the body is larger than {max_bytes} bytes unzipped")
+    held(len(body))
+    return body
+
+
+def _gunzip(body: bytes, most_bytes: int) -> bytes:
+    if not body:
+        raise EOFError
+    with gzip.open(io.BytesIO(body)) as file:
+        return file.read(most_bytes)
+
+
+def _inflate(body: bytes, most_bytes: int) -> bytes:
+    stream = zlib.decompressobj()
+    text = stream.decompress(body, most_bytes)
+    if len(text) < most_bytes and (stream.unused_data or not stream.eof):
+        raise EOFError
+    return text
+
+
+_UNZIPPERS = {"gzip": _gunzip, "deflate": _inflate}
+
+
+async def _read_whole(request: web.Request, max_bytes: int, held: Callable[[int], None]) -> bytes:
+    """One that declares too much is not read."""
     body = bytearray()
     if (request.content_length or 0) <= max_bytes:
         try:
@@ -111,7 +163,7 @@ async def read_body(
         except TimeoutError:
             raise web.HTTPRequestTimeout(text=f"the body took over {_BODY_TIMEOUT_S:g} s") from None
         except (web.RequestPayloadError, ConnectionError):
-            raise InputError("the body is cut short or wrongly encoded") from None
+            raise InputError(_CUT_SHORT) from None
         if len(body) <= max_bytes:
             return bytes(body)
     raise too_large(f"the body is larger than {max_bytes} bytes")

@@ -6,8 +6,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from soundfix.cluster.errors import Unavailable
-
-_STALL_S = 60.0
+from soundfix.web.pacing import while_client_reads
 
 
 async def download(
@@ -24,7 +23,7 @@ async def download(
         await response.prepare(request)
         await response.write(first)
         async for piece in pieces:
-            async with asyncio.timeout(_STALL_S):
+            async with while_client_reads(request.transport):
                 await response.write(piece)
             await asyncio.sleep(0)  # The live feed comes first.
     except (Unavailable, ConnectionError, TimeoutError):

@@ -4,28 +4,20 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from aiohttp import HttpVersion11, web
+from aiohttp import HttpVersion11, hdrs, web
 from prometheus_client import Counter, Gauge
 
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.web import params
-from soundfix.web.calls import SERVICE, Calls, bearer
+from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer
 from soundfix.web.filters import FilterIndex
-from soundfix.web.hub import (
-    BATCH_LINES,
-    MIN_KEEPALIVE_S,
-    Hub,
-    Stream,
-    keepalive,
-    location_event,
-    region_events,
-)
+from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_event, region_events
+from soundfix.web.pacing import while_client_reads
 
 MAX_STREAMS = 5000
-STALL_S = 20.0
-"""A client that cannot take one batch in this long is dropped."""
+_MEDIA_TYPE = "text/event-stream"
 _KEEPALIVE_S = 1.0
 _MAX_KEEPALIVE_S = 60.0
 
@@ -60,7 +52,7 @@ async def end_streams(app: web.Application) -> None:
 @calls.add(
     "GET /v1/feed",
     "viewer",
-    gives="text/event-stream",
+    gives=_MEDIA_TYPE,
     query={
         "after": "Resume after this cursor; 0 is the start. The header Last-Event-ID overrides it.",
         **params.FILTER,
@@ -70,16 +62,17 @@ async def end_streams(app: web.Application) -> None:
 async def feed(request: web.Request) -> web.StreamResponse:
     """Follow locations and the states of regions, as Server-Sent Events."""
     service, hub = request.app[SERVICE], request.app[HUB]
-    wanted, keepalive_s = params.feed_filter(request), _keepalive_of(request)
+    wanted, standard = params.feed_filter(request), _MEDIA_TYPE in request.headers.get(hdrs.ACCEPT, "")
+    framing = Framing(request.version >= HttpVersion11, _keepalive_of(request), standard)
     # A browser reconnects to the same URL, so its header is newer than the URL's `after`.
     cursor = await service.resolve_cursor(request.headers.get("Last-Event-ID") or request.query.get("after"))
     if len(hub.streams) >= MAX_STREAMS:
         raise Overloaded(f"this node already has {MAX_STREAMS} feed clients")
     if not service.ready or request.transport is None:
         raise Unavailable("this node is not ready")
-    stream = Stream(request.transport, request.version >= HttpVersion11, bearer(request), wanted, keepalive_s)
+    stream = Stream(request.transport, bearer(request), request[TOKEN].role, wanted, framing)
     stream.cursor = cursor
-    response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"})
+    response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
     response.force_close()
     hub.streams.add(stream)
     try:
@@ -99,7 +92,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
 async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hub) -> None:
     loop = asyncio.get_running_loop()
     stream.regions = hub.region_states
-    stream.write(region_events({}, stream.regions) + keepalive(stream.cursor), loop.time())
+    stream.write(region_events({}, stream.regions) + stream.framing.keepalive(stream.cursor), loop.time())
     index = FilterIndex(hub.extents)
     index.add(stream.wanted)
     while not stream.ended and not stream.transport.is_closing():
@@ -108,7 +101,7 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
             await stream.left.wait()
         else:
             await _catch_up(stream, service, hub, index)
-        async with asyncio.timeout(STALL_S):
+        async with while_client_reads(stream.transport):
             await request.writer.drain()
 
 
@@ -118,9 +111,9 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
     lines = await service.lines_after(stream.cursor, BATCH_LINES - stream.cursor % BATCH_LINES)
     stream.cursor = lines[-1].cursor if lines else service.cursor
     shortlist, now_s = hub.shortlists.of(lines, stream.wanted), asyncio.get_running_loop().time()
-    events = b"".join(location_event(line) for line in shortlist if index.passed_by(line))
+    events = b"".join(location_event(line, stream.role) for line in shortlist if index.passed_by(line))
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
-        stream.write(events or keepalive(stream.cursor), now_s)
+        stream.write(events or stream.framing.keepalive(stream.cursor), now_s)
 
 
 def _keepalive_of(request: web.Request) -> float:

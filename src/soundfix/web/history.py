@@ -76,7 +76,7 @@ async def get_event(request: web.Request) -> web.Response:
     line = await request.app[SERVICE].event(request.match_info["id"])
     if line is None:
         raise web.HTTPNotFound(text="there is no such event")
-    return reply(msgspec.Raw(line.json))
+    return reply(msgspec.Raw(line.json_for(request[TOKEN].role)))
 
 
 @calls.add("GET /v1/events", "viewer", gives=Events, query=_HISTORY)
@@ -85,7 +85,8 @@ async def get_events(request: web.Request) -> web.StreamResponse:
     if _is_export(request):
         return await _export(request, "events", EVENT_COLUMNS, _event_rows)
     page = await request.app[SERVICE].events(params.history_query(request))
-    return reply({"events": [msgspec.Raw(line.json) for line in page.items], "next": page.next})
+    events = [msgspec.Raw(line.json_for(request[TOKEN].role)) for line in page.items]
+    return reply({"events": events, "next": page.next})
 
 
 @calls.add("GET /v1/incidents/{id}", "viewer", gives=MarkedIncident)

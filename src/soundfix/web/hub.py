@@ -9,6 +9,7 @@ bounded buffer and never a wait.
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,6 +17,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
 from soundfix.store.queries import Line
+from soundfix.store.settings import Role
 from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
 
 MIN_KEEPALIVE_S = 0.2
@@ -26,17 +28,31 @@ _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
 
 
+class Framing(NamedTuple):
+    """How one client's stream is written."""
+
+    chunked: bool
+    keepalive_s: float
+    standard: bool
+    """Whether it reads by the rules of Server-Sent Events. Some such clients take a blank line after a
+    comment for an empty event, whereas a script that cuts the stream at blank lines needs one."""
+
+    def keepalive(self, cursor: int) -> bytes:
+        """Return a comment with the client's place, so that even a filtered one resumes near the end."""
+        return (b": cursor %d\n" if self.standard else b": cursor %d\n\n") % cursor
+
+
 class Stream:
     """One client's connection."""
 
     def __init__(
-        self, transport: asyncio.Transport, chunked: bool, secret: str, wanted: FeedFilter, keepalive_s: float
+        self, transport: asyncio.Transport, secret: str, role: Role, wanted: FeedFilter, framing: Framing
     ) -> None:
         self.transport = transport
-        self.chunked = chunked
         self.secret = secret
+        self.role = role
         self.wanted = wanted
-        self.keepalive_s = keepalive_s
+        self.framing = framing
         self.cursor = 0
         """The last line that it was offered. The hub's own cursor stands for it while it is live."""
         self.regions: dict[str, RegionState] = {}
@@ -49,18 +65,13 @@ class Stream:
     def write(self, events: bytes, now_s: float) -> None:
         """Send whole Server-Sent Events."""
         if events and not self.transport.is_closing():
-            self.transport.write(b"%x\r\n%b\r\n" % (len(events), events) if self.chunked else events)
+            self.transport.write(b"%x\r\n%b\r\n" % (len(events), events) if self.framing.chunked else events)
             self.wrote_s = now_s
 
 
-def location_event(line: Line) -> bytes:
+def location_event(line: Line, role: Role) -> bytes:
     """Return a line as an unnamed event."""
-    return b"id: %d\ndata: %b\n\n" % (line.cursor, line.json)
-
-
-def keepalive(cursor: int) -> bytes:
-    """Return a comment with the client's place, so that even a filtered one resumes near the end."""
-    return b": cursor %d\n\n" % cursor
+    return b"id: %d\ndata: %b\n\n" % (line.cursor, line.json_for(role))
 
 
 def region_events(before: dict[str, RegionState], after: dict[str, RegionState]) -> bytes:
@@ -139,11 +150,11 @@ class Hub:
         while True:
             await asyncio.sleep(_TICK_S)
             now_s, cursor = self._loop.time(), self._service.cursor
-            for stream in [stream for stream in self.streams if now_s - stream.wrote_s >= stream.keepalive_s]:
+            for stream in [each for each in self.streams if now_s - each.wrote_s >= each.framing.keepalive_s]:
                 if stream.transport.is_closing():
                     self._end([stream])
                 elif stream in self._live.get(stream.wanted, ()):
-                    self._offer(stream, keepalive(cursor), cursor, now_s)
+                    self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens."""
@@ -163,17 +174,21 @@ class Hub:
             self.release(stream)
 
     def _send(self, lines: Sequence[Line]) -> None:
-        """Write each live stream's share of the lines in one piece."""
-        shares: dict[FeedFilter, list[bytes]] = defaultdict(list)
-        for line in lines:
-            event = location_event(line)
+        """Write each live stream's share of the lines in one piece, which like streams have in common."""
+        shares: dict[FeedFilter, list[int]] = defaultdict(list)
+        for row, line in enumerate(lines):
             for wanted in self._index.passed_by(line):
-                shares[wanted].append(event)
+                shares[wanted].append(row)
+        events: dict[Role, list[bytes]] = {}
         now_s, cursor = self._loop.time(), lines[-1].cursor
-        for wanted, events in shares.items():
-            share = b"".join(events)
+        for wanted, rows in shares.items():
+            pieces: dict[Role, bytes] = {}
             for stream in tuple(self._live[wanted]):
-                self._offer(stream, share, cursor, now_s)
+                if (role := stream.role) not in events:
+                    events[role] = [location_event(line, role) for line in lines]
+                if role not in pieces:
+                    pieces[role] = b"".join([events[role][row] for row in rows])
+                self._offer(stream, pieces[role], cursor, now_s)
 
     def _offer(self, stream: Stream, events: bytes, cursor: int, now_s: float) -> None:
         stream.write(events, now_s)

@@ -23,13 +23,20 @@ class UplinkReceipt(msgspec.Struct):
     held: bool
 
 
-@calls.add("POST /v1/uplinks/chirpstack", "device", takes="application/json", gives=UplinkReceipt)
+_WEBHOOK = {
+    "takes": "application/json",
+    "gives": UplinkReceipt,
+    "query": {"event": "The type of event, which ChirpStack adds. The body says as much."},
+}
+
+
+@calls.add("POST /v1/uplinks/chirpstack", "device", **_WEBHOOK)
 async def post_chirpstack(request: web.Request) -> web.Response:
     """Take an event of ChirpStack's HTTP integration. Any but an uplink on our port is ignored."""
     return await _take(request, "chirpstack")
 
 
-@calls.add("POST /v1/uplinks/things-stack", "device", takes="application/json", gives=UplinkReceipt)
+@calls.add("POST /v1/uplinks/things-stack", "device", **_WEBHOOK)
 async def post_things_stack(request: web.Request) -> web.Response:
     """Take a message of The Things Stack's webhook. Any but an uplink on our port is ignored."""
     return await _take(request, "things-stack")

@@ -112,7 +112,7 @@ class FeedTail:
                 earlier = (*previous.earlier, previous.location)
             else:
                 earlier = tuple(line.location for line in archived.get(event, ()))
-            line = Line(new.cursor, new.entry.json, new.location, earlier)
+            line = Line.of(new.cursor, new.entry.json, new.location, earlier)
             self._lines[new.cursor] = self._newest[event] = line
             lines.append(line)
         return lines
