@@ -125,7 +125,8 @@ def test_an_outage_holds_reports_back_until_it_ends(churn):
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_every_scenario_can_be_made_small(name):
-    small = make_world(name, 3, num_arrays=30, duration_s=SCENARIOS[name].duration_s / 20)
+    shortened = 4 if name in ("offpeak", "chorus") else 20  # these have a fifth of the usual traffic
+    small = make_world(name, 3, num_arrays=30, duration_s=SCENARIOS[name].duration_s / shortened)
     origins = small.origins
     assert (small.num_direct() >= 3).sum() > 10
     assert np.all(origins["time_s"] > small.placements["from_s"][origins["placement"]] - 0.2)

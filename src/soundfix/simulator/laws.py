@@ -15,6 +15,7 @@ PATHS = ("direct", "echo", "false", "heartbeat", "crack")
 DIRECT, ECHO, FALSE, BEAT, CRACK = range(len(PATHS))
 
 SORTS = ("bang", "rifle", "lasting", "moving", "aloft")
+SPELLS = ("rain", "birdsong")
 
 ORDINARY, BIRD = range(2)
 """What made a bang."""

@@ -17,6 +17,7 @@ UNKNOWN = -1
 LINE = np.dtype(
     [
         ("event", "i8"),  # the service's event ids, numbered from 0
+        ("incident", "i8"),  # numbered likewise; an event that names none is its own
         ("cursor", "i8"),  # numbered likewise
         ("revision", "i8"),
         ("epoch", "i8"),
@@ -50,6 +51,7 @@ class Feed:
     citing_line: Ints  # one entry for each report that a live line cites, in order of line
     cited_report: Ints  # a row of the world's reports, or UNKNOWN
     true_event: Ints  # by line: the event that gave more than half of its reports, or NO_EVENT
+    heard_s: Floats  # by line: the mean true onset of its reports; NaN without any
     next_line: Ints  # by line: its event's next, or len(lines)
 
     @property
@@ -73,11 +75,11 @@ class Feed:
 
 
 def load_feed(path: Path, world: World) -> Feed:
-    events, cursors, frames = Names(), Names(), Names()
+    events, incidents, cursors, frames = Names(), Names(), Names(), Names()
     rows, cited = [np.zeros(0, LINE)], [np.zeros(0, _CITATION)]
     for batch in read_batches(path, SeenLocation):
         cited.append(_citations(batch, sum(map(len, rows)), world))
-        rows.append(np.array([_row(line, world, events, cursors, frames) for line in batch], LINE))
+        rows.append(np.array([_row(line, world, events, incidents, cursors, frames) for line in batch], LINE))
     lines, citations = np.concatenate(rows), np.concatenate(cited)
     near_s = np.where(np.isnan(lines["time_s"]), lines["published_s"], lines["time_s"])
     report = _find_reports(world, citations, near_s[citations["line"]])
@@ -86,7 +88,12 @@ def load_feed(path: Path, world: World) -> Feed:
     same = np.diff(lines["event"][by_event]) == 0
     next_line = np.full(len(lines), len(lines))
     next_line[by_event[:-1][same]] = by_event[1:][same]
+    known = report != UNKNOWN
+    citing, onset_s = citations["line"][known], world.origins["time_s"][report[known]]
+    with np.errstate(invalid="ignore"):
+        heard_s = np.bincount(citing, onset_s, len(lines)) / np.bincount(citing, minlength=len(lines))
     return Feed(
+        heard_s=heard_s,
         lines=lines,
         frames=frames,
         citing_line=citations["line"],
@@ -102,10 +109,11 @@ def ellipse_row(ellipse: Ellipse | None) -> tuple[float, float, float]:
 
 
 def _row(
-    line: SeenLocation, world: World, events: Names, cursors: Names, frames: Names
+    line: SeenLocation, world: World, events: Names, incidents: Names, cursors: Names, frames: Names
 ) -> tuple[object, ...]:
     return (
         events.add(line.event),
+        incidents.add(line.incident or line.event),
         cursors.add(line.cursor),
         line.revision,
         line.epoch,

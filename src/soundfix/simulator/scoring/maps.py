@@ -1,6 +1,8 @@
 """Scores calibration: the arrays' positions in each epoch and after each step, and the cold start."""
 
+from bisect import bisect_right
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -67,15 +69,24 @@ class Map:
     published_s: float
     frame: int
     arrays: Table
-    true_m: Floats  # (n, 3) where they stood at `published_s`
+    true_m: Floats  # (n, 3) where they stood at `published_s`; NaN for a stranger
     alignment: Alignment
+    similarity: Alignment  # with a scale as well, which never serves to judge an ellipse
+    shape_offset_m: Floats  # as `offset_m`, but after fitting the scale if there are no ties
     offset_m: Floats  # (n, 2) from the truth: on the Earth if tied, else in the aligned frame
 
     @property
     def right(self) -> Mask:
-        """The arrays that are called calibrated, and deserve it."""
-        right: Mask = self.arrays["calibrated"] & (np.hypot(*self.offset_m.T) <= RIGHT_WITHIN_M)
+        """The arrays that are called calibrated, and are near enough for a usable map."""
+        right: Mask = self.arrays["calibrated"] & (np.hypot(*self.shape_offset_m.T) <= RIGHT_WITHIN_M)
         return right
+
+    @property
+    def wrong(self) -> Mask:
+        """The arrays that are called calibrated, although they are far out and outside their ellipses."""
+        far = ~(np.hypot(*self.offset_m.T) <= RIGHT_WITHIN_M)
+        wrong: Mask = self.arrays["calibrated"] & far & outside(self.arrays["ellipse"], self.offset_m)
+        return wrong
 
 
 def load_maps(path: Path, world: World, frames: Names, regions: Names) -> list[Map]:
@@ -96,13 +107,54 @@ def load_maps(path: Path, world: World, frames: Names, regions: Names) -> list[M
     keys = [table[name] for name in ("frame", "published_s", "epoch")]
     order = np.lexsort(keys)
     cuts = np.flatnonzero(np.any([np.diff(key[order]) for key in keys], axis=0)) + 1
-    return [_map(world, arrays) for arrays in np.split(table[order], cuts) if len(arrays) >= _MIN_ARRAYS]
+    blocks = [
+        arrays for arrays in np.split(table[order], cuts) if _one_device(world, arrays).sum() >= _MIN_ARRAYS
+    ]
+    return [_map(world, arrays, arrays["published_s"][0]) for arrays in blocks]
 
 
-def calibrated_at_s(world: World, maps: list[Map]) -> float:
-    """When one frame first held nine tenths of the arrays, rightly; inf if none did."""
-    needed = USABLE_SHARE * len(world.roster.arrays)
-    return min((each.published_s for each in maps if each.right.sum() >= needed), default=np.inf)
+def num_arrays(world: World) -> int:
+    """The names that can be calibrated: those of exactly one device."""
+    return len(np.setdiff1d(world.placements["array"], world.namesakes))
+
+
+def calibrated_at_s(world: World, maps: list[Map], *, one_frame: bool = True) -> float:
+    """When one frame, or all of an epoch's together, first held nine tenths of the arrays rightly; or inf."""
+    needed, pool = USABLE_SHARE * num_arrays(world), max if one_frame else sum
+    usable_s = (
+        published_s
+        for published_s, frames in _epochs(maps).items()
+        if pool(int(each.right.sum()) for each in frames) >= needed
+    )
+    return min(usable_s, default=np.inf)
+
+
+def _epochs(maps: list[Map]) -> dict[float, list[Map]]:
+    epochs: dict[float, list[Map]] = {}
+    for each in sorted(maps, key=lambda each: each.published_s):
+        epochs.setdefault(each.published_s, []).append(each)
+    return epochs
+
+
+def _wrong_spans_s(world: World, maps: list[Map]) -> Floats:
+    """By array: the longest unbroken time for which it was wrongly called calibrated; NaN if it never was.
+
+    An epoch stands until the next, so it is judged again whenever an array moves under it.
+    """
+    epochs = _epochs(maps)
+    published_s = list(epochs)
+    moves_s = world.changes["time_s"][world.changes["change"] == "move"]
+    moments_s = np.union1d(published_s, moves_s[moves_s > published_s[0]]).tolist()
+    since_s, longest_s = np.full((2, len(world.roster.arrays)), np.nan)
+    for from_s, until_s in pairwise([*moments_s, max(world.header.end, moments_s[-1])]):
+        wrong = np.zeros(len(since_s), bool)
+        for standing in epochs[published_s[bisect_right(published_s, from_s) - 1]]:
+            judged = standing if from_s in epochs else _map(world, standing.arrays, from_s)
+            wrong[judged.arrays["array"][judged.wrong]] = True
+        since_s = np.where(wrong, np.fmin(since_s, from_s), np.nan)
+        longest_s = np.fmax(longest_s, until_s - since_s)
+    spans_s: Floats = longest_s
+    return spans_s
 
 
 def main_map(maps: list[Map]) -> Map:
@@ -117,17 +169,17 @@ def map_figures(world: World, maps: list[Map]) -> Figures:
     last = main_map(maps)
     calibrated = last.arrays["calibrated"]
     frame_m, true_m, offset_m = last.arrays["position_m"], last.true_m, last.offset_m[calibrated]
-    similar = align(true_m[_trusted(last.arrays)], frame_m[_trusted(last.arrays)], scaled=True)
+    similar, wrong_s = last.similarity, _wrong_spans_s(world, maps)
     slides_m = [
         median(np.hypot(*(each.alignment.apply(each.true_m) - last.alignment.apply(each.true_m)).T[:2]))
         for each in maps
         if each.frame == last.frame
     ]
     arrays = {
-        "calibrated": last.right.sum() / len(world.roster.arrays),
-        "wrongly_calibrated": share(
-            np.concatenate([~each.right[each.arrays["calibrated"]] for each in maps])
-        ),
+        "calibrated": last.right.sum() / num_arrays(world),
+        "ever_wrong": np.isfinite(wrong_s).sum(),
+        "wrong_for_s": np.nan_to_num(wrong_s).max(),
+        "wrongly_calibrated": share(np.concatenate([each.wrong[each.arrays["calibrated"]] for each in maps])),
         "median_m": median(np.hypot(*offset_m.T)),
         "p95_m": percentile(np.hypot(*offset_m.T), 95),
         "height_median_m": median(np.abs(frame_m - last.alignment.apply(true_m))[calibrated, 2]),
@@ -150,6 +202,9 @@ def step_figures(path: Path, world: World) -> Figures:
         true_m = _true_positions(
             world, np.array([_array(world, each) for each in line.arrays]), line.published
         )
+        frame_m, true_m = frame_m[~np.isnan(true_m[:, 0])], true_m[~np.isnan(true_m[:, 0])]
+        if len(true_m) < _MIN_ARRAYS:
+            continue
         alignment = align(true_m, frame_m, scaled=name == "directions")
         error_m = np.hypot(*(frame_m - alignment.apply(true_m))[:, :2].T) / alignment.scale
         figures |= prefixed(f"steps.{name}", {"median_m": median(error_m), "arrays": len(error_m)})
@@ -162,29 +217,46 @@ def _array(world: World, name: str) -> int:
     return world.roster.arrays.index[name]
 
 
-def _true_positions(world: World, array: Ints, time_s: float) -> Floats:
-    true_m: Floats = world.placements["position_m"][row_in_force(world.placements, array, np.array(time_s))]
+def _true_positions(world: World, array: Ints, time_s: float, *, namesake: bool = False) -> Floats:
+    """NaN for a stranger. With `namesake`, a shared name stands for the other of its two devices."""
+    row = row_in_force(world.placements, array, np.array(time_s))
+    row -= namesake & np.isin(array, world.namesakes)
+    true_m: Floats = world.placements["position_m"].take(row, axis=0, mode="clip")
+    true_m[~np.isin(array, world.placements["array"])] = np.nan
     return true_m
 
 
-def _trusted(arrays: Table) -> Mask:
+def _one_device(world: World, arrays: Table) -> Mask:
+    return np.isin(arrays["array"], np.setdiff1d(world.placements["array"], world.namesakes))
+
+
+def _trusted(world: World, arrays: Table) -> Mask:
     """The arrays to align by: those called calibrated, if there are enough."""
-    trusted: Mask = arrays["calibrated"] | (arrays["calibrated"].sum() < _MIN_ARRAYS)
-    return trusted
+    known = _one_device(world, arrays)
+    calibrated: Mask = known & arrays["calibrated"]
+    return calibrated if calibrated.sum() >= _MIN_ARRAYS else known
 
 
-def _map(world: World, arrays: Table) -> Map:
-    published_s = float(arrays["published_s"][0])
-    true_m, frame_m = _true_positions(world, arrays["array"], published_s), arrays["position_m"]
-    alignment = align(true_m[_trusted(arrays)], frame_m[_trusted(arrays)])
-    tied = ~np.isnan(arrays["lon_lat"])
-    aligned_m = (frame_m - alignment.apply(true_m))[:, :2]
+def _map(world: World, arrays: Table, at_s: float) -> Map:
+    true_m, frame_m = _true_positions(world, arrays["array"], at_s), arrays["position_m"]
+    trusted = _trusted(world, arrays)
+    alignment = align(true_m[trusted], frame_m[trusted])
+    similarity = align(true_m[trusted], frame_m[trusted], scaled=True)
+    # A name that two devices bear vouches for the reports of both, so it is judged by the farther.
+    other_m = _true_positions(world, arrays["array"], at_s, namesake=True)
+    errors_m = [np.linalg.norm(frame_m - alignment.apply(each_m), axis=1) for each_m in (true_m, other_m)]
+    true_m = np.where((errors_m[1] > errors_m[0])[:, None], other_m, true_m)
+    tied, earth_m = ~np.isnan(arrays["lon_lat"]), offsets_on_earth(world, arrays["lon_lat"], true_m)
     return Map(
         epoch=int(arrays["epoch"][0]),
-        published_s=published_s,
+        published_s=float(arrays["published_s"][0]),
         frame=int(arrays["frame"][0]),
         arrays=arrays,
         true_m=true_m,
         alignment=alignment,
-        offset_m=np.where(tied, offsets_on_earth(world, arrays["lon_lat"], true_m), aligned_m),
+        similarity=similarity,
+        offset_m=np.where(tied, earth_m, (frame_m - alignment.apply(true_m))[:, :2]),
+        shape_offset_m=np.where(
+            tied, earth_m, (frame_m - similarity.apply(true_m))[:, :2] / similarity.scale
+        ),
     )

@@ -7,8 +7,7 @@ from matplotlib.axes import Axes
 from matplotlib.colors import LogNorm
 from matplotlib.figure import Figure
 
-from soundfix.simulator.scoring.alignment import outside
-from soundfix.simulator.scoring.maps import main_map
+from soundfix.simulator.scoring.maps import main_map, num_arrays
 from soundfix.simulator.scoring.score import Score
 from soundfix.simulator.scoring.waits import first_seen_s, third_report_s
 from soundfix.simulator.world import World
@@ -36,15 +35,16 @@ def _site(axes: Axes, world: World, score: Score) -> None:
         )
         axes.figure.colorbar(points, label="array error, m")
     lost = (world.num_direct() >= 3) & np.isinf(first_seen_s(world, score.feed, score.feed.located))
+    lost &= ~world.events["optional"] & np.isinf(score.verdicts.covered_s)
     axes.plot(*world.events["position_m"][lost, :2].T, "r.", markersize=2, label="never located")
     axes.set(aspect="equal", xlabel="east, m", ylabel="north, m")
 
 
 def _progress(axes: Axes, world: World, score: Score) -> None:
     start_s, lines = world.header.start, score.feed.lines[score.feed.located]
-    right = [each.right.sum() / len(world.roster.arrays) for each in score.maps]
+    right = [each.right.sum() / num_arrays(world) for each in score.maps]
     axes.plot([each.published_s - start_s for each in score.maps], right, ".", label="arrays calibrated")
-    missed = outside(lines["ellipse"], score.offset_m[score.feed.located])
+    missed = score.verdicts.missed[score.feed.located]
     totals, edges_s = np.histogram(lines["published_s"] - start_s, _TIME_BINS)
     misses, _ = np.histogram(lines["published_s"][missed] - start_s, edges_s)
     axes.stairs(misses / totals.clip(1), edges_s, label="ellipse misses")

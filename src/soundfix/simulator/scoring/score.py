@@ -15,6 +15,7 @@ from soundfix.simulator.scoring.figures import Figures, share
 from soundfix.simulator.scoring.maps import Map, calibrated_at_s, load_maps, map_figures, step_figures
 from soundfix.simulator.scoring.order import order_figures
 from soundfix.simulator.scoring.regions import region_figures
+from soundfix.simulator.scoring.verdicts import Verdicts, judge
 from soundfix.simulator.world import World
 
 
@@ -23,7 +24,12 @@ class Score:
     figures: Figures  # holds no NaN: what could not be measured is left out
     feed: Feed
     maps: list[Map]
-    offset_m: Floats  # by line, from the truth
+    verdicts: Verdicts
+
+    @property
+    def offset_m(self) -> Floats:
+        """By line, from the truth."""
+        return self.verdicts.offset_m
 
 
 def score_result(world: World, result: Path) -> Score:
@@ -31,25 +37,25 @@ def score_result(world: World, result: Path) -> Score:
         raise InputError("no array heard a sound in this world, so there is nothing to score")
     feed, regions = load_feed(result / "locations.jsonl", world), Names()
     maps = load_maps(result / "calibration.jsonl", world, feed.frames, regions)
-    offset_m = answers.line_offsets(world, feed, maps)
+    verdicts = judge(world, feed, maps)
     # A site that never calibrates is judged on all its sounds, and not excused from them.
-    since_s = calibrated_at_s(world, maps)
+    since_s = calibrated_at_s(world, maps, one_frame=False)
     since_s = since_s if since_s < world.header.end else world.header.start
     counted = world.events["time_s"] >= since_s
     figures = {
         "lines": len(feed.lines),
         "events": feed.first.sum(),
         "tied": share(~np.isnan(feed.lines["lon_lat"][feed.located, 0])),
-        **answers.miss_figures(world, feed, offset_m),
-        **answers.ghost_figures(feed),
-        **answers.recall_figures(world, feed, counted),
-        **answers.accuracy_figures(world, feed, offset_m, oracle_fixes(world)),
+        **answers.miss_figures(world, feed, verdicts),
+        **answers.ghost_figures(world, feed, verdicts),
+        **answers.recall_figures(world, feed, verdicts, since_s),
+        **answers.accuracy_figures(world, feed, maps, verdicts.offset_m, oracle_fixes(world)),
         **map_figures(world, maps),
         **step_figures(result / "steps.jsonl", world),
         **region_figures(result / "regions.jsonl", world, maps, regions),
-        **(waits.wait_figures(world, feed, counted) if world.has_received else {}),
+        **(waits.wait_figures(world, feed, counted, verdicts.covered_s) if world.has_received else {}),
         **waits.recovery_figures(world, feed, maps, since_s),
         **order_figures(world, feed),
     }
     measured = {name: float(value) for name, value in figures.items() if not np.isnan(value)}
-    return Score(figures=measured, feed=feed, maps=maps, offset_m=offset_m)
+    return Score(figures=measured, feed=feed, maps=maps, verdicts=verdicts)

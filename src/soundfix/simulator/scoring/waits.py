@@ -6,6 +6,7 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.simulator.fleet import row_in_force
+from soundfix.simulator.laws import SPELLS
 from soundfix.simulator.scoring.feed import DELAYED, RETRACTED, UNKNOWN, Feed
 from soundfix.simulator.scoring.figures import Figures, median, percentile, prefixed, share
 from soundfix.simulator.scoring.maps import Map
@@ -36,12 +37,19 @@ def first_seen_s(world: World, feed: Feed, lines: Mask) -> Floats:
     return seen_s
 
 
-def wait_figures(world: World, feed: Feed, counted: Mask) -> Figures:
-    """Over the counted events that three arrays reported directly. One that is never located is late."""
+def wait_figures(world: World, feed: Feed, counted: Mask, covered_s: Floats | float = np.inf) -> Figures:
+    """Over the counted events that three arrays reported directly. One that is never located is late.
+
+    `covered_s` says when each sound on top of another was covered. In rain or birdsong, only the events that
+    are located count, and a line marked delayed will do.
+    """
     sound_s, third_s = world.events["time_s"], third_report_s(world)
-    located_s = first_seen_s(world, feed, feed.located)
-    heard, reachable = counted & ~np.isnan(third_s), _mostly_reachable(world)
-    live, cut_off = heard & reachable, heard & ~reachable
+    strict_s = first_seen_s(world, feed, feed.located)
+    located_s = np.minimum(strict_s, covered_s)
+    heard, reachable = counted & ~np.isnan(third_s) & ~world.events["optional"], _mostly_reachable(world)
+    spell = world.made_in(*SPELLS)
+    live, cut_off = heard & ~spell & reachable, heard & ~spell & ~reachable
+    found_in_spell, prompt = heard & spell & np.isfinite(located_s), located_s - third_s <= PROMISE_S
     wait_s = (located_s - third_s)[live]
     marked = feed.lines["delayed"] | (feed.lines["status"] == DELAYED)
     said_s = first_seen_s(world, feed, feed.lines["status"] != RETRACTED)
@@ -51,6 +59,10 @@ def wait_figures(world: World, feed: Feed, counted: Mask) -> Figures:
         "p95_s": percentile(wait_s, 95),
         "p99_s": percentile(wait_s, 99),
         "within_2s_of_third": share(wait_s <= PROMISE_S),
+        "strict_within_2s_of_third": share((strict_s - third_s)[live] <= PROMISE_S),
+        "spell_prompt_or_marked": share((prompt | marked_at_once)[found_in_spell]),
+        "spell_within_2s_of_third": share(prompt[found_in_spell]),
+        "spell_p99_s": percentile((located_s - third_s)[found_in_spell], 99),
         "within_2s_of_sound": share((located_s - sound_s)[live] <= PROMISE_S),
         "floor": share((third_s - sound_s)[live] <= PROMISE_S),
         "cut_off_prompt_or_marked": share((marked_at_once | (located_s - sound_s <= PROMISE_S))[cut_off]),
