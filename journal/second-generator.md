@@ -64,6 +64,26 @@ Seeds 1000-1019, at the default 150 arrays. A world takes 3-9 CPU-seconds to mak
 | Arrays that report a flash | 123 | 137 | 145 |
 | Height between the lowest and highest array in `mountains` | 572 m | 760 m | 911 m |
 
+## Do the worlds show the faults?
+
+Each was replayed once with ties, on seed 1000, by the service as it stood at the commit "Give the second generator rain,
+rifles, engines, birds and faulty devices". No range was changed afterwards. One seed shows that a fault is there, and
+not its rate.
+
+| World | What goes wrong | Misses, all revisions | Median final semi-major | Recall, 4 or more arrays |
+|---|---|---|---|---|
+| `rain` | 21% ghosts in rain | 4.1% | 12.5 m | 99.9% when dry, 98.8% in rain |
+| `rifles` | 12% of the shots' ellipses miss, and 4.8% of events come twice | 3.5% | 13.7 m | 100.0% |
+| `saws` | 48% of the saws' ellipses miss | 1.5% | 12.6 m | 100.0% |
+| `sky` | 57% of the vehicles' ellipses miss | 1.1% | 11.0 m | 99.8% |
+| `steps` | 27% of events come twice | 1.2% | 11.1 m | 99.6% |
+| `leap` | 45% of events come within 2 s | 0.6% | 14.0 m | 100.0% |
+| `mixed` (boxed, flat, saws, strangers) | Ellipses miss | 19% | 14.4 m | 99.9% |
+
+On that seed, `mountains`, `slope`, `boxed` and `flat` miss under 2% with ties; they were not replayed without. `chorus`
+starts in 125 s and `strangers` in 83 s, so neither held up the cold start as it has on other simulated worlds. That seed's
+strangers come over 330 s. Judge these six on many seeds, with and without ties.
+
 ## Not modelled
 
 Engines and birds take a detector's dead time but do not raise its threshold. Rain does not load the radio. There is no
