@@ -6,6 +6,7 @@ from soundfix.calibrate.resect.case import HEARD, LANDMARK, NUM_UNKNOWNS, Case, 
 from soundfix.calibrate.resect.fit import linearise
 from soundfix.calibrate.resect.search import find_clock, find_placement
 from soundfix.calibrate.resect.vote import Atlas, Scope
+from soundfix.model.measurement import Sensing, read_direction
 
 POSITION_M, OFFSET_S = np.array([430.0, -210.0, 5.0]), 1.7
 ANY_CLOCK = Scope(RoughClock(0.0, 2.0))
@@ -99,7 +100,8 @@ def test_the_rows_are_the_derivatives_of_the_errors():
 
     def rows(step):
         result, doa = np.zeros((3, NUM_UNKNOWNS + 1)), Rotation.from_rotvec(step[3:6]).apply(toward)
-        linearise(landmark, POSITION_M + step[:3], 5.0 - step[6] - 3.0 * step[7], 3.0, doa, result)
+        reading = read_direction(doa, Rotation.from_rotvec(step[3:6]).apply([0, 0, 1]), Sensing.FULL)
+        linearise(landmark, POSITION_M + step[:3], 5.0 - step[6] - 3.0 * step[7], 3.0, reading, result)
         return result
 
     numeric = np.column_stack(

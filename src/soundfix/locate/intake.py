@@ -5,7 +5,7 @@ import math
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import arrival, bearing_odds, cue_density
+from soundfix.locate.measure import arrival, bearing_odds, cue_density, note_direction
 from soundfix.locate.memory import (
     AWAITED,
     HORIZON_S,
@@ -22,8 +22,7 @@ from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
 from soundfix.locate.strays import count_strays, stray_focus
 from soundfix.locate.tracks import set_aside
-from soundfix.model.calibration import NO_ROW
-from soundfix.model.noise import RELIABILITY_KNOTS
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD
 from soundfix.model.report import HEARTBEAT_KIND
 
 # No detector tells apart more sounds than this. The burst allows for a backlog as long as the horizon.
@@ -33,14 +32,11 @@ _SAME_PULSE_S = 0.02
 # An array's dead time is taken for the first until it shows a shorter gap. Each report lengthens it by a
 # factor, up to the second, so that a freak gap is forgotten and a slow detector is learned.
 _FIRST_DEAD_S, _MOST_DEAD_S, _DEAD_CREEP = 0.1, 0.4, 1.002
-# Chance reports come from near the horizon too: most within this sine of it.
-_CHANCE_ELEVATION = 0.25
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
 _UNSEEN_SHARE = 0.55
 _REPEAT_WINDOW_S = 8.0
 # In half ranges: the first arrays to hear a sound are near it.
 _FORERUNNER_RANGE = 0.3
-_LAST_RELIABILITY = len(RELIABILITY_KNOTS) - 1
 # Near enough to turn an array's error of position into one of time.
 _USUAL_SPEED_MPS = 340.0
 # A track may have moved since it said when to expect it, so one that seems a little later is asked too.
@@ -133,12 +129,8 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         placement["position_sigma_m"] ** 2,
         placement["height_sigma_m"] ** 2,
     )
-    heard["heading_var"], heard["tilt_var"] = (
-        placement["heading_sigma_rad"] ** 2,
-        placement["tilt_sigma_rad"] ** 2,
-    )
     heard["range_scale"] = placement["range_scale"]
-    heard["aimed"] = report["reliability"] > 0
+    heard["aimed"] = report["reliability"] > 0 and placement["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
     heard["cues"][0], heard["cues"][1] = (
         report["reliability"] if heard["aimed"] else math.nan,
         report["level_db"],
@@ -149,35 +141,7 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         stray_hz * cue_density(laws, heard, math.nan)
         + forerunner_hz * cue_density(laws, heard, _FORERUNNER_RANGE)
     ) / heard["clutter_hz"]
-    _read_direction(laws, heard, report, placement)
-
-
-@kernel
-def _read_direction(laws: Record, heard: Record, report: Record, placement: Record) -> None:
-    turn, doa = placement["frame_from_array"], report["doa"]
-    heard["toward_x"] = turn[0, 0] * doa[0] + turn[0, 1] * doa[1] + turn[0, 2] * doa[2]
-    heard["toward_y"] = turn[1, 0] * doa[0] + turn[1, 1] * doa[1] + turn[1, 2] * doa[2]
-    heard["toward_z"] = turn[2, 0] * doa[0] + turn[2, 1] * doa[1] + turn[2, 2] * doa[2]
-    heard["direction_chance"] = 1 / (
-        2 * math.pi**2 * _CHANCE_ELEVATION * (1 + (heard["toward_z"] / _CHANCE_ELEVATION) ** 2)
-    )
-    below = min(int(report["reliability"] * _LAST_RELIABILITY), _LAST_RELIABILITY - 1)
-    share = report["reliability"] * _LAST_RELIABILITY - below
-    azimuth, elevation, scale = (
-        laws["azimuth_sigma_rad"],
-        laws["elevation_sigma_rad"],
-        placement["direction_scale"],
-    )
-    heard["azimuth_var"] = (scale * (azimuth[below] + share * (azimuth[below + 1] - azimuth[below]))) ** 2
-    heard["elevation_var"] = (
-        scale * (elevation[below] + share * (elevation[below + 1] - elevation[below]))
-    ) ** 2
-    level2 = max(heard["toward_x"] ** 2 + heard["toward_y"] ** 2, 1e-6)
-    heard["east"], heard["north"] = (
-        heard["toward_x"] / math.sqrt(level2),
-        heard["toward_y"] / math.sqrt(level2),
-    )
-    heard["bearing_var"] = heard["azimuth_var"] / level2 + heard["heading_var"]
+    note_direction(laws, heard, report, placement)
 
 
 @kernel

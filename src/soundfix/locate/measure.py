@@ -1,7 +1,6 @@
 """One report against one source: its three residuals, their noise, and the odds that it is the source's.
 
-A residual is what was reported less what is predicted. The two of direction are arcs on the unit sphere,
-across the predicted direction and above it.
+A residual is what was reported less what is predicted. The predictions are those of `model.measurement`.
 """
 
 import math
@@ -10,6 +9,24 @@ from typing import NamedTuple
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.scene import by_range, label_odds
 from soundfix.model.arrays import Floats
+from soundfix.model.jit import inlined
+from soundfix.model.measurement import (
+    Angle,
+    Path,
+    Reading,
+    Sensing,
+    aim,
+    angle_by_sound,
+    likeliest_direction,
+    read_direction,
+    student_density,
+    student_weight,
+    time_by_sound,
+    trace,
+    travel_s,
+)
+from soundfix.model.noise import RELIABILITY_KNOTS
+from soundfix.model.vectors import cross, top_of, turned, vector
 
 # The share of direct reports whose direction says nothing, beyond the Student-t law's own tail.
 WILD_DIRECTION_SHARE = 0.03
@@ -19,12 +36,15 @@ _NO_DIRECTION_VAR = 1e12
 _NEAREST_M = 3.0
 # Even at the edge of reach some sounds are loud enough.
 _LEAST_DETECTION = 1e-3
-# A direction with a cosine below this points straight away, and its error has no side.
-_OPPOSITE = -0.999
+# Chance reports come from near the horizon too: most within this sine of it.
+_CHANCE_ELEVATION = 0.25
+_LAST_RELIABILITY = len(RELIABILITY_KNOTS) - 1
 # A fit that followed a member wholly would leave nothing to judge it by.
 _MOST_LEVERAGE = 1 - 1e-4
 # The peak of a unit bell over the density of a chance bearing: about the root of 2π.
 _BEARING_PEAK = 2.5
+# The density of a unit Student-t law at its centre, at the 4 degrees of freedom of directions.
+_AZIMUTH_PEAK = 0.375
 
 
 class Row(NamedTuple):
@@ -43,58 +63,86 @@ class Comparison(NamedTuple):
 
 
 @kernel
+def note_direction(laws: Record, heard: Record, report: Record, placement: Record) -> None:
+    """Fill in a report's direction, and the noise on it that does not depend on the source."""
+    turn = placement["frame_from_array"]
+    reading = read_direction(turned(turn, vector(report["doa"])), top_of(turn), placement["sensing"])
+    x, y, z = likeliest_direction(reading)
+    heard["toward_x"], heard["toward_y"], heard["toward_z"], heard["sensing"] = x, y, z, reading.sensing
+    for axis in range(3):
+        heard["across"][axis], heard["top"][axis] = reading.across[axis], reading.top[axis]
+    heard["direction_chance"] = 1 / (2 * math.pi**2 * _CHANCE_ELEVATION * (1 + (z / _CHANCE_ELEVATION) ** 2))
+    below = min(int(report["reliability"] * _LAST_RELIABILITY), _LAST_RELIABILITY - 1)
+    share, scale = report["reliability"] * _LAST_RELIABILITY - below, placement["direction_scale"]
+    azimuth, elevation = laws["azimuth_sigma_rad"], laws["elevation_sigma_rad"]
+    heard["azimuth_var"] = (scale * (azimuth[below] + share * (azimuth[below + 1] - azimuth[below]))) ** 2
+    heard["elevation_var"] = (
+        scale * (elevation[below] + share * (elevation[below + 1] - elevation[below]))
+    ) ** 2
+    # Each angle errs with a turn about the other one's axis, which on a tilted array is a mix of both kinds.
+    heading_var, tilt_var = placement["heading_sigma_rad"] ** 2, placement["tilt_sigma_rad"] ** 2
+    heard["heading_var"] = tilt_var + (heading_var - tilt_var) * cross((x, y, z), reading.across)[2] ** 2
+    heard["tilt_var"] = tilt_var + (heading_var - tilt_var) * reading.across[2] ** 2
+    level2 = max(x * x + y * y, 1e-6)
+    heard["east"], heard["north"] = x / math.sqrt(level2), y / math.sqrt(level2)
+    heard["bearing_var"] = heard["azimuth_var"] / level2 + heard["heading_var"]
+    if reading.sensing != Sensing.FULL:
+        # The bearing was found as if the source were level, and it is off by the tilt times the true slope.
+        heard["bearing_var"] += (laws["ground_slope"] * reading.across[2]) ** 2
+
+
+@inlined
+def _path(track: Record, place: Record) -> Path:
+    source = track["source"]
+    offset_m = source[0] - place["x_m"], source[1] - place["y_m"], source[2] - place["z_m"]
+    return trace(offset_m, track["speed_mps"], track["wind_mps"])
+
+
+@kernel
 def arrival(track: Record, place: Record) -> tuple[float, float]:
     """Return the range of a report's array or of a post, and when the track's sound gets there."""
-    source, wind = track["source"], track["wind_mps"]
-    x_m, y_m, z_m = place["x_m"] - source[0], place["y_m"] - source[1], place["z_m"] - source[2]
-    range_m = math.sqrt(x_m * x_m + y_m * y_m + z_m * z_m + 1e-6)
-    return range_m, source[3] + range_m**2 / (track["speed_mps"] * range_m + wind[0] * x_m + wind[1] * y_m)
+    path = _path(track, place)
+    return path.range_m, track["source"][3] + travel_s(path)
 
 
 @kernel
 def compare(laws: Record, track: Record, heard: Record) -> Comparison:
-    range_m, arrival_s = arrival(track, heard)
-    source, slowness = track["source"], 1 / track["speed_mps"]
-    x = (source[0] - heard["x_m"]) / range_m
-    y = (source[1] - heard["y_m"]) / range_m
-    z = (source[2] - heard["z_m"]) / range_m
+    path = _path(track, heard)
+    range_m, (x, y, z) = path.range_m, time_by_sound(path)
     relative_range = range_m / track["half_range_m"]
-    air_var = (track["speed_var"] + track["wind_var"]) * slowness**4
+    air_var = (track["speed_var"] + track["wind_var"]) * path.slowness**4
     time_var = (
         track["onset_var"] * by_range(laws["onset_by_range"], relative_range) ** 2
         + (laws["path_sigma_s_per_m"] ** 2 + air_var) * range_m**2
-        + (heard["position_var"] + heard["height_var"] * z * z) * slowness**2
+        + heard["position_var"] * path.slowness**2
+        + heard["height_var"] * z * z
         + heard["clock_var"]
     )
-    arrival_s += by_range(laws["lag_s"], relative_range)
-    time = Row(heard["time_s"] - arrival_s, time_var, (x * slowness, y * slowness, z * slowness, 1.0))
+    arrival_s = track["source"][3] + travel_s(path) + by_range(laws["lag_s"], relative_range)
+    time = Row(heard["time_s"] - arrival_s, time_var, (x, y, z, 1.0))
+    absent = Row(0.0, _NO_DIRECTION_VAR, (0.0, 0.0, 0.0, 0.0))
     if not heard["aimed"]:
-        absent = Row(0.0, _NO_DIRECTION_VAR, (0.0, 0.0, 0.0, 0.0))
         return Comparison(range_m, time, absent, absent)
-    level = math.sqrt(x * x + y * y + 1e-12)
-    east, north, per_m = x / level, y / level, 1 / max(range_m, _NEAREST_M)
-    ahead = heard["toward_x"] * east + heard["toward_y"] * north
-    across = heard["toward_y"] * east - heard["toward_x"] * north
-    above = heard["toward_z"] * level - ahead * z
-    along = ahead * level + heard["toward_z"] * z
-    # Stretching to the chord keeps a direction that points away from looking like one that points here.
-    stretch = math.sqrt(2 / max(1 + along, 1e-6))
-    if along < _OPPOSITE:
-        across, above, stretch = 2.0, 0.0, 1.0
+    doa = vector((heard["toward_x"], heard["toward_y"], heard["toward_z"]))
+    seen = aim(path, Reading(doa, vector(heard["across"]), vector(heard["top"]), heard["sensing"]))
     fading = by_range(laws["direction_by_range"], relative_range) ** 2
-    # The centre of a wavefront drifts downwind.
-    blown = (track["wind_mps"][1] * east - track["wind_mps"][0] * north) * slowness
-    azimuth = Row(
-        across * stretch - blown,
-        heard["azimuth_var"] * fading + heard["heading_var"] + (heard["position_var"] + 1) * per_m**2,
-        (-north * per_m, east * per_m, 0.0, 0.0),
+    azimuth = _angle_row(path, seen.azimuth, heard["azimuth_var"] * fading + heard["heading_var"], heard)
+    variance = heard["elevation_var"] * fading
+    if heard["sensing"] != Sensing.FULL:
+        if not seen.elevation_worth * _NO_DIRECTION_VAR > variance:
+            return Comparison(range_m, time, azimuth, absent)
+        variance /= seen.elevation_worth
+    return Comparison(
+        range_m, time, azimuth, _angle_row(path, seen.elevation, variance + heard["tilt_var"], heard)
     )
-    elevation = Row(
-        above * stretch,
-        heard["elevation_var"] * fading + heard["tilt_var"] + (heard["height_var"] + 1) * per_m**2,
-        (-z * east * per_m, -z * north * per_m, level * per_m, 0.0),
-    )
-    return Comparison(range_m, time, azimuth, elevation)
+
+
+@inlined
+def _angle_row(path: Path, angle: Angle, variance: float, heard: Record) -> Row:
+    """Add the error of the array's place to the variance, and a metre for the source's own size."""
+    x, y, z = angle_by_sound(path, angle, _NEAREST_M)
+    variance += (heard["position_var"] + 1) * (x * x + y * y) + (heard["height_var"] + 1) * z * z
+    return Row(-angle.error_rad, variance, (x, y, z, 0.0))
 
 
 @kernel
@@ -123,7 +171,8 @@ def robust_weights(laws: Record, seen: Comparison) -> tuple[float, float]:
     """Return the Student-t weights of the time and of the direction."""
     time_q, direction_q = _squares(seen)
     time_dof, direction_dof = laws["time_dof"], laws["direction_dof"]
-    return (time_dof + 1) / (time_dof + time_q), (direction_dof + 2) / (direction_dof + direction_q)
+    num_angles = 1 + (seen.elevation.variance < 1)  # an elevation that is vaguer than a radian is none
+    return student_weight(time_q, 1, time_dof), student_weight(direction_q, num_angles, direction_dof)
 
 
 @kernel
@@ -201,15 +250,9 @@ def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
 
 
 @kernel
-def _student(q: float, dof: int, dimensions: int) -> float:
-    """Return a Student-t density at `q` squared sigmas, over its peak. A whole power is much the faster."""
-    return float(math.sqrt(dof / (dof + q)) ** (dof + dimensions))
-
-
-@kernel
 def time_density(laws: Record, time: Row) -> float:
     dof, sigma_s = laws["time_dof"], math.sqrt(time.variance)
-    density = laws["time_peak"] / sigma_s * _student(time.residual**2 / time.variance, dof, 1)
+    density = laws["time_peak"] / sigma_s * student_density(time.residual**2 / time.variance, 1, dof)
     density *= 1 - laws["late_share"]
     if time.residual > sigma_s:
         late_s = laws["late_s"] + sigma_s
@@ -221,12 +264,14 @@ def time_density(laws: Record, time: Row) -> float:
 def direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
     if not heard["aimed"]:
         return 1.0
-    dof, area = (
-        laws["direction_dof"],
-        2 * math.pi * math.sqrt(seen.azimuth.variance * seen.elevation.variance),
-    )
-    density = _student(_squares(seen)[1], dof, 2) / area
-    return float((1 - WILD_DIRECTION_SHARE) * density / heard["direction_chance"] + WILD_DIRECTION_SHARE)
+    dof, azimuth = laws["direction_dof"], seen.azimuth
+    if heard["sensing"] == Sensing.FULL:
+        area = 2 * math.pi * math.sqrt(azimuth.variance * seen.elevation.variance)
+        odds = student_density(_squares(seen)[1], 2, dof) / (area * heard["direction_chance"])
+    else:
+        density = _AZIMUTH_PEAK * student_density(azimuth.residual**2 / azimuth.variance, 1, dof)
+        odds = 2 * math.pi * density / math.sqrt(azimuth.variance)
+    return float((1 - WILD_DIRECTION_SHARE) * odds + WILD_DIRECTION_SHARE)
 
 
 @kernel

@@ -54,7 +54,7 @@ HEARD = np.dtype(
         ("x_m", "f8"),
         ("y_m", "f8"),
         ("z_m", "f8"),
-        ("toward_x", "f4"),  # the unit vector toward the sound, in the frame
+        ("toward_x", "f4"),  # the likeliest unit vector toward the sound, in the frame
         ("toward_y", "f4"),
         ("toward_z", "f4"),
         ("east", "f4"),  # the same direction as a horizontal unit vector, and its variance
@@ -62,6 +62,9 @@ HEARD = np.dtype(
         ("bearing_var", "f4"),
         ("azimuth_var", "f4"),  # this and the next are the array's own noise, before the factor for range
         ("elevation_var", "f4"),
+        ("across", "f4", 3),  # this and the next two complete its `measurement.Reading`
+        ("top", "f4", 3),
+        ("sensing", "i4"),
         ("heading_var", "f4"),  # this and the next four are the errors of the calibration
         ("tilt_var", "f4"),
         ("position_var", "f4"),

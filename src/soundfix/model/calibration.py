@@ -10,6 +10,7 @@ those of its own time. A report that no `CLOCK` row covers is not used. Rows are
 changed in place between epochs where possible, because epochs are stored as differences.
 """
 
+import math
 from dataclasses import dataclass, field
 from enum import IntEnum
 
@@ -75,6 +76,7 @@ PLACEMENT = np.dtype(
         ("direction_scale", "f4"),  # this array's direction errors over the site's, at equal reliability
         ("range_scale", "f4"),  # how far it hears, over the site's range
         ("clutter_hz", "f4"),  # its reports that belong to no located sound
+        ("sensing", "i4"),  # a `measurement.Sensing`: what it measures of a direction
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
@@ -135,6 +137,8 @@ CHANGE = np.dtype(
 )
 
 NO_ROW = -1
+UNKNOWN_HEADING_RAD = math.pi
+"""A placement with this `heading_sigma_rad` has no known orientation, so its directions are not used."""
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
 # that is late. It is not ruled out, because site time may be a little ahead of the service's.
 _EARLY_PENALTY = 20.0

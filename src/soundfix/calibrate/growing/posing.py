@@ -9,13 +9,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from soundfix.calibrate.growing.warmth import with_local_speeds
-from soundfix.calibrate.solve.measurement import MIN_RANGE_M
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.evidence import MIN_SUPPORT, Evidence
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.earth import projection
+from soundfix.model.measurement import MIN_RANGE_M
 from soundfix.model.noise import Noise
 from soundfix.model.tables import find_rows, renumbering
 
@@ -119,7 +119,7 @@ def _observations(
 
 def _poses(placements: Table) -> Table:
     poses = blank(POSE, len(placements))
-    for name in ("position_m", "frame_from_array"):
+    for name in ("position_m", "frame_from_array", "sensing"):
         poses[name] = placements[name]
     poses["region"] = np.unique(placements["region"], return_inverse=True)[1]
     # A frame that has just been taken in may lie far from its place, and would lend the whole a false size.

@@ -68,4 +68,5 @@ def _equations(picks: Picks, poses: Floats, links: Table, matches: Table) -> tup
     lean = nearness * seen.real / np.maximum(half.real, 0.1) / 2
     u, v = u * (1 + lean), v * (1 - lean)
     rows = np.column_stack([-nearness, -u.real, -u.imag, nearness, v.real, v.imag])
-    return rows, (1 + lean) * one["elevation_rad"] - (1 - lean) * two["elevation_rad"]
+    misses = (1 + lean) * one["elevation_rad"] - (1 - lean) * two["elevation_rad"]
+    return rows * ~np.isnan(misses)[:, None], np.nan_to_num(misses)

@@ -18,6 +18,8 @@ from numpy.typing import NDArray
 from soundfix.calibrate.link.jobs import MapJobs, run_jobs
 from soundfix.calibrate.resect.level import levelling
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.measurement import Sensing
+from soundfix.model.sensing import flattened, sensing_of
 
 # Fewer reports cannot tell a link from chance. More add cost and little else.
 MIN_REPORTS = 8
@@ -53,7 +55,7 @@ PICK = np.dtype(
     [
         ("time_s", "f8"),  # array time less the stream's origin
         ("bearing_rad", "f4"),  # in the levelled array's frame
-        ("elevation_rad", "f4"),
+        ("elevation_rad", "f4"),  # NaN from a flat array
         ("weight", "f4"),  # 1 for a lone sound
         ("odds", "f4"),  # a pair's product is the odds of a match, against the chance of picks so dense
         ("kind", "i4"),
@@ -173,8 +175,8 @@ def _pick_all(job: list[tuple[Table, float]]) -> list[tuple[Floats, Table]]:
 def _pick(reports: Table, origin_s: float) -> tuple[Floats, Table]:
     """Return one array's `level_from_array` and its picks."""
     doa = reports["doa"].astype(np.float64)
-    level_from_array = levelling(doa)
-    x, y, z = level_from_array @ doa.T
+    level_from_array, full = levelling(doa), sensing_of(doa) == Sensing.FULL
+    x, y, z = level_from_array @ (doa if full else flattened(doa)).T
     picks = np.zeros(len(reports), PICK)
     picks["time_s"] = reports["array_time_s"] - origin_s
     picks["bearing_rad"] = np.arctan2(y, x)
@@ -184,6 +186,7 @@ def _pick(reports: Table, origin_s: float) -> tuple[Floats, Table]:
     stray = picks["elevation_rad"] / (_STRAY_ELEVATIONS * np.median(np.abs(z)) + _LEAST_STRAY_RAD)
     direct = 1 / (1 + stray**2)
     picks["odds"] *= direct / direct.mean()
+    picks["elevation_rad"] = picks["elevation_rad"] if full else np.nan
     return level_from_array, picks[kept][-MAX_REPORTS:]
 
 

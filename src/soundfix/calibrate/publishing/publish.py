@@ -162,6 +162,7 @@ def _refreshed(old: Table, new: Table, differ: Callable[[Table, Table], Mask]) -
 def _placements_differ(old: Table, new: Table) -> Mask:
     differ = (
         (old["region"] != new["region"])
+        | (old["sensing"] != new["sensing"])
         | (old["from_s"] != new["from_s"])
         | (old["until_s"] != new["until_s"])
     )

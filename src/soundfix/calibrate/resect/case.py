@@ -10,7 +10,9 @@ from typing import NamedTuple, Self, TypeVar
 import numpy as np
 
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.measurement import Sensing
 from soundfix.model.noise import RELIABILITY_KNOTS, Noise
+from soundfix.model.sensing import flattened, sensing_of
 
 # A well-supported sound. Tables of them are in order of time.
 LANDMARK = np.dtype(
@@ -33,6 +35,7 @@ HEARD = np.dtype(
     [
         ("array_time_s", "f8"),
         ("doa", "f8", 3),  # zeros when there is no direction
+        ("sensing", "i8"),
         ("azimuth_sigma_rad", "f8"),
         ("elevation_sigma_rad", "f8"),
         ("clock_sigma_s", "f8"),  # how far its clock has wandered from the line through the newest reports
@@ -49,7 +52,8 @@ POSITION, TURN, OFFSET, DRIFT = slice(0, 3), slice(3, 6), 6, 7
 _MIN_CHANCE_HZ = 0.5
 _BURST_S = 2.0  # a volley's rate is counted this far each way
 _DAY_S = 86_400.0  # a longer gap between two reports is a jump of the clock
-_HORIZON_SR = 5.0  # the band of directions that sounds come from
+HORIZON_RAD = 0.8
+"""The width of the band of directions that sounds come from. A flat array's azimuths are spread over it."""
 _SAME_WAY_RAD = 0.15  # two or three of a direction's errors
 _EVEN_REPORTS = 10  # a few reports that agree in direction are no habit: this many are assumed to scatter
 
@@ -113,8 +117,12 @@ def tabulate_heard(reports: Table, noise: Noise, wander: float) -> Table:
         np.diff(np.searchsorted(np.sort(time_s), [time_s - _BURST_S, time_s + _BURST_S]), axis=0)[0] - 1
     )
     rate_hz = np.maximum(in_burst / (2 * _BURST_S), _MIN_CHANCE_HZ)
+    cell_sr = np.pi * _SAME_WAY_RAD**2
+    if (sensing := sensing_of(doa)) != Sensing.FULL:
+        doa, cell_sr = flattened(doa), 2 * _SAME_WAY_RAD * HORIZON_RAD
     same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)).sum(axis=1) - 1
-    density = np.maximum(same_way / (len(doa) + _EVEN_REPORTS) / (np.pi * _SAME_WAY_RAD**2), 1 / _HORIZON_SR)
+    density = np.maximum(same_way / (len(doa) + _EVEN_REPORTS) / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
+    heard["sensing"] = sensing
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
     return heard
 

@@ -11,15 +11,39 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from soundfix.calibrate.resect.case import DRIFT, NUM_UNKNOWNS, OFFSET, POSITION, TURN, Case, Guess
-from soundfix.locate.kernel import kernel
+from soundfix.calibrate.resect.case import (
+    DRIFT,
+    HORIZON_RAD,
+    NUM_UNKNOWNS,
+    OFFSET,
+    POSITION,
+    TURN,
+    Case,
+    Guess,
+)
+from soundfix.locate.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, inlined
+from soundfix.model.measurement import (
+    Path,
+    Reading,
+    Sensing,
+    aim,
+    angle_by_sound,
+    angle_by_turn,
+    read_direction,
+    student_density,
+    student_weight,
+    time_by_sound,
+    trace,
+    travel_s,
+)
+from soundfix.model.vectors import between, top_of, turned, vector
 
 EARSHOT = 2.0  # in half ranges; hardly any array hears a sound from further off
 _LONGEST_FLIGHT_S = 6.0  # of any sound in earshot
-_DOF = 4.0  # of the Student-t laws of all errors, whose tails hold late onsets and near echoes
-_TIME_PEAK = 0.375  # the density of a Student-t law with _DOF degrees of freedom at its centre
+_DOF = 4  # of the Student-t laws of all errors, whose tails hold late onsets and near echoes
+_PEAK = 0.375  # the density of a Student-t law with _DOF degrees of freedom at its centre
 _GATE, _WIDEST_GATE_S = 8.0, 1.2  # in sigmas; and in seconds
 _DIRECT_SHARE = 0.8  # of sounds in earshot, those reported by the direct path and delivered
 _STRAY_SHARE = 0.5  # of reports, those that no located sound explains
@@ -191,7 +215,7 @@ def weigh(case: Case, guess: Guess, blur: Floats) -> tuple[Verdict, Floats, Floa
         heard,
         site_time_s,
         heard["array_time_s"] - guess.reference_array_time_s,
-        heard["doa"] @ guess.frame_from_array.T,
+        np.array(guess.frame_from_array, order="C"),
         landmarks,
         np.array(guess.position_m),
         case.path_sigma_s_per_m,
@@ -207,7 +231,7 @@ def _weigh_reports(
     heard: Table,
     site_time_s: Floats,
     since_s: Floats,
-    doa: Floats,
+    frame_from_array: Floats,
     landmarks: Table,
     position_m: Floats,
     path_sigma_s_per_m: float,
@@ -223,12 +247,14 @@ def _weigh_reports(
         own[:] = 0.0
         total, weight = 0.0, _STRAY_SHARE
         drift_s = _GATE * math.sqrt(blur[DRIFT, DRIFT]) * abs(since_s[i]) + _GATE * heard[i]["clock_sigma_s"]
+        doa = turned(frame_from_array, vector(heard[i]["doa"]))
+        reading = read_direction(doa, top_of(frame_from_array), heard[i]["sensing"])
         for k in range(len(near)):
             if abs(site_time_s[i] - arrival_s[k]) > reach_s[k] + drift_s:
                 continue
             landmark = landmarks[near[k]]
-            range_m = linearise(landmark, position_m, site_time_s[i], since_s[i], doa[i], rows)
-            ratio = _likelihood(heard[i], landmark, range_m, path_sigma_s_per_m, blur, rows, precisions)
+            seen = linearise(landmark, position_m, site_time_s[i], since_s[i], reading, rows)
+            ratio = _likelihood(heard[i], landmark, seen, path_sigma_s_per_m, blur, rows, precisions)
             if ratio > 0:
                 if ratio > total:
                     verdict.landmarks[i] = near[k]
@@ -256,64 +282,56 @@ def _arrivals(
     count = 0
     for j in range(len(landmarks)):
         landmark = landmarks[j]
-        x, y = landmark["position_m"][0] - position_m[0], landmark["position_m"][1] - position_m[1]
-        range_m = math.sqrt(x * x + y * y + (landmark["position_m"][2] - position_m[2]) ** 2) + 1e-3
-        if range_m < EARSHOT * landmark["half_range_m"]:
-            speed_mps = (
-                landmark["speed_mps"] - (landmark["wind_mps"][0] * x + landmark["wind_mps"][1] * y) / range_m
-            )
-            variance = (blur[0, 0] + blur[1, 1] + landmark["sigma_m"] ** 2) / speed_mps**2 + blur[
-                OFFSET, OFFSET
-            ]
-            variance += landmark["onset_sigma_s"] ** 2 + (path_sigma_s_per_m * range_m) ** 2
-            arrival_s[count], near[count] = landmark["time_s"] + range_m / speed_mps, j
+        path = _path(landmark, position_m)
+        if path.range_m < EARSHOT * landmark["half_range_m"]:
+            variance = (blur[0, 0] + blur[1, 1] + landmark["sigma_m"] ** 2) * path.slowness**2
+            variance += blur[OFFSET, OFFSET] + landmark["onset_sigma_s"] ** 2
+            variance += (path_sigma_s_per_m * path.range_m) ** 2
+            arrival_s[count], near[count] = landmark["time_s"] + travel_s(path), j
             reach_s[count] = min(_GATE * math.sqrt(variance), _WIDEST_GATE_S)
             count += 1
     return arrival_s[:count], reach_s[:count], near[:count]
 
 
+@inlined
+def _path(landmark: Record, position_m: Floats) -> Path:
+    return trace(between(position_m, landmark["position_m"]), landmark["speed_mps"], landmark["wind_mps"])
+
+
 @kernel
 def linearise(
-    landmark: Table, position_m: Floats, site_time_s: float, since_s: float, doa: Floats, rows: Floats
-) -> float:
-    """Return the range, and fill in rows for time, bearing and elevation.
+    landmark: Table, position_m: Floats, site_time_s: float, since_s: float, reading: Reading, rows: Floats
+) -> tuple[float, float]:
+    """Fill in rows for time, azimuth and elevation. Return the range, and what the elevation is worth.
 
     A row ends with an error. Before it stands how fast a step in each unknown removes that error.
     """
-    x, y = landmark["position_m"][0] - position_m[0], landmark["position_m"][1] - position_m[1]
-    z = landmark["position_m"][2] - position_m[2]
-    flat_m = math.sqrt(x * x + y * y) + 1e-3
-    range_m = math.sqrt(flat_m * flat_m + z * z)
-    headwind_mps = (landmark["wind_mps"][0] * x + landmark["wind_mps"][1] * y) / range_m
-    slowness = 1 / (landmark["speed_mps"] - headwind_mps)
-    per_m = slowness / range_m
-    rows[0, 0], rows[0, 1], rows[0, 2] = -x * per_m, -y * per_m, -z * per_m
+    path = _path(landmark, position_m)
+    seen, by_sound = aim(path, reading), time_by_sound(path)
+    for axis in range(3):
+        rows[0, axis] = -by_sound[axis]
     rows[0, OFFSET], rows[0, DRIFT] = 1.0, since_s
-    rows[0, -1] = site_time_s - landmark["time_s"] - range_m * slowness
-    # The wavefront drifts with the air, so the sound seems to come from downwind.
-    x, y = x + landmark["wind_mps"][0] * range_m * slowness, y + landmark["wind_mps"][1] * range_m * slowness
-    east, north, slope = x / flat_m, y / flat_m, z / flat_m
-    rows[1, 0], rows[1, 1] = north / flat_m, -east / flat_m
-    rows[1, 3], rows[1, 4], rows[1, 5] = slope * east, slope * north, -1.0
-    rows[1, -1] = math.atan2(east * doa[1] - north * doa[0], east * doa[0] + north * doa[1])
-    per_m = flat_m / range_m**2
-    rows[2, 0], rows[2, 1], rows[2, 2] = slope * east * per_m, slope * north * per_m, -per_m
-    rows[2, 3], rows[2, 4] = -north, east
-    rows[2, -1] = math.atan2(doa[2], math.hypot(doa[0], doa[1])) - math.atan(slope)
-    return range_m
+    rows[0, -1] = site_time_s - landmark["time_s"] - travel_s(path)
+    for row, angle in ((1, seen.azimuth), (2, seen.elevation)):
+        by_sound, by_turn = angle_by_sound(path, angle), angle_by_turn(path, angle)
+        for axis in range(3):
+            rows[row, axis], rows[row, 3 + axis] = -by_sound[axis], by_turn[axis]
+        rows[row, -1] = -angle.error_rad
+    return path.range_m, seen.elevation_worth
 
 
 @kernel
 def _likelihood(
     heard: Table,
     landmark: Table,
-    range_m: float,
+    seen: tuple[float, float],
     path_sigma_s_per_m: float,
     blur: Floats,
     rows: Floats,
     precisions: Floats,
 ) -> float:
     """Return a match's likelihood over chance, and fill in its rows' robust precisions."""
+    range_m, elevation_worth = seen
     variance = (
         heard["clock_sigma_s"] ** 2 + landmark["onset_sigma_s"] ** 2 + (path_sigma_s_per_m * range_m) ** 2
     )
@@ -322,20 +340,21 @@ def _likelihood(
     if misfit > _GATE**2:
         return 0.0
     ratio = heard_share(range_m / landmark["half_range_m"]) / heard["chance_hz"]
-    ratio *= _TIME_PEAK / math.sqrt(variance) * (1 + misfit / _DOF) ** (-(_DOF + 1) / 2)
-    precisions[0] = (_DOF + 1) / (_DOF + misfit) / variance
+    ratio *= _PEAK / math.sqrt(variance) * student_density(misfit, 1, _DOF)
+    precisions[0] = student_weight(misfit, 1, _DOF) / variance
     precisions[1] = precisions[2] = 0.0
     if heard["doa"][0] == 0 and heard["doa"][1] == 0 and heard["doa"][2] == 0:
         return float(ratio)
     across = heard["azimuth_sigma_rad"] ** 2 + (landmark["sigma_m"] / range_m) ** 2 + _blurred(rows[1], blur)
-    upward = heard["elevation_sigma_rad"] ** 2 + (_SOUND_HEIGHT_SIGMA_M / range_m) ** 2
-    upward += _blurred(rows[2], blur)
-    misfit = rows[1, -1] ** 2 / across + rows[2, -1] ** 2 / upward
-    trust = (_DOF + 2) / (_DOF + misfit)
+    upward = heard["elevation_sigma_rad"] ** 2 / max(elevation_worth, 1e-12)
+    upward += (_SOUND_HEIGHT_SIGMA_M / range_m) ** 2 + _blurred(rows[2], blur)
+    sideways = rows[1, -1] ** 2 / across
+    misfit = sideways + rows[2, -1] ** 2 / upward
+    trust = student_weight(misfit, 1 + elevation_worth, _DOF)
     precisions[1], precisions[2] = trust / across, trust / upward
-    return float(
-        ratio / (2 * math.pi * math.sqrt(across * upward)) * (1 + misfit / _DOF) ** (-(_DOF + 2) / 2)
-    )
+    if heard["sensing"] == Sensing.FULL:
+        return float(ratio * student_density(misfit, 2, _DOF) / (2 * math.pi * math.sqrt(across * upward)))
+    return float(ratio * _PEAK * student_density(sideways, 1, _DOF) / (math.sqrt(across) * HORIZON_RAD))
 
 
 @kernel

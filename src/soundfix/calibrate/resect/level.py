@@ -5,6 +5,8 @@ import math
 import numpy as np
 
 from soundfix.model.arrays import Floats
+from soundfix.model.measurement import Sensing
+from soundfix.model.sensing import sensing_of
 
 # Sounds come from near the ground: most lie this close to the array's level plane.
 _ELEVATION_SPREAD_RAD = math.radians(8.0)
@@ -15,6 +17,8 @@ _LEVELLING_SPREADS, _UPRIGHT_WEIGHT = (3.0, 1.5, 1.0, 1.0), 0.05
 def levelling(doa: Floats) -> Floats:
     """Return the least turn that lays flat the plane near which most directions lie."""
     top = np.array([0.0, 0.0, 1.0])
+    if sensing_of(doa) != Sensing.FULL:
+        return np.eye(3)
     # Directions all one way leave the plane free to roll. A little doubt then keeps it upright.
     upright = _UPRIGHT_WEIGHT * np.diag([1.0, 1.0, 0.0])
     weight = np.ones(len(doa))

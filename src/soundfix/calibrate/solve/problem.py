@@ -15,6 +15,7 @@ POSE = np.dtype(
     [
         ("position_m", "f8", 3),
         ("frame_from_array", "f8", (3, 3)),
+        ("sensing", "i4"),
         ("region", "i4"),  # from `partition`; it shares out the work and does not change the answer
         ("gauge_weight", "f8"),  # its say in keeping the frame where it was; 0 for a newcomer
         ("position_sigma_m", "f8"),

@@ -8,9 +8,10 @@ A sound's own sigmas would not do for that: they grow with its ranges, and so wo
 
 import numpy as np
 
-from soundfix.calibrate.solve.measurement import MIN_RANGE_M, Evidence
+from soundfix.calibrate.solve.measurement import Evidence
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.measurement import MIN_RANGE_M
 
 # The ground under a sound is a mean of the arrays' heights, weighted to the nearest, give or take these.
 _HEIGHT_SIGMA_M = 3.0

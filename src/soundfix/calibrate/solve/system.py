@@ -159,7 +159,7 @@ class System:
 
     def _nodes(self, problem: Problem) -> Table:
         nodes = np.zeros(len(problem.clocks), NODE)
-        for name in ("position_m", "frame_from_array"):
+        for name in ("position_m", "frame_from_array", "sensing"):
             nodes[name] = problem.poses[name][self._pose]
         for name in ("pose", "reference_array_time_s", "offset_s", "drift"):
             nodes[name] = problem.clocks[name]

@@ -20,6 +20,7 @@ from soundfix.calibrate.state.motion import Motion
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame, Reason
+from soundfix.model.sensing import SIDES, judge_sensing
 from soundfix.model.tables import extended, joined, recast, renumbering
 
 # A crystal's rate follows its temperature, by about a part in a million over an hour or so.
@@ -75,6 +76,7 @@ WATCHED = extended(
     ("symptom_variances", "f8", NUM_SYMPTOMS),
     ("num_lower_boots", "i8"),  # deliveries in a row from a lower boot than its own, and since when
     ("lower_boot_s", "f8"),
+    ("sides", "f8", SIDES),  # the tally of `model.sensing`
     ("temperature_c", "f8"),
     ("temperature_s", "f8"),
     ("last_received_s", "f8"),
@@ -227,6 +229,13 @@ class Chart:
         self.arrays["placement"][placements["array"]] = len(self.placements) + np.arange(len(placements))
         self.arrays["clock"][placements["array"]] = NO_ROW
         self.placements = joined(self.placements, placements)
+        self.note_sensing(placements["array"])
+
+    def note_sensing(self, arrays: Ints) -> None:
+        """Give these arrays' present placements what the arrays have been seen to measure."""
+        arrays = arrays[self.arrays["placement"][arrays] != NO_ROW]
+        rows, sensing = self.arrays["placement"][arrays], self.placements["sensing"]
+        sensing[rows] = judge_sensing(self.arrays["sides"][arrays], sensing[rows])
 
     def start_clocks(self, clocks: Table) -> None:
         """Add open-ended `TRACKED` rows, for their arrays' present placements and boots."""

@@ -7,6 +7,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.sensing import count_side
 from soundfix.model.tables import Recent
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
@@ -39,6 +40,7 @@ class Intake:
         chart.know_arrays(int(reports["array"].max()) + 1)
         temperature_c = np.empty(len(reports))
         _note(reports, chart.arrays, temperature_c)
+        chart.note_sensing(np.unique(reports["array"]))
         sounded = reports["kind"] != HEARTBEAT_KIND
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
@@ -111,6 +113,8 @@ def _note(reports: Table, arrays: Table, temperature_c: Floats) -> None:
                 array["reason"] = _REBOOTED
         if report["kind"] != HEARTBEAT_KIND:
             array["num_reports"] += 1
+        if report["reliability"] > 0:
+            count_side(array["sides"], report["doa"][2])
         if not np.isnan(report["temperature_c"]):
             array["temperature_c"], array["temperature_s"] = report["temperature_c"], report["received_s"]
         recent = report["received_s"] - array["temperature_s"] < _THERMOMETER_MEMORY_S

@@ -17,13 +17,17 @@ from soundfix.locate.inverse import invert
 from soundfix.locate.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
+from soundfix.model.measurement import read_direction
+from soundfix.model.vectors import vector
 
 # One report of a trusted sound, and what following that sound showed of it.
 FOLLOWED = np.dtype(
     [
         ("array_time_s", "f8"),
         ("doa", "f8", 3),  # in the frame
-        ("position_m", "f8", 3),  # its array's
+        ("position_m", "f8", 3),  # this and the next two are its array's
+        ("top", "f8", 3),
+        ("sensing", "i8"),
         ("variance", "f8", 2),  # of its time and its bearing, without the clock's
         ("clock", "i8"),
         # Against the sound's other reports:
@@ -53,6 +57,7 @@ def rows_by_sound(hearing: Hearing, landmarks: Table, chart: Chart) -> tuple[Tab
     rows["array_time_s"], rows["clock"] = hearing.reports["array_time_s"], matches["clock"]
     rows["doa"] = np.matvec(placements["frame_from_array"], hearing.reports["doa"])
     rows["position_m"], rows["weight"] = placements["position_m"], landmarks["weight"][matches["sound"]]
+    rows["top"], rows["sensing"] = placements["frame_from_array"][:, :, 2], placements["sensing"]
     misplaced_s = placements["position_sigma_m"] / landmarks["speed_mps"][matches["sound"]]
     rows["variance"][:, 0] = time_s**2 + misplaced_s**2
     rows["variance"][:, 1] = azimuth_rad**2 + placements["heading_sigma_rad"] ** 2
@@ -100,7 +105,8 @@ def _linearise_sound(landmark: Table, members: Ints, rows: Table, clocks: Table)
         clock = clocks[row["clock"]]
         since_s = row["array_time_s"] - clock["reference_array_time_s"]
         site_time_s = row["array_time_s"] - clock["offset_s"] - clock["drift"] * since_s
-        range_m = linearise(landmark, row["position_m"], site_time_s, since_s, row["doa"], by_array)
+        reading = read_direction(vector(row["doa"]), vector(row["top"]), row["sensing"])
+        range_m, _ = linearise(landmark, row["position_m"], site_time_s, since_s, reading, by_array)
         for part in range(2):
             for axis in range(3):
                 system[k, part, axis] = -by_array[part, axis]

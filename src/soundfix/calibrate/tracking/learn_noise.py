@@ -13,6 +13,7 @@ from scipy.spatial import KDTree
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.measurement import Sensing
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
 
@@ -79,6 +80,7 @@ class _Window:
             reports["level_db"][usable].astype(float),
         )
         self.placement = calibration.clocks["placement"][self.matches["clock"]]
+        self._full = calibration.placements["sensing"][self.placement] == Sensing.FULL
         self.listening = np.unique(self.placement)
         self._frames = calibration.regions["frame"]
         self.duration_s = max(float(np.ptp(self.matches["site_time_s"])), 1.0) if usable.any() else 1.0
@@ -103,6 +105,7 @@ class _Window:
         """Return the rows that can judge one of the three measurements, with squared error and variance."""
         rows = self.used[self.matches["leverage"][self.used, part] < _MOST_LEVERAGE]
         rows = rows[self.reliability[rows] > 0] if part else rows
+        rows = rows[self._full[rows]] if part == 2 else rows
         residual, sigma, leverage = (
             self.matches[name][rows, part].astype(float) for name in ("residual", "sigma", "leverage")
         )

@@ -1,0 +1,49 @@
+"""Learns what an array measures of a direction, from the sides of its own plane that it reports.
+
+Echoes and false reports come from every side, so a full array soon shows both, however it is tilted.
+"""
+
+import numpy as np
+
+from soundfix.model.arrays import Floats, Ints
+from soundfix.model.jit import inlined
+from soundfix.model.measurement import Sensing
+
+SIDES = 3
+"""A tally counts the directions below the array's plane, in it, and above it."""
+_IN_PLANE = 2e-3  # as a sine; above what rounding to three digits leaves
+# For each report. A side is forgotten 350 reports after its last, so a change of firmware is followed.
+_FADING, _SEEN = 0.998, 0.5
+# Reports that it takes. One in a thousand full arrays with a quarter of stray reports hides a side for 50,
+# and one in fifteen for 20. Until it shows that side, it loses little but the sign of its elevations.
+_TO_CALL_FOLDED, _TO_CALL_AZIMUTH = 20, 4
+
+
+@inlined
+def count_side(tally: Floats, doa_z: float) -> None:
+    """Add one direction to an array's fading tally."""
+    for side in range(SIDES):
+        tally[side] *= _FADING
+    tally[int(doa_z >= -_IN_PLANE) + int(doa_z > _IN_PLANE)] += 1
+
+
+def judge_sensing(tallies: Floats, before: Ints | int = Sensing.FULL) -> Ints:
+    """Return the `Sensing` that (..., SIDES) tallies show, or that from `before` where they are too few."""
+    num_sides, count = (tallies[..., ::2] > _SEEN).sum(axis=-1), tallies.sum(axis=-1)
+    return np.select(
+        [num_sides == 2, count > np.where(num_sides, _TO_CALL_FOLDED, _TO_CALL_AZIMUTH) - _SEEN],
+        [Sensing.FULL, np.where(num_sides, Sensing.FOLDED, Sensing.AZIMUTH)],
+        before,
+    )
+
+
+def sensing_of(doa: Floats) -> int:
+    """Return the `Sensing` that one array's (n, 3) directions show. Absent ones are zeros."""
+    z = doa[doa.any(axis=1), 2]
+    tally = np.bincount((z >= -_IN_PLANE) * 1 + (z > _IN_PLANE), minlength=SIDES)
+    return int(judge_sensing(tally.astype(np.float64)))
+
+
+def flattened(doa: Floats) -> Floats:
+    """Return (n, 3) directions as an array that measures only azimuths would report them."""
+    return np.asarray(doa * [1, 1, 0] / np.maximum(np.hypot(doa[:, :1], doa[:, 1:2]), 1e-12))
