@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.growing.scale import measure_scale, on_the_earth
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.acoustics import dry_speed_mps, humidity_sigma
 from soundfix.model.location import SIGMAS_95
 
@@ -61,5 +62,12 @@ def test_with_no_plausible_reading_there_is_no_scale():
 
 def test_damp_and_warmth_are_covered_but_not_added():
     cold_mps, warm_mps, hot_mps = dry_speed_mps(np.array([0.0, 2.0, 27.0]))
-    assert SIGMAS_95 * on_the_earth(0.0, cold_mps) == pytest.approx(warm_mps / cold_mps - 1, rel=0.06)
-    assert on_the_earth(0.0, hot_mps) == humidity_sigma(hot_mps)
+    assert SIGMAS_95 * on_the_earth(0.0, cold_mps, 1.0) == pytest.approx(warm_mps / cold_mps - 1, rel=0.06)
+    assert on_the_earth(0.0, hot_mps, 1.0) == humidity_sigma(hot_mps)
+
+
+@pytest.mark.parametrize("air_c", [-10.0, 15.0, 35.0])
+def test_by_default_thermometers_five_degrees_warm_leave_room_for_a_fixs_own_error(air_c):
+    true_mps, read_mps = dry_speed_mps(np.array([air_c, air_c + 5]))
+    sigma = on_the_earth(0.0, read_mps, CalibratorOptions().thermometer_error_c)
+    assert 1.4 < (read_mps / true_mps - 1) / sigma < 2

@@ -75,7 +75,7 @@ class Calibrator:
         self._mender = Mender(chart, intake, evidence)
         self._recruiter = Recruiter(chart, intake, evidence)
         self._upkeep = Upkeep(chart, intake, evidence)
-        self._publisher = Publisher(chart, intake, roster, previous)
+        self._publisher = Publisher(chart, intake, roster, previous, options)
         self._last_id, self._listen_s = -1, -math.inf
 
     def observe(self, reports: Table) -> None:

@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 from soundfix.model.errors import InputError
 
+THERMOMETER_ERROR_C = 6.0
+"""A sensor inside a closed box, beside the electronics, reads 2 to 5 °C warm by day and by night."""
 _TEMPERATURE_LIMITS_C = (-60.0, 60.0)
 _SPEED_LIMITS_MPS = (290.0, 370.0)
 
@@ -21,6 +23,9 @@ class CalibratorOptions:
     true_clocks: bool = False
     """The arrays' clocks are right, so ties that cover them give a map before any sound does."""
 
+    thermometer_error_c: float = THERMOMETER_ERROR_C
+    """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""
+
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:
             raise InputError("give the site's temperature or its speed of sound, not both")
@@ -28,6 +33,7 @@ class CalibratorOptions:
             ("temperature", self.temperature_c, _TEMPERATURE_LIMITS_C),
             ("speed of sound", self.speed_of_sound_mps, _SPEED_LIMITS_MPS),
             ("humidity", self.humidity_percent, (0.0, 100.0)),
+            ("thermometer error", self.thermometer_error_c, (0.0, 30.0)),
         ):
             if value is not None and not low <= value <= high:
                 raise InputError(f"the site's {name} is {value}; it must be between {low} and {high}")

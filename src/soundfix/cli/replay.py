@@ -14,7 +14,7 @@ import click
 import rich.progress
 from rich.console import Console
 
-from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.formats.recordings import write_recording
@@ -51,6 +51,12 @@ class _Logged(core.Inline):
 )
 @click.option("--ties", type=_FILE, help="CSV of phone fixes, which put the map on the Earth.")
 @click.option("--temperature", type=float, help="Air temperature in °C, if no array has a thermometer.")
+@click.option(
+    "--thermometer-error",
+    default=THERMOMETER_ERROR_C,
+    show_default=True,
+    help="The most in °C by which the thermometers may all be wrong. Less narrows untied ellipses.",
+)
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
 @click.option("--true-clocks", is_flag=True, help="The clocks are right: start from ties for most arrays.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
@@ -59,12 +65,18 @@ def replay(
     out: Path,
     ties: Path | None,
     temperature: float | None,
+    thermometer_error: float,
     humidity: float,
     true_clocks: bool,
     workers: int | None,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
-    options = CalibratorOptions(temperature_c=temperature, humidity_percent=humidity, true_clocks=true_clocks)
+    options = CalibratorOptions(
+        temperature_c=temperature,
+        humidity_percent=humidity,
+        true_clocks=true_clocks,
+        thermometer_error_c=thermometer_error,
+    )
     fixes = parse_ties(ties.read_bytes()) if ties else []
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())

@@ -137,6 +137,8 @@ CHANGE = np.dtype(
 )
 
 NO_ROW = -1
+MIRROR = np.array([1.0, -1.0, 1.0])
+"""Factors on x, y and z that turn left-handed axes into right-handed ones."""
 UNKNOWN_HEADING_RAD = math.pi
 """A placement with this `heading_sigma_rad` has no known orientation, so its directions are not used."""
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
@@ -159,6 +161,10 @@ class Frame:
     """The error of scale that its placements' covariances leave out. It moves a point along its own line
     from `middle_m`, so it is worked out where each fix stands."""
     middle_m: tuple[float, float] = (0.0, 0.0)
+    tie_tilt: tuple[float, float] = (0.0, 0.0)
+    """How far the ties leaned it, to the east and to the north, for each metre of height."""
+    mirrored: bool = False
+    """The ties showed that its arrays' axes are left-handed. Each `frame_from_array` is then a reflection."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)

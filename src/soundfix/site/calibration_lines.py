@@ -7,7 +7,7 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import NO_ROW, Calibration, Reason, State, position_covariance_m2
+from soundfix.model.calibration import MIRROR, NO_ROW, Calibration, Reason, State, position_covariance_m2
 from soundfix.model.location import Ellipse
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
@@ -43,6 +43,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     lon: float | None = None
     ellipse: Ellipse | None = None
     orientation: list[float] | None = None
+    mirrored: bool | None = None
+    """True if the ties showed the array's axes to be left-handed. `orientation` then has its y reversed."""
     clock_offset_s: float | None = None
     clock_drift_ppm: float | None = None
     tie_rejected: str | None = None
@@ -92,7 +94,8 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
     if not len(epoch.placed):
         return
     placements = epoch.calibration.placements[epoch.calibration.arrays["placement"][epoch.placed]]
-    rotations = Rotation.from_matrix(placements["frame_from_array"].copy())
+    axes = placements["frame_from_array"]
+    rotations = Rotation.from_matrix(axes * np.where(np.linalg.det(axes)[:, None, None] < 0, MIRROR, 1.0))
     for array, region, position_m, ((xx, xy), (_, yy)), orientation in zip(
         epoch.placed.tolist(),
         placements["region"].tolist(),
@@ -106,7 +109,7 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
         line.x, line.y, line.z = position_m
         line.lat, line.lon, north_deg = geolocate(frame, position_m[0], position_m[1])
         line.ellipse = Ellipse.from_covariance(xx, xy, yy, north_deg)
-        line.orientation = orientation
+        line.orientation, line.mirrored = orientation, frame.mirrored or None
 
 
 def _add_clocks(lines: list[ArrayLine], calibration: Calibration, site_time_s: float) -> None:

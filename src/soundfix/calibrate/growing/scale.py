@@ -22,9 +22,10 @@ _THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
 # which only ever adds, so its mean is taken to have a sigma of this many times its spread.
 _INSTRUMENT_SIGMA_C, _HEAT_PER_SPREAD = 1.25, 1.4
 _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
-# This much warmth in every thermometer, by day and by night, lies on an ellipse's edge, as does a delay of
-# 0.35% of every travel time. Two thirds of either leaves room for a fix's own error.
-_UNSEEN_WARMTH_C = 2.0
+# No frame's metres are surer than this, since a delay of 0.35% of every travel time shows in nothing.
+_UNSEEN_DELAY_SIGMA = 0.0035 / SIGMAS_95
+# Every fix shares the thermometers' error, so its worst case lies this far out, with room for a fix's own.
+_WORST_SIGMAS = 2.0
 # Night is this coolest share of the readings, by the hour. If the other hours read this much warmer against
 # the speed of sound, the thermometers hang in the sun.
 _HOUR_S, _NIGHT_SHARE, _SUNLIT_C = 3600.0, 0.33, 1.0
@@ -51,9 +52,10 @@ def assumed_speed(options: CalibratorOptions) -> tuple[float, float]:
     )
 
 
-def on_the_earth(scale_sigma: float, speed_mps: float) -> float:
+def on_the_earth(scale_sigma: float, speed_mps: float, thermometer_error_c: float) -> float:
     """Return the error of a frame's metres against the ground's, given the part that can be measured."""
-    return float(np.hypot(scale_sigma, _unseen_sigma(speed_mps)))
+    warmth_sigma = thermometer_error_c * _RISE_PER_C / _WORST_SIGMAS
+    return float(np.hypot(scale_sigma, max(warmth_sigma, _unseen_sigma(speed_mps))))
 
 
 def beyond_the_unseen(delay_sigma: float, speed_mps: float) -> float:
@@ -62,8 +64,8 @@ def beyond_the_unseen(delay_sigma: float, speed_mps: float) -> float:
 
 
 def _unseen_sigma(speed_mps: float) -> float:
-    """Damp and warmth err in opposite ways, so an ellipse that reaches the greater covers any mix of them."""
-    return max(humidity_sigma(speed_mps), _UNSEEN_WARMTH_C * _RISE_PER_C / SIGMAS_95)
+    """Damp and delay err in opposite ways, so an ellipse that reaches the greater covers any mix of them."""
+    return max(humidity_sigma(speed_mps), _UNSEEN_DELAY_SIGMA)
 
 
 def is_plausible(temperature_c: Floats) -> Mask:

@@ -1,6 +1,7 @@
 """Puts a frame on the Earth, from rough phone fixes of some of its arrays.
 
-The frame is already level and nearly to scale, so ties give a shift and a heading, and improve the scale.
+The frame is nearly level and nearly to scale, so ties give a shift and a heading, and improve the scale and
+the tilt. A tilt moves high ground sideways, so ties at different heights show it.
 Horizontal positions are complex numbers here, which makes a turn with a scale one multiplication.
 """
 
@@ -11,7 +12,9 @@ from itertools import combinations
 import numpy as np
 from numpy.typing import NDArray
 
+from soundfix.calibrate.state.motion import tied_axes
 from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.calibration import MIRROR
 from soundfix.model.earth import projection
 from soundfix.model.tie import Tie
 
@@ -28,7 +31,7 @@ _OVERRULING_TIES, _FEW_TIES = 3, 4
 _GROSS = 64.0  # beyond this a tie is a blunder, and says nothing of the other phones
 _MAX_JURY = 12  # ties among which every pair is tried; any others are then judged by those
 _MAX_HEADING_SIGMA_RAD = 0.3  # beyond it the error is an arc, which no ellipse describes
-_TILT_SIGMA_RAD = 0.02  # of the arrays' mean top from the vertical; it moves high ground sideways
+_USUAL_TILT_SIGMA_RAD = 0.02  # of the mean top of a hundred arrays, from the vertical
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
 _ORIGIN_DECIMALS = 2  # about a kilometre, so that the origin gives away no array
@@ -49,6 +52,15 @@ class Georeference:
     shift_variance_m2: float
     scale_variance: float
     heading_variance: float
+    tilt: complex = 0j
+    """How far a point moves east and north for each metre of its height."""
+    tilt_variance: float = 0.0
+    """On each axis, at a known scale and heading."""
+    traded: complex = 0j
+    """The fit takes a metre of height for this much arm, since the tilt makes up for errors in the rest."""
+    mirrored: bool = False
+    doubt: float = 1.0
+    """The factor on the ties' stated errors at which most of them agreed."""
     reach_m: float = 0.0
     """From the centre to the farthest tie."""
     bent_variance: float = 0.0
@@ -58,8 +70,7 @@ class Georeference:
 
     @property
     def rotation(self) -> Floats:
-        cosine, sine = np.cos(self.heading_rad), np.sin(self.heading_rad)
-        return np.array([[cosine, -sine, 0], [sine, cosine, 0], [0, 0, 1]])
+        return tied_axes((self.tilt.real, self.tilt.imag), self.heading_rad, self.mirrored)
 
     def apply(self, positions_m: Floats) -> Floats:
         """Return (n, 3) positions of the frame in the tied one."""
@@ -67,9 +78,10 @@ class Georeference:
 
     def covariance_m2(self, positions_m: Floats) -> Floats:
         """Return (n, 2, 2), east and north: the error that the ties and the scale add, with its margin."""
-        arm_m = (positions_m - self.centre_m) @ self.rotation.T
-        outward, sideways = arm_m[:, :2], arm_m[:, [1, 0]] * [-1, 1]
-        even_m2 = self.shift_variance_m2 + (_TILT_SIGMA_RAD * arm_m[:, 2]) ** 2
+        arm_m = (positions_m - self.centre_m) * (MIRROR if self.mirrored else 1.0)
+        arm = (arm_m[:, :2] @ [1, 1j] - self.traded * arm_m[:, 2]) * np.exp(1j * self.heading_rad)
+        outward, sideways = np.column_stack([arm.real, arm.imag]), np.column_stack([-arm.imag, arm.real])
+        even_m2 = self.shift_variance_m2 + self.tilt_variance * arm_m[:, 2] ** 2
         arc = 2 * self.heading_variance**2  # a wrong heading also falls short of the tangent
         beyond = 1 - self.reach_m**2 / np.maximum(np.vecdot(outward, outward), self.reach_m**2 + 1e-12)
         turn = self.heading_variance + self.bent_variance / MARGIN * beyond  # bending has its own margin
@@ -87,6 +99,8 @@ def georeference(
     scale_sigma: float,
     position_covariance_m2: Floats,
     origin_lat_lon: tuple[float, float] | None = None,
+    tilt_sigma_rad: float = _USUAL_TILT_SIGMA_RAD,
+    mirrored: bool = False,
 ) -> Georeference | None:
     """Fit the ties, whose arrays are at `positions_m` (ties, 3) give or take (ties, 2, 2).
 
@@ -98,17 +112,18 @@ def georeference(
     origin = _origin(ties, origin_lat_lon)
     map_variance_m2 = np.trace(position_covariance_m2, axis1=1, axis2=2) / 2
     map_sigma_m = np.sqrt(map_variance_m2)
-    map_variance_m2 += (_TILT_SIGMA_RAD * (positions_m[:, 2] - np.median(positions_m[:, 2]))) ** 2
-    sigma_m = sigmas_m(ties)
+    sigma_m, fixes_m = sigmas_m(ties), _project(origin, ties)
+    hand = MIRROR if mirrored else np.ones(3)
     # When two ties disagree, one is as likely to be a blunder, whose error across their line is unseen.
     for doubt in _DOUBTS if len(ties) > 2 else _DOUBTS[:1]:
         weights = 1 / ((doubt * sigma_m) ** 2 + map_variance_m2)
-        fits = _Fits(origin, positions_m, _project(origin, ties), weights, scale_sigma, map_sigma_m)
+        fits = _Fits(origin, hand * positions_m, fixes_m, weights, scale_sigma, tilt_sigma_rad, map_sigma_m)
         used = fits.majority()
-        if overruling := fits.overrule_scale(0 if used is None else int(used.sum())):
-            return overruling
-        if used is not None:
-            return fits.conclude(used)
+        fit = fits.overrule_scale(0 if used is None else int(used.sum()))
+        if fit is None and used is not None and (fit := fits.conclude(used)) is None:
+            return None
+        if fit is not None:
+            return replace(fit, centre_m=hand * fit.centre_m, mirrored=mirrored, doubt=doubt)
     return None
 
 
@@ -126,24 +141,34 @@ class _Fits:
     fixes_m: _Points
     weights: Floats
     scale_sigma: float
+    tilt_sigma_rad: float
     map_sigma_m: Floats
 
     def fit(self, used: Mask) -> Georeference:
         weights = self.weights * used
         centre_m, tied_m = (weights @ points / weights.sum() for points in (self.positions_m, self.fixes_m))
-        arm_m = (self.positions_m - centre_m)[:, :2] @ [1, 1j]
-        leverage = max(weights @ np.abs(arm_m) ** 2, 1e-12)
-        agreement = weights @ (arm_m.conj() * (self.fixes_m - tied_m))
+        arm_m, rise_m = (self.positions_m - centre_m)[:, :2] @ [1, 1j], self.positions_m[:, 2] - centre_m[2]
+        tilt_variance = 1 / (weights @ rise_m**2 + self.tilt_sigma_rad**-2)
+        traded = tilt_variance * (weights * rise_m) @ arm_m
+        left_m = arm_m - traded * rise_m
+        leverage = max((weights @ (left_m.conj() * arm_m)).real, 1e-12)
+        agreement = weights @ (left_m.conj() * (self.fixes_m - tied_m))
         scale_variance = self.scale_sigma**2 / (1 + leverage * self.scale_sigma**2)
+        scale, heading_rad = 1 + scale_variance * (abs(agreement) - leverage), np.angle(agreement)
+        tilt = tilt_variance * (weights * rise_m) @ (self.fixes_m - tied_m)
+        tilt -= scale * np.exp(1j * heading_rad) * traded
         return Georeference(
             origin_lat_lon=self.origin,
-            scale=float(1 + scale_variance * (abs(agreement) - leverage)),
-            heading_rad=float(np.angle(agreement)),
+            scale=float(scale),
+            heading_rad=float(heading_rad),
             centre_m=centre_m,
             tied_centre_m=np.array([tied_m.real, tied_m.imag, centre_m[2]]),
             shift_variance_m2=float(1 / weights.sum()),
             scale_variance=float(scale_variance),
             heading_variance=float(1 / leverage),
+            tilt=complex(tilt),
+            tilt_variance=float(tilt_variance),
+            traded=complex(traded),
         )
 
     def misses_m(self, fit: Georeference) -> Floats:
@@ -151,10 +176,11 @@ class _Fits:
         return misses
 
     def misfit(self, used: Mask) -> float:
-        """Return the sum of squared errors in sigmas, the scale's among them."""
+        """Return the sum of squared errors in sigmas, the scale's and the tilt's among them."""
         fit = self.fit(used)
         stretch = (fit.scale - 1) / self.scale_sigma if self.scale_sigma else 0.0
-        return float((self.weights * used) @ self.misses_m(fit) ** 2 + stretch**2)
+        lean = abs(fit.tilt) / self.tilt_sigma_rad
+        return float((self.weights * used) @ self.misses_m(fit) ** 2 + stretch**2 + lean**2)
 
     def grown(self, pair: tuple[int, int], jury: Ints) -> Mask:
         """From two ties, take in the rest of the jury from the best-fitting on, for as long as they agree."""
@@ -220,6 +246,7 @@ class _Fits:
             shift_variance_m2=excess * fit.shift_variance_m2,
             scale_variance=excess * fit.scale_variance,
             heading_variance=excess * fit.heading_variance,
+            tilt_variance=min(excess * fit.tilt_variance, self.tilt_sigma_rad**2),
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),

@@ -9,6 +9,7 @@ from dataclasses import fields
 
 import numpy as np
 
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.tying import Tying
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart
 from soundfix.calibrate.state.intake import Intake
@@ -44,9 +45,11 @@ _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
 class Publisher:
     """Remembers what was last published."""
 
-    def __init__(self, chart: Chart, intake: Intake, roster: Roster, previous: Calibration) -> None:
+    def __init__(
+        self, chart: Chart, intake: Intake, roster: Roster, previous: Calibration, options: CalibratorOptions
+    ) -> None:
         self._chart, self._intake, self._last = chart, intake, previous
-        self._tying = Tying(chart, roster, previous.frames)
+        self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c)
         # The published rows, with their ids.
         self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
         self._placements["id"], self._clocks["id"] = chart.placements["id"], chart.clocks["id"]

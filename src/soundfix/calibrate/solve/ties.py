@@ -24,6 +24,8 @@ def tie_rows(now: Problem) -> tuple[sparse.csr_array, Floats]:
         return sparse.csr_array((0, size)), np.zeros(0)
     sigma_m, place_m = sigma_m[tied], now.poses["position_m"][tied, :2]
     tie_m = now.poses["tie_m"][tied] - now.poses["tie_m"][tied].mean(axis=0)
+    # A map of left-handed arrays is the ground's mirror image.
+    tie_m[:, 1] *= np.copysign(1.0, np.linalg.det(tie_m.T @ place_m))
     similarity = np.dstack([np.tile(np.eye(2), (len(tied), 1, 1)), tie_m, tie_m[:, ::-1] * [-1, 1]])
     miss_m2 = np.zeros(len(tied))
     for _ in range(_REWEIGHTINGS):

@@ -16,7 +16,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.solve.partition import NEW, partition
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.calibrate.state.changes import ChangeLog
-from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.state.motion import Motion, tying_of
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame, Reason
@@ -161,7 +161,7 @@ class Chart:
         for name, least in _LEAST_CLOCK_SIGMAS.items():
             chart.clocks[name] = np.maximum(chart.clocks[name], least)
         for index, frame in enumerate(previous.frames):
-            chart.transform(index, Motion(1 / frame.tie_scale))
+            chart.transform(index, tying_of(frame).inverse())
         return chart
 
     def snapshot(self) -> Calibration:

@@ -4,9 +4,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 from scipy.spatial import KDTree
+from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.solve.gauge import Similarity
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import MIRROR, Frame
 
 _WARP_NEIGHBOURS = 5  # their median ignores two arrays that were simply wrong
 
@@ -41,6 +43,17 @@ class Motion(Similarity):
         moved = self.air(rows)
         moved["position_m"] = self.apply(rows["position_m"])
         return moved
+
+
+def tied_axes(tilt: tuple[float, float], heading_rad: float, mirrored: bool) -> Floats:
+    """Return the matrix that mirrors a frame if need be, then turns it, and then leans it."""
+    lean, turn = Rotation.from_rotvec([[-tilt[1], tilt[0], 0.0], [0.0, 0.0, heading_rad]]).as_matrix()
+    return np.asarray(lean @ turn * (MIRROR if mirrored else 1.0))
+
+
+def tying_of(frame: Frame) -> Motion:
+    """Return what ties did to a published frame, less the turn and the shift, which no solve minds."""
+    return Motion(frame.tie_scale, tied_axes(frame.tie_tilt, 0.0, frame.mirrored))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

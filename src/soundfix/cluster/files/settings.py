@@ -13,7 +13,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, field
 
-from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.model.errors import InputError
 from soundfix.site.incidents import ALERT_KINDS
 
@@ -83,6 +83,7 @@ class CalibrationSettings(Section, frozen=True):
     temperature_c: float | None = None
     speed_of_sound_mps: float | None = None
     humidity_percent: float = 0.0
+    thermometer_error_c: float = THERMOMETER_ERROR_C
     true_clocks: bool = False
 
     def __post_init__(self) -> None:
@@ -93,7 +94,11 @@ class CalibrationSettings(Section, frozen=True):
 
     def options(self) -> CalibratorOptions:
         return CalibratorOptions(
-            self.temperature_c, self.speed_of_sound_mps, self.humidity_percent, true_clocks=self.true_clocks
+            self.temperature_c,
+            self.speed_of_sound_mps,
+            self.humidity_percent,
+            true_clocks=self.true_clocks,
+            thermometer_error_c=self.thermometer_error_c,
         )
 
 
@@ -229,6 +234,8 @@ listen = {_toml(listen)}
 # speed_of_sound_mps = 340.3
 # The usual relative humidity. Without it or ties, a warm, damp site's map is up to 0.5% too small.
 # humidity_percent = 80
+# The most by which the thermometers may all be wrong. For shaded ones in open air, 1 narrows untied ellipses.
+# thermometer_error_c = 6.0
 # Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
 # true_clocks = false
 
