@@ -42,6 +42,10 @@ def circle(radius_m):
     return {"semi_major_m": radius_m, "semi_minor_m": radius_m, "azimuth_deg": 0.0}
 
 
+def untied(true_m):
+    return dict(zip("xyz", FRAME_FROM_TRUTH.apply(np.array(true_m)) + SHIFT_M, strict=True))
+
+
 def cite(world, rows):
     return [
         [world.roster.arrays.names[a], b, s]
@@ -50,22 +54,27 @@ def cite(world, rows):
 
 
 def perfect_result(world, tied=False):
-    """Each event is located on its third direct report, and again on its last. Calibration is instant."""
+    """Each event is located on its third direct report, and again on its last. Calibration is instant.
+
+    Optional sources are left out, and one that moves is put where it began.
+    """
     project = world.header.origin.projection()
 
     def place(true_m):
-        x, y, z = true_m if tied else FRAME_FROM_TRUTH.apply(np.array(true_m)) + SHIFT_M
         lon, lat = project(true_m[0], true_m[1], inverse=True)
-        return {"frame": "f1", "x": x, "y": y, "z": z, "ellipse": circle(5.0)} | (
-            {"lat": lat, "lon": lon} if tied else {}
+        position = (
+            dict(zip("xyz", true_m, strict=True)) | {"lat": lat, "lon": lon} if tied else untied(true_m)
         )
+        return {"frame": "f1", "ellipse": circle(5.0)} | position
 
     result = Result()
-    direct = np.flatnonzero(world.direct)
+    direct = world.first_direct()
     direct = direct[np.argsort(world.origins["event"][direct], kind="stable")]
     by_event = np.split(direct, np.cumsum(world.num_direct())[:-1])
     for number, (event, rows) in enumerate(zip(world.events, by_event, strict=True)):
-        for revision, count in enumerate(sorted({3, len(rows)}) if len(rows) >= 3 else (), 1):
+        for revision, count in enumerate(
+            sorted({3, len(rows)}) if len(rows) >= 3 and not event["optional"] else (), 1
+        ):
             published = world.reports["received_s"][rows[count - 1]] + WAIT_S
             epoch = 1 + int((published - world.header.start) // EPOCH_S)
             result.locations.append(
@@ -75,7 +84,7 @@ def perfect_result(world, tied=False):
                 | {"published": published, "reports": cite(world, rows[:count])}
                 | place(event["position_m"])
             )
-    arrays = np.arange(len(world.roster.arrays))
+    arrays = np.setdiff1d(world.placements["array"], world.namesakes)
     for epoch, published in enumerate(np.arange(world.header.start, world.header.end, EPOCH_S), 1):
         for pose in world.placements[row_in_force(world.placements, arrays, published)]:
             turned = Rotation.from_quat(pose["orientation"].copy(), scalar_first=True)
