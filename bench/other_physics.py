@@ -13,7 +13,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from soundfix.simulator.scoring.targets import ROWS
+from soundfix.simulator.scoring.targets import shown_rows
 
 from .scenarios import TIES, replay_and_score
 from .third_world import parse_switches, write_world
@@ -107,7 +107,7 @@ COLUMNS = {
     "arrays.shape_median_m": "shape",
     "arrays.scale_error": "scale",
 }
-_ROWS = {row.figure: row for row in ROWS}
+_ROWS = {row.figure: row for row in shown_rows("fernmoor")}
 
 
 def cell(figure: str, figures: dict[str, float], tied: bool) -> str:

@@ -38,12 +38,13 @@ HEADLINES = {
     "misses": "misses.all",
     "major": "final.semi_major_m",
     "recall": "recall.three",
+    "in spell": "recall.spell",
     "ghosts": "ghosts.ever",
     "twins": "twins.ever",
     "start": "cold_start_s",
     "cpu": "replay.cpu_s",
 }
-BY_FIGURE = {row.figure: row for row in (*ROWS, *COST_ROWS)}
+BY_FIGURE = {row.figure: row for row in (*ROWS, *COST_ROWS, Row("recall.spell", "", "%"))}
 MOST_SEEDS = {"rollout": 5}
 ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 

@@ -19,10 +19,10 @@ from pathlib import Path
 
 from bench.peers import association, geometry, locating
 from bench.scenarios import SOUNDFIX, call, markdown, replay_and_score, timed_replay
-from soundfix.simulator.scoring.targets import ROWS, Row
+from soundfix.simulator.scoring.targets import Row, shown_rows
 from soundfix.simulator.truth import load_world
 
-SCORED = {row.figure: row for row in ROWS}
+SCORED = {row.figure: row for row in shown_rows("fernmoor")}
 RIGHT_ANSWERS = ("misses.all", "misses.first", "ghosts.ever", "twins.ever", "recall.three", "order.breaches")
 LIVE_S, FIRST_FAULT_S = 420, 210
 # The cost of a calibrated site is that of a whole recording less that of its beginning.

@@ -13,7 +13,7 @@ from aiohttp.test_utils import TestServer
 
 from soundfix.model.errors import InputError
 from soundfix.simulator.player import Playback, play
-from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.scenario import EFFECTS, SCENARIOS
 from soundfix.simulator.stage import draw_stage
 
 GROVE = replace(SCENARIOS["grove"], duration_s=60)
@@ -58,6 +58,14 @@ def test_every_report_gets_through_past_a_silent_node_and_refusals(tmp_path):
     sent = (tmp_path / "reports.jsonl").read_text().splitlines()
     assert {arrived for arrived, _ in node.arrivals} == set(map(key, sent))
     assert figures["reports"] == len(sent)
+
+
+def test_a_world_with_every_effect_is_played_as_it_is_written(tmp_path):
+    node, stage = Node(), draw_stage(replace(GROVE, num_arrays=20, effects=frozenset(EFFECTS)), 1, 1e9)
+    asyncio.run(play_to([node.__call__], stage, out=tmp_path))
+    sent = (tmp_path / "reports.jsonl").read_text().splitlines()
+    assert {arrived for arrived, _ in node.arrivals} == set(map(key, sent))
+    assert len(sent) > 1000
 
 
 def test_no_report_leaves_before_it_is_due(tmp_path):

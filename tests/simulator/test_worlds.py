@@ -125,7 +125,7 @@ def test_an_outage_holds_reports_back_until_it_ends(churn):
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_every_scenario_can_be_made_small(name):
-    shortened = 4 if name in ("offpeak", "chorus") else 20  # these have a fifth of the usual traffic
+    shortened = 4 if name in ("offpeak", "chorus") else 20  # these have a seventh of the usual traffic
     small = make_world(name, 3, num_arrays=30, duration_s=SCENARIOS[name].duration_s / shortened)
     origins = small.origins
     assert (small.num_direct() >= 3).sum() > 10

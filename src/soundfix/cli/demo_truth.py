@@ -22,7 +22,8 @@ def truth_overlay(stage: Stage, calibration: Sequence[Mapping[str, Any]], time_s
     The truth is in degrees, unless the largest frame is untied. It is then turned and shifted onto that
     frame, but never scaled.
     """
-    names, placements, sounds = stage.fleet.names, stage.fleet.placements, stage.sounds
+    names = stage.fleet.names[: stage.scenario.num_arrays]  # strangers have no place
+    placements, sounds = stage.fleet.placements, stage.sounds
     rows = row_in_force(placements, np.arange(len(names)), np.full(len(names), time_s))
     recent = (time_s - _RECENT_S < sounds["time_s"]) & (sounds["time_s"] < time_s)
     alerting = recent & np.isin(sounds["kind"], (GUNSHOT, CHAINSAW))

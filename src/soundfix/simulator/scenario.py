@@ -12,7 +12,7 @@ MAX_ARRAYS = 100_000
 MAX_FALSE_SHARE = 0.9
 MAX_NOISE = 5.0
 MAX_EVENTS = 20_000_000  # the table of sounds is held whole, at about 100 bytes each
-_SONGS_PER_ARRAY_S = 1.0  # the most that a chorus can draw
+_SONGS_PER_ARRAY_S = 2.5  # about the most that a chorus can draw
 
 EFFECTS = (
     *("rain", "rifles", "saws", "sky", "dawn", "islands", "steps", "leap", "mountains", "slope", "flat"),

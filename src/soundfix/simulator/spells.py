@@ -13,6 +13,9 @@ from soundfix.simulator.sounds import SOUND
 _FRONT_HALF_WIDTH_M = 150.0
 _REPORTS_PER_SOUND = 17.0  # at the usual density of arrays
 _SONGS_PER_PERCH = 12
+# Ranges of singers a km², and of the seconds between one's songs.
+_DAWN = (24, 72), (5, 10)
+_FULL_CHORUS = (48, 96), (3, 7)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -92,8 +95,9 @@ def draw_songs(
     scenario: Scenario, land: Land, laws: Laws, span_s: tuple[float, float], rng: np.random.Generator
 ) -> Table:
     """Each bird sings at its own pace from a perch, and now and then flits to another near by."""
-    count = round(rng.uniform(24, 72) * scenario.area_m2 / 1e6)
-    gap_s = rng.uniform(5, 10) * rng.lognormal(0, 0.25, count)
+    singers_per_km2, gaps_s = _FULL_CHORUS if "chorus" in scenario.effects else _DAWN
+    count = round(rng.uniform(*singers_per_km2) * scenario.area_m2 / 1e6)
+    gap_s = rng.uniform(*gaps_s) * rng.lognormal(0, 0.25, count)
     num_songs = ((span_s[1] - span_s[0]) / gap_s).astype(np.int64) + 1
     bird = np.repeat(np.arange(count), num_songs)
     first = (np.cumsum(num_songs) - num_songs)[bird]
@@ -116,7 +120,7 @@ def draw_songs(
 def with_lull(sounds: Table, scenario: Scenario, rng: np.random.Generator) -> Table:
     """The sounds that are left once traffic falls off its peak."""
     if scenario.effects & {"offpeak", "chorus"}:
-        from_share, kept_share = 0.0, rng.uniform(0.15, 0.3)
+        from_share, kept_share = 0.0, rng.uniform(0.08, 0.2)
     elif scenario.effects & {"rain", "dawn"}:
         from_share, kept_share = 0.56, rng.uniform(0.08, 0.25)
     else:
