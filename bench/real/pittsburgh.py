@@ -1,13 +1,16 @@
-"""Real gunshots in Pittsburgh: the product's own association and fusion, on raw pulses with no directions.
+"""Real gunshots in Pittsburgh, through the front door: `soundfix replay --true-clocks`, read from its feed.
 
 The data are ShotSpotter's live-fire test of 18 December 2018 (Calhoun et al., arXiv:2108.07377; CC BY 4.0).
-Sensor positions and clocks are given. The noise laws are learned from the pulses, starting at the defaults,
-and the air is tracked from them as on a site, starting at the airport's weather.
-The vendor's grouping and the survey are used only to score.
+Each firing point is a site. Its raw pulses are ordinary reports with no direction, its sensors' positions are
+the survey, and the airport gives the temperature. The vendor's grouping and the firing point only score.
 """
 
 import json
-from dataclasses import dataclass, replace
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -15,65 +18,46 @@ from typing import Any
 import numpy as np
 from scipy.optimize import least_squares
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.evidence import Evidence
-from soundfix.calibrate.state.hearing import Hearing
-from soundfix.calibrate.tracking.follow import follow
-from soundfix.calibrate.tracking.learn_noise import learn_noise
-from soundfix.locate.batch import Sounds, associate
+from soundfix.model import earth
 from soundfix.model.acoustics import speed_of_sound
-from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame
-from soundfix.model.location import SIGMAS_95
-from soundfix.model.report import REPORT, Roster
+from soundfix.model.arrays import Floats
+from soundfix.model.location import SIGMAS_95, Ellipse
 
 PUBLISHED_RMS_M = dict(
     zip([f"FP{n}" for n in range(1, 10)], [2.96, 3.6, 0.36, 5.57, 3.3, 5.87, 4.57, 3.11, 6.44], strict=True)
 )
 SURVEY_SIGMA_M = 2.5
-# The weather is an airport's, up to an hour old. A city is often two degrees warmer.
-SPEED_SIGMA_MPS, WIND_SIGMA_MPS = 1.2, 1.0
-LEARNING_ROUNDS = 6
+# The data hide where each firing point is, so any place on the Earth will do.
+ORIGIN = (40.44, -79.99)
+RADIO_DELAY_S = 0.2
+LEAST_ACCURACY_M = 0.1
+LEAST_PULSES = 4
+
+Pulse = dict[str, Any]
 
 
 @dataclass(frozen=True)
 class Shot:
-    point: str
-    test: int
-    began_s: float
-    """The Unix time from which its test's times are counted."""
     surveyed_m: Floats
-    pulses: Ints
-    """The vendor's grouping, as rows of the reports."""
+    pulses: list[Pulse]
+    """The vendor's grouping."""
+    temperature_c: float
 
 
-def load(folder: Path) -> tuple[Table, Calibration, list[Shot]]:
-    """Make each test a frame of its own, all starting at one time, so that one set of laws is learned."""
-    tests = sorted(folder.glob("FP*/test_*"))
-    if not tests:
-        raise SystemExit(f"{folder} holds no FP*/test_* folders")
-    regions, roster = np.zeros(len(tests), REGION), Roster()
-    pulses: list[dict[str, Any]] = []
-    shots = []
-    for index, test in enumerate(tests):
-        own = list({pulse["pulse_uuid"]: pulse for pulse in _read(test, "allpulses")}.values())
-        rows = {pulse["pulse_uuid"]: len(pulses) + row for row, pulse in enumerate(own)}
-        times_s = np.array([datetime.fromisoformat(pulse["arrival_time_utc"]).timestamp() for pulse in own])
-        for pulse, time_s in zip(own, times_s - times_s.min(), strict=True):
-            array = roster.arrays.add(f"{index}/{pulse['serial_number']}")
-            pulses.append(pulse | {"array": array, "time_s": time_s, "test": index})
-        regions[index] = _region(index, _read(test, "weather"))
+def load(point: Path) -> tuple[list[Pulse], list[Shot]]:
+    """Return a firing point's pulses in order of time, each with its `seq`, and its shots."""
+    pulses, shots = {}, []
+    for test in sorted(point.glob("test_*")):
+        temperature_c = _read(test, "weather")["temperature"]
+        for pulse in _read(test, "allpulses"):
+            time_s = datetime.fromisoformat(pulse["arrival_time_utc"]).timestamp()
+            more = {"time_s": time_s, "at_m": _point(pulse["location"]), "temperature_c": temperature_c}
+            pulses.setdefault(pulse["pulse_uuid"], pulse | more | {"seq": len(pulses)})
         surveyed_m = _point(_read(test, "survey")["survey_location"])
         for shot in _read(test, "nlos-tuples"):
-            listed = [rows[uuid] for uuid in shot["pulse_uuids"] if uuid in rows]
-            shots.append(Shot(test.parent.name, index, times_s.min(), surveyed_m, np.array(listed)))
-    reports = np.zeros(len(pulses), REPORT)
-    reports["id"], reports["kind"] = np.arange(len(pulses)), roster.add_kind("gunshot")
-    for name, key in (("array", "array"), ("array_time_s", "time_s"), ("level_db", "power_dB_SPL")):
-        reports[name] = [pulse[key] for pulse in pulses]
-    frames = tuple(Frame(f"{test.parent.name}/{test.name}") for test in tests)
-    placements, clocks = _sensors(pulses, len(roster.arrays))
-    return reports, Calibration(frames=frames, regions=regions, placements=placements, clocks=clocks), shots
+            listed = [pulses[uuid] for uuid in shot["pulse_uuids"] if uuid in pulses]
+            shots.append(Shot(surveyed_m, listed, temperature_c))
+    return sorted(pulses.values(), key=lambda pulse: pulse["time_s"]), shots
 
 
 def _read(test: Path, part: str) -> Any:
@@ -84,101 +68,102 @@ def _point(location: dict[str, float]) -> Floats:
     return np.array([location[axis] for axis in "xyz"])
 
 
-def _region(index: int, weather: dict[str, Any]) -> tuple[object, ...]:
-    speed_mps = speed_of_sound(weather["temperature"])[0]
-    from_rad = np.radians(weather["direction"])
-    wind_mps = -weather["speed"] * np.array([np.sin(from_rad), np.cos(from_rad)])
-    return index, index, speed_mps, wind_mps, 0.0, SPEED_SIGMA_MPS, WIND_SIGMA_MPS
+def write_site(pulses: list[Pulse], middle_m: Floats, folder: Path) -> None:
+    """Write the reports and the survey. A sensor's place is the median of those that its pulses state."""
+    with (folder / "reports.jsonl").open("w") as file:
+        for pulse in pulses:
+            report = {
+                "array": pulse["serial_number"],
+                "boot": 1,
+                "seq": pulse["seq"],
+                "time": pulse["time_s"],
+            }
+            report |= {"reliability": 0, "kind": "gunshot", "level_db": pulse["power_dB_SPL"]}
+            report |= {"temperature_c": pulse["temperature_c"], "received": pulse["time_s"] + RADIO_DELAY_S}
+            print(json.dumps(report), file=file)
+    with (folder / "survey.csv").open("w") as file:
+        print("array,lat,lon,accuracy_m,alt_m", file=file)
+        for name in sorted({pulse["serial_number"] for pulse in pulses}):
+            own = [pulse for pulse in pulses if pulse["serial_number"] == name]
+            x_m, y_m, z_m = np.median([pulse["at_m"] for pulse in own], axis=0) - middle_m
+            accuracy_m = max(np.median([pulse["location_error"] for pulse in own]), LEAST_ACCURACY_M)
+            lon, lat = earth.projection(ORIGIN)(x_m, y_m, inverse=True)
+            print(f"{name},{lat:.8f},{lon:.8f},{accuracy_m:.3f},{z_m:.2f}", file=file)
 
 
-def _sensors(pulses: list[dict[str, Any]], count: int) -> tuple[Table, Table]:
-    placements, clocks = np.zeros(count, PLACEMENT), np.zeros(count, CLOCK)
-    placements["array"] = clocks["array"] = clocks["placement"] = np.arange(count)
-    placements["from_s"] = clocks["from_array_time_s"] = -np.inf
-    placements["until_s"] = clocks["until_array_time_s"] = np.inf
-    for pulse in reversed(pulses):
-        placement = placements[pulse["array"]]
-        placement["position_m"], placement["region"] = _point(pulse["location"]), pulse["test"]
-        placement["position_sigma_m"] = placement["height_sigma_m"] = pulse["location_error"]
-    return placements, clocks
-
-
-def locate(reports: Table, given: Calibration, shots: list[Shot]) -> Sounds:
-    """Each round tracks the air afresh from the airport's, so that no shot is counted twice."""
-    calibration = given
-    for _ in range(LEARNING_ROUNDS):
-        found = associate(reports, calibration)
-        learned = learn_noise(reports, found, calibration)
-        heard = Hearing(reports, found.matches, found.sounds).trusted()
-        calibration = replace(
-            learned, regions=track_air(heard, replace(learned, regions=given.regions), shots)
+def locate(pulses: list[Pulse]) -> list[dict[str, Any]]:
+    """Return the last line of each event that is left located, with `at_m` in the data's coordinates."""
+    middle_m = np.mean([pulse["at_m"] for pulse in pulses], axis=0)
+    with tempfile.TemporaryDirectory() as name:
+        write_site(pulses, middle_m, Path(name))
+        command = "replay reports.jsonl --out result --ties survey.csv --true-clocks"
+        subprocess.run(
+            [sys.executable, "-m", "soundfix", *command.split()],
+            cwd=name,
+            check=True,
+            stdout=subprocess.DEVNULL,
         )
-    return associate(reports, calibration)
+        lines = map(json.loads, (Path(name) / "result" / "locations.jsonl").read_text().splitlines())
+    return [
+        line | {"at_m": middle_m[:2] + earth.projection(ORIGIN)(line["lon"], line["lat"])}
+        for line in {line["event"]: line for line in lines}.values()
+        if line["status"] == "located"
+    ]
 
 
-def track_air(heard: Hearing, calibration: Calibration, shots: list[Shot]) -> Table:
-    """Return each test's air, which the tracker carries from one test of a firing point to the next."""
-    chart, evidence, before = Chart.resume(calibration), Evidence(), None
-    for shot in sorted({shot.test: shot for shot in shots}.values(), key=lambda s: (s.point, s.began_s)):
-        if before and before.point == shot.point:
-            chart.regions[shot.test] = chart.regions[before.test]
-            chart.regions["air_time_s"][shot.test] -= shot.began_s - before.began_s
-        own = heard.part(heard.sounds["region"][heard.matches["sound"]] == shot.test)
-        landmarks = own.landmarks(chart)
-        evidence.weigh(landmarks)
-        follow(own, landmarks, chart)
-        evidence.remember(landmarks, chart)
-        before = shot
-    chart.regions["frame"] = calibration.regions["frame"]
-    return chart.snapshot().regions
-
-
-def plain_least_squares(reports: Table, calibration: Calibration, shot: Shot) -> Floats:
+def plain_least_squares(shot: Shot) -> Floats:
     """The baseline: unweighted, in the plane, on the vendor's grouping."""
-    sensors_m = calibration.placements["position_m"][reports["array"][shot.pulses], :2]
-    ranges_m = reports["array_time_s"][shot.pulses] * calibration.regions["speed_mps"][shot.test]
-    start = [*sensors_m[ranges_m.argmin()] + 1.0, ranges_m.min()]
+    sensors_m = np.array([pulse["at_m"][:2] for pulse in shot.pulses])
+    times_s = np.array([pulse["time_s"] for pulse in shot.pulses])
+    ranges_m = (times_s - times_s.min()) * speed_of_sound(shot.temperature_c)[0]
+    start = [*sensors_m[ranges_m.argmin()] + 1.0, 0.0]
     fitted: Floats = least_squares(lambda s: np.hypot(*(sensors_m - s[:2]).T) + s[2] - ranges_m, start).x
     return fitted[:2]
 
 
-def match(found: Sounds, shot: Shot) -> int:
-    """Return the sound that holds most of the shot's pulses, if it holds at least four; or NO_ROW."""
-    sounds = found.matches["sound"][shot.pulses]
-    counts = np.bincount(sounds[sounds != NO_ROW], minlength=1)
-    return int(counts.argmax()) if counts.max() >= 4 else NO_ROW
+def score(shots: list[Shot], events: list[dict[str, Any]]) -> tuple[Floats, int]:
+    """Return by shot the baseline's error, ours, the semi-major and the two misses; and the extra events.
+
+    A shot's event lists the most of its pulses, and at least four. Without one, our figures are NaN.
+    """
+    owners = {seq: index for index, event in enumerate(events) for _, _, seq in event["reports"]}
+    rows, matched = np.full((len(shots), 5), np.nan), set()
+    for row, shot in zip(rows, shots, strict=True):
+        row[0] = np.hypot(*plain_least_squares(shot) - shot.surveyed_m[:2])
+        counts = Counter(owners[pulse["seq"]] for pulse in shot.pulses if pulse["seq"] in owners)
+        if counts and (best := counts.most_common(1)[0])[1] >= LEAST_PULSES:
+            matched.add(best[0])
+            off_m, ellipse = (
+                events[best[0]]["at_m"] - shot.surveyed_m[:2],
+                Ellipse(**events[best[0]]["ellipse"]),
+            )
+            xx, xy, yy = ellipse.covariance()
+            row[1:3] = np.hypot(*off_m), ellipse.semi_major_m
+            for column, added_m2 in ((3, 0.0), (4, SURVEY_SIGMA_M**2)):
+                covariance_m2 = [[xx + added_m2, xy], [xy, yy + added_m2]]
+                row[column] = off_m @ np.linalg.solve(covariance_m2, off_m) > SIGMAS_95**2
+    return rows, len(events) - len(matched)
 
 
 def run(folder: Path) -> None:
-    reports, calibration, shots = load(folder)
-    found = locate(reports, calibration, shots)
-    matched = np.array([match(found, shot) for shot in shots])
-    surveyed_m = np.array([shot.surveyed_m[:2] for shot in shots])
-    offset_m = found.sounds["position_m"][matched, :2] - surveyed_m
-    plain_m = np.hypot(
-        *(np.array([plain_least_squares(reports, calibration, shot) for shot in shots]) - surveyed_m).T
+    sites = {point.name: load(point) for point in sorted(folder.glob("FP*"))}
+    if not any(shots for _, shots in sites.values()):
+        raise SystemExit(f"{folder} holds no FP*/test_* folders")
+    scores = {point: score(shots, locate(pulses)) for point, (pulses, shots) in sites.items()}
+    scores["all"] = (
+        np.vstack([rows for rows, _ in scores.values()]),
+        sum(extra for _, extra in scores.values()),
     )
-    covariance_m2 = found.sounds["covariance_m2"][matched]
-    missed = [
-        np.vecdot(offset_m, np.linalg.solve(each, offset_m[:, :, None])[:, :, 0]) > SIGMAS_95**2
-        for each in (covariance_m2, covariance_m2 + SURVEY_SIGMA_M**2 * np.eye(2))
-    ]
-    major_m = SIGMAS_95 * np.sqrt(np.linalg.eigvalsh(covariance_m2)[:, 1])
-    points = np.array([shot.point for shot in shots])
-    extra = np.setdiff1d(np.arange(len(found.sounds)), matched)
-    extra_points = np.array(
-        [calibration.frames[each].name.split("/")[0] for each in found.sounds["region"][extra]]
-    )
-    print(f"{len(reports)} pulses. Lengths in metres. The survey is itself good to about {SURVEY_SIGMA_M} m.")
+    count = sum(len(pulses) for pulses, _ in sites.values())
+    print(f"{count} pulses. Lengths in metres. The survey is itself good to about {SURVEY_SIGMA_M} m.")
     print(
         "point  shots  found  extra  median    RMS  plain  published  semi-major  misses  with survey error"
     )
-    for point in [*np.unique(points), "all"]:
-        own = (points == point) | (point == "all")
-        rows, error_m = own & (matched != NO_ROW), np.hypot(*offset_m.T)
+    for point, (rows, extra) in scores.items():
+        _, error_m, major_m, missed, missed_anyway = rows[~np.isnan(rows[:, 1])].T
         print(
-            f"{point:5} {own.sum():6} {rows.sum():6} {((extra_points == point) | (point == 'all')).sum():6}"
-            f" {np.median(error_m[rows]):7.2f} {np.sqrt(np.mean(error_m[rows] ** 2)):6.2f}"
-            f" {np.sqrt(np.mean(plain_m[own] ** 2)):6.2f} {PUBLISHED_RMS_M.get(point, np.nan):10.2f}"
-            f" {np.median(major_m[rows]):11.1f} {missed[0][rows].mean():7.1%} {missed[1][rows].mean():18.1%}"
+            f"{point:5} {len(rows):6} {len(error_m):6} {extra:6}"
+            f" {np.median(error_m):7.2f} {np.sqrt(np.mean(error_m**2)):6.2f}"
+            f" {np.sqrt(np.mean(rows[:, 0] ** 2)):6.2f} {PUBLISHED_RMS_M.get(point, np.nan):10.2f}"
+            f" {np.median(major_m):11.1f} {missed.mean():7.1%} {missed_anyway.mean():18.1%}"
         )

@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 from soundfix.calibrate.calibrator import Calibrator
+from soundfix.calibrate.surveyed.calibrator import calibrator_for
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.worker import Parent, run_child
@@ -25,7 +26,7 @@ class CalibratorHost:
         self._roster = self._archive.roster()
         workers = SiteWorkers(self._roster, prepare.processes)
         previous = self._archive.calibration(state.stored_epoch)
-        self._calibrator = Calibrator(self._roster, previous, prepare.options, workers)
+        self._calibrator = calibrator_for(self._roster, previous, prepare.options, workers)
         self._next_id = state.next_report_id
         if prepare.reread:
             self._next_id = self._archive.first_id_since(

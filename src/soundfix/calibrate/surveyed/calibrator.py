@@ -1,0 +1,76 @@
+"""The calibrator of a site whose clocks are true.
+
+It publishes the survey's map, while the site calibrates itself as any other does. The map from sounds takes
+over for good once it is tied and has nearly all the survey's arrays. Arrays that report no directions never
+get that far.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.calibrate.calibrator import Calibrator, Round
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.surveyed.survey_map import SurveyMap, is_surveyed
+from soundfix.calibrate.workers import Workers
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
+
+_TAKEOVER_SHARE = 0.9
+_PAUSE_S = 1.0  # an array's first report waits this long for an epoch that has it
+
+
+def calibrator_for(
+    roster: Roster, previous: Calibration, options: CalibratorOptions, workers: Workers | None = None
+) -> Calibrator:
+    """Return the calibrator that carries on from a site's newest calibration."""
+    if options.true_clocks and (is_surveyed(previous) or not previous.frames):
+        return SurveyedCalibrator(roster, previous, options, workers)
+    return Calibrator(roster, Calibration() if is_surveyed(previous) else previous, options, workers)
+
+
+class SurveyedCalibrator(Calibrator):
+    """For a site that has published no map but the survey's."""
+
+    def __init__(
+        self, roster: Roster, previous: Calibration, options: CalibratorOptions, workers: Workers | None
+    ) -> None:
+        super().__init__(roster, Calibration(), options, workers)
+        self._survey: SurveyMap | None = SurveyMap(roster, previous, options)
+        self._from_sounds: Calibration | None = None
+        self._due_s = -np.inf
+
+    def observe(self, reports: Table) -> None:
+        super().observe(reports)
+        if self._survey:
+            self._survey.observe(reports)
+
+    def set_ties(self, ties: Sequence[Tie]) -> None:
+        super().set_ties(ties)
+        if self._survey:
+            self._survey.set_ties(ties)
+
+    def run(self, now_s: float) -> Round:
+        if self._survey is None:
+            return super().run(now_s)
+        done, effort = Round(None, 0.0, _PAUSE_S), Effort()
+        if now_s >= self._due_s:
+            done = super().run(now_s)
+            self._due_s = now_s + done.delay_s + done.pause_s
+            self._from_sounds = done.calibration or self._from_sounds
+        if self._from_sounds and _num_tied(self._from_sounds) >= _TAKEOVER_SHARE * self._survey.num_placed:
+            self._survey = None
+            return replace(done, calibration=self._from_sounds)
+        calibration = self._survey.update(now_s, effort)
+        return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S))
+
+
+def _num_tied(calibration: Calibration) -> int:
+    """Return how many arrays have a clock, and a place on the Earth."""
+    tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)
+    placed = calibration.arrays["placement"][calibration.arrays["clock"] != NO_ROW]
+    return int(tied[calibration.regions["frame"][calibration.placements["region"][placed]]].sum())
