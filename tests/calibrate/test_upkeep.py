@@ -39,7 +39,11 @@ def test_a_backlog_of_the_whole_site_does_not_move_the_site_clock():
 
 
 def test_the_site_clock_follows_a_step_of_the_service_clock():
+    """Reports from before the step keep the times that their events were published with."""
     world = grove(1, 600.0)
     reports, later = after_four_minutes(world)
     reports["received_s"][later] += 900
-    assert abs(shift_s(world, reports) - 900) < 0.2
+    last = Drive(world, reports).until(240 + 900 + 90).last
+    late_s = ClockIndex(last.clocks).read(reports)[1] - world.origins["time_s"]
+    assert abs(np.nanmedian(late_s[later]) - np.nanmedian(late_s[~later]) - 900) < 0.2
+    assert np.mean(np.abs(late_s - 900 * later) < 0.3) > 0.98

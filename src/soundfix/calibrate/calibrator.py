@@ -76,7 +76,7 @@ class Calibrator:
         self._recruiter = Recruiter(chart, intake, evidence)
         self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous, options)
-        self._last_id, self._listen_s = -1, -math.inf
+        self._last_id, self._listen_s, self._due_s = -1, -math.inf, -math.inf
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -85,11 +85,16 @@ class Calibrator:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._publisher.set_ties(ties)
+        self._due_s = -math.inf
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
         effort, steps = Effort(len(self._chart.arrays)), list[Step]()
         effort.spend(Task.ROUND_ARRAY, len(self._chart.arrays) + _ROUND_OVERHEAD_ARRAYS)
+        if self._mender.find_steps(effort):
+            self._listen_s = self._due_s = now_s
+        elif now_s < self._due_s:
+            return Round(None, effort.spent_s, min(self._due_s - now_s, _EAGER_PAUSE_S))
         num_new, self._last_id = self._intake.last_id - self._last_id, self._intake.last_id
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
@@ -101,7 +106,11 @@ class Calibrator:
         self._recruiter.recruit(self._tracker.newest, effort)
         self._surveyor.welcome_newcomers(now_s, self._recruiter.behind)
         calibration = self._publisher.publish(now_s, self._merger.on_probation(now_s))
-        return Round(calibration, effort.spent_s, self._pause_s(num_new), tuple(steps))
+        pause_s = self._pause_s(num_new)
+        if pause_s == _PAUSE_S and self._chart.frames():
+            # Clocks that step together publish every sound twice, so receipts are read between rounds too.
+            self._due_s, pause_s = now_s + effort.spent_s + pause_s, _EAGER_PAUSE_S
+        return Round(calibration, effort.spent_s, pause_s, tuple(steps))
 
     def _listen(self, now_s: float, effort: Effort) -> list[Step]:
         steps: list[Step] = []

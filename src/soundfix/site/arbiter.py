@@ -24,6 +24,7 @@ Refit = Callable[[list[int]], tuple[Proposal, Epoch] | None]
 
 # A second opinion is worth a revision when its ellipse is at most this share of the published area.
 _SHARPER = 0.5
+_MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
 
 
 class Arbiter:
@@ -73,9 +74,9 @@ class Arbiter:
         ):
             self._pen.retract(own)
 
-    def prepare(self, proposal: Proposal) -> Iterator[None]:
-        """Read, in small steps, the past that offering this proposal will need."""
-        return self._published.prepare(proposal.time_s)
+    def prepare(self, time_s: float) -> Iterator[None]:
+        """Read, in small steps, the events that may hold the reports of a sound at this time."""
+        return self._published.prepare(time_s)
 
     def age(self) -> None:
         """Forget the tracks of the events that have left the cache."""
@@ -137,8 +138,10 @@ def _is_news(proposal: Proposal, event: Revision) -> bool:
 
 
 def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
-    """Whether more reports give a much smaller ellipse, or a position outside the published one."""
+    """Whether it corrects the time, or more reports give a much smaller ellipse or a position outside it."""
     old, fix = event.location, proposal.fix
+    if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
+        return len(proposal.report_ids) >= len(event.report_ids)
     if fix is None or len(proposal.report_ids) <= len(event.report_ids):
         return False
     assert old.ellipse is not None and old.x is not None and old.y is not None

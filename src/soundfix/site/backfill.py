@@ -171,9 +171,11 @@ class Backfill:
 
     def _offer(self, proposals: list[Proposal], used: Table, epoch: Epoch) -> _Steps[None]:
         self._labels.recall(used)
+        shifts_s = (0.0, *epoch.misreadings_s(used))
         for proposal in proposals:
-            for _ in self._arbiter.prepare(proposal):
-                yield True
+            for shift_s in shifts_s:
+                for _ in self._arbiter.prepare(proposal.time_s + shift_s):
+                    yield True
             self._arbiter.offer(proposal, epoch)
         yield True
 

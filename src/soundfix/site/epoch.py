@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from soundfix.model import earth
-from soundfix.model.arrays import Ints, Mask
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Frame
 
 
@@ -63,6 +63,16 @@ class Epoch:
                 absorbed.append(np.setdiff1d(members, known[then == np.bincount(then).argmax()]))
         return np.concatenate(absorbed)
 
+    def misreadings_s(self, reports: Table) -> list[float]:
+        """Return how much too early some reports may have been read, before a step back was noticed.
+
+        They then passed for a backlog, so the feed may hold their sounds at those other times.
+        """
+        changes = self.calibration.changes
+        changes = changes[(changes["step_s"] < -_MISREAD_S) & np.isin(changes["array"], reports["array"])]
+        changes = changes[changes["first_id"] <= reports["id"].max(initial=-1)]
+        return list((np.unique(np.round(changes["step_s"] / _MISREAD_S)) * _MISREAD_S).tolist())
+
     def _frames_of(self, arrays: Ints) -> Ints:
         calibration = self.calibration
         regions = calibration.placements["region"][calibration.arrays["placement"][arrays]]
@@ -78,6 +88,7 @@ class Epoch:
 
 
 _FRAME_SPACING_M = 1e7  # wider than any site
+_MISREAD_S = 10.0  # the arbiter looks twice this far round a sound anyway
 
 
 def geolocate(frame: Frame, x_m: float, y_m: float) -> tuple[float | None, float | None, float]:

@@ -15,6 +15,7 @@ import msgspec
 
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal
+from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
 from soundfix.site.arbiter import Arbiter
@@ -65,6 +66,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     unresolved: dict[str, tuple[float, float]] = {}
     """By region: the span of sound time that may hold events that are still only `delayed`."""
     plan: Plan | None = None
+    last_change: int = 0
+    """The reports that the arrays' changes up to this number have spoiled are done with, or in `debts`."""
 
     @classmethod
     def decode(cls, stored: bytes | None) -> "Checkpoint":
@@ -111,10 +114,12 @@ class Leader:
         self._progress: deque[tuple[float, int]] = deque([(-math.inf, self._checkpoint.done_report_id)])
         self._unresolved = dict(self._checkpoint.unresolved)
         self._degraded_s: dict[str, float] = {}
+        self._last_change = self._checkpoint.last_change
         self._num_refits = 0
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = -math.inf
         self.owe_unfinished(range(len(roster.arrays)), head.next_report_id)
+        self._owe_changed(epoch)
 
     def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
         """Owe the backfill all that these arrays have reported since the last that is surely done with."""
@@ -127,9 +132,21 @@ class Leader:
             # While the frames were apart, each may have published its own view of the sounds between them.
             stop_id = self._history.head().next_report_id
             self.backfill.owe(absorbed.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id)
+        if epoch is not self._epoch:
+            self._owe_changed(epoch)
         self._epoch, self._pen.epoch, self._now_s = epoch, epoch.number, now_s
         if now_s is not None:
             self._pen.advance(now_s)
+
+    def _owe_changed(self, epoch: Epoch) -> None:
+        """Until a step, a move or a turn was noticed, its array's reports were read wrongly."""
+        changes = epoch.calibration.changes
+        new = changes[changes["number"] > self._last_change]
+        self._last_change = int(new["number"].max(initial=self._last_change))
+        if len(new := new[(new["first_id"] != NO_ROW) & (new["what"] != Reason.REBOOTED)]):
+            stop_id = self._history.head().next_report_id
+            for array, first_id in new[["array", "first_id"]].tolist():
+                self.backfill.owe([array], first_id, stop_id)
 
     def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
         """Inherit the recent tracks of a core that begins to speak."""
@@ -170,8 +187,9 @@ class Leader:
         while self._progress[1][0] < min(heard_s, spoken_s) - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S or plan != self._checkpoint.plan:
+            done_id, unresolved = self._progress[0][1], dict(self._unresolved)
             checkpoint = Checkpoint(
-                self._progress[0][1], self.backfill.debts, unreachable, dict(self._unresolved), plan
+                done_id, self.backfill.debts, unreachable, unresolved, plan, self._last_change
             )
             self._checkpoint_changed = checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s

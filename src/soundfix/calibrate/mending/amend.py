@@ -1,7 +1,7 @@
 """Writes what was found about one array into the chart.
 
 A change closes the old clock row at the last report that fitted it, and opens a new one at the first that
-fits the new explanation. Nothing is ever fitted across that gap.
+fits the new explanation. Nothing is ever fitted across that gap. Each change is recorded in `Chart.changes`.
 """
 
 import math
@@ -10,14 +10,14 @@ import numpy as np
 
 from soundfix.calibrate.growing.frontier import from_landmarks_m2
 from soundfix.calibrate.mending.casebook import blur_of, guess_of
-from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, is_turned
+from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, LEAST_STEP_S, is_turned, turn_rad
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, is_pinned
-from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart
+from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s
 from soundfix.calibrate.state.evidence import Evidence
-from soundfix.model.arrays import Table
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
 _LEAST_OFFSET_SIGMA_S = 1e-3  # paths' biases leave as much, however many sounds are matched
@@ -28,6 +28,10 @@ _FIRM_QUANTILE = 0.75  # of the shown placements' bending, which is allowed even
 _POLISH_SUPPORT = 60.0  # a resection with less is fitted again when its reports have doubled
 # So many reports tell a clock better than a tracker that had begun to follow its change, by about this much.
 _REFIT_REPORTS, _REFIT_BLUR_S = 20, 0.003
+_STEP_SIGMAS = 2.0  # two clocks that differ by less are one clock, found again
+# Receipts tell the two sides of a step apart if it is this many times the radio's spread. The clocks then
+# overlap by so much on either side, which is a report or two at peak.
+_PLAIN_STEP_SIGMAS, _OVERLAP_S = 3.0, 2.0
 _TICK_S = 1e-6  # a clock's end is exclusive, and Unix times are no finer
 
 
@@ -50,25 +54,51 @@ class Amender:
             clock["offset_s"] = found.guess.about(held.reference_array_time_s).offset_s
             clock["offset_sigma_s"] = max(clock["offset_sigma_s"], found.sigmas[OFFSET])
         self._evidence.forget_reports(placement["id"], held.site_time_s(until_s))
-        watched["clock"], watched["reason"], watched["polish_reports"] = NO_ROW, reason, 0
-        watched["since_id"] = after["id"].min() if len(after) else watched["last_id"] + 1
-        watched["since_reports"] = watched["num_reports"] - len(after)
-        chart.clear_watch(array)
+        watched["clock"], watched["reason"] = NO_ROW, reason
+        chart.begin_again(np.array([array]), after["id"].min(initial=watched["last_id"] + 1), after)
 
     def retime(self, array: int, found: Fit) -> None:
-        """Give the array a new clock: for all its boot, or from its first match if it has had another."""
+        """Give the array a new clock: for all its boot, or from the change if it has had another."""
         chart, clock = self._chart, np.zeros(1, TRACKED)
-        clock["array"], clock["boot"] = array, chart.arrays["boot"][array]
-        earlier = (chart.clocks["array"] == array) & (chart.clocks["boot"] == clock["boot"])
-        earlier &= ~chart.stand_ins() & (
-            chart.clocks["from_array_time_s"] < chart.clocks["until_array_time_s"]
+        clock["array"], clock["boot"], clock["from_array_time_s"] = (
+            array,
+            chart.arrays["boot"][array],
+            -np.inf,
         )
-        from_s = clock["from_array_time_s"] = _first_match_s(found) if earlier.any() else -np.inf
-        # Where a clock has stepped back, the times that it lives twice are read as the later ones.
-        ends_s = chart.clocks["until_array_time_s"]
-        ends_s[earlier] = np.minimum(ends_s[earlier], from_s)
         _write_clock(clock, found)
+        earlier = np.flatnonzero((chart.clocks["array"] == array) & (chart.clocks["boot"] == clock["boot"]))
+        spans_s = chart.clocks[["from_array_time_s", "until_array_time_s"]][earlier].tolist()
+        if ended := [row for row, (low, high) in zip(earlier, spans_s, strict=True) if low < high < np.inf]:
+            clock["from_array_time_s"] = _first_match_s(found)
+            if chart.clocks["placement"][ended[-1]] == chart.arrays["placement"][array]:
+                self._splice(np.array(ended[-1:]), clock)
         chart.start_clocks(clock)
+
+    def step_clocks(self, rows: Ints, step_s: float, sigma_s: float) -> None:
+        """Carry on some clock rows that have just been withdrawn, set forward by a step with this error."""
+        clocks = self._chart.clocks[rows]
+        clocks["from_array_time_s"], clocks["fresh"] = clocks["until_array_time_s"], False
+        for name in ("from_array_time_s", "reference_array_time_s", "offset_s"):
+            clocks[name] += step_s
+        clocks["offset_sigma_s"] = np.hypot(clocks["offset_sigma_s"], sigma_s)
+        self._splice(rows, clocks)
+        self._chart.start_clocks(clocks)
+
+    def _splice(self, rows: Ints, clocks: Table) -> None:
+        """Record the steps from some ended clock rows to new ones, and close the gaps that receipts can."""
+        chart, old = self._chart, self._chart.clocks[rows]
+        end_s = old["until_array_time_s"]
+        at_s = end_s - old["offset_s"] - old["drift"] * (end_s - old["reference_array_time_s"])
+        steps_s = array_time_s(clocks, at_s) - end_s
+        sigma_s = np.hypot(clock_sigma_s(old, end_s), clock_sigma_s(clocks, end_s + steps_s))
+        for k in np.flatnonzero(np.abs(steps_s) > np.maximum(_STEP_SIGMAS * sigma_s, LEAST_STEP_S)).tolist():
+            array = int(old["array"][k])
+            first_id = int(chart.arrays["since_id"][array])
+            chart.changes.add(array, Reason.CLOCK_STEPPED, at_s[k], first_id, step_s=steps_s[k])
+        # The moment is known only roughly, so both clocks cover it, and each report's receipt chooses.
+        plain = np.abs(steps_s) > _PLAIN_STEP_SIGMAS * chart.radio.sigma_s
+        chart.clocks["until_array_time_s"][rows[plain]] += _OVERLAP_S
+        clocks["from_array_time_s"][plain] = (end_s + steps_s - _OVERLAP_S)[plain]
 
     def settle(self, array: int, frame: int, found: Fit) -> None:
         """Give the array a clock, and a new placement unless it turns out to be in its old one."""
@@ -82,7 +112,8 @@ class Amender:
             chart.sheets[frame].num_newcomers += 1
         else:
             old = chart.placements[watched["placement"]]
-            if chart.regions["frame"][old["region"]] == frame and _is_same_spot(old, found):
+            same_frame = chart.regions["frame"][old["region"]] == frame
+            if stayed := same_frame and _is_same_spot(old, found):
                 found = _on_the_spot(old, found)
                 if not is_turned(found.guess.frame_from_array, old["frame_from_array"]):
                     self.retime(array, found)
@@ -97,6 +128,14 @@ class Amender:
                 placed[name] = old[name]
             began_s = found.guess.site_time_s(_first_match_s(found))
             old["until_s"] = placed["from_s"] = max(began_s, old["from_s"])
+            chart.changes.add(
+                array,
+                Reason.TURNED if stayed else Reason.MOVED,
+                old["until_s"],
+                watched["since_id"],
+                moved_m=same_frame * math.dist(found.guess.position_m[:2], old["position_m"][:2]),
+                turned_rad=same_frame * turn_rad(found.guess.frame_from_array, old["frame_from_array"]),
+            )
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
         beyond_solved = neighbour["unsurveyed"] and watched["placement"] == NO_ROW

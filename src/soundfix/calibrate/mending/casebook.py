@@ -98,6 +98,9 @@ class Casebook:
         covered = np.zeros(len(reports), bool)
         if clock != NO_ROW:
             covered = reports["array_time_s"] >= self._chart.clocks["from_array_time_s"][clock]
+            # By a clock that has stepped back, the reports from before the step came before their sounds.
+            early_s = reports["array_time_s"] - self._chart.clocks["offset_s"][clock] - reports["received_s"]
+            covered &= early_s < _MARGIN_S
         reports = reports[covered if run_id is None else covered | (reports["id"] >= run_id)][-max_reports:]
         start = int(np.searchsorted(reports["id"], run_id or 0))
         if start == len(reports):

@@ -16,7 +16,6 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.follow import follow
-from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
@@ -24,7 +23,6 @@ _REACH_M = 1500.0  # arrays this near a waiting one share sounds with it
 _NEIGHBOURS, _INNER_SHARE = 9, 0.75  # with so many of its nearest waiting, an array hears no located sound
 _SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread, at each hearing
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one
-_TOO_SOON_SHARE = 0.15  # of a district; steps go either way, and some are too small to show
 # Hearing starts so many reports an array before this share of the waiting had changed, to have sounds whole.
 _LEAD_REPORTS, _EARLY_QUANTILE = 2, 0.25
 _SWEEPS = 4  # over one hearing's sounds; each carries a correction about one array further
@@ -78,22 +76,3 @@ def has_interior(waiting: Ints, chart: Chart) -> bool:
     """Return whether any of these arrays stands among hardly any others."""
     near = chart.nearest(waiting, np.flatnonzero(chart.arrays["placement"] != NO_ROW), _NEIGHBOURS)
     return bool((np.isin(near, waiting).mean(axis=1) > _INNER_SHARE).any())
-
-
-def stepped_district(chart: Chart, intake: Intake) -> Ints:
-    """Return the arrays whose reports have stopped fitting, if their clocks seem to have stepped together.
-
-    A quiet forest and a slow radio look much the same. But only a clock makes a report come too soon.
-    """
-    watched, none = chart.arrays, np.zeros(0, np.int64)
-    ailing = (watched["misfit"] > MISFIT_ALARM) & (watched["clock"] != NO_ROW)
-    if ailing.sum() < _NEIGHBOURS:
-        return none
-    reports = intake.since_change(ailing)
-    if len(arrays := np.unique(reports["array"]).astype(np.int64)) < _NEIGHBOURS:
-        return none
-    clocks = chart.clocks[watched["clock"][arrays]]
-    since_s = watched["last_received_s"][arrays] + clocks["offset_s"] - clocks["reference_array_time_s"]
-    soon_s = chart.radio.offsets_s(reports, arrays) - clocks["offset_s"] - clocks["drift"] * since_s
-    too_soon = soon_s > chart.radio.slow_s + chart.radio.sigma_s
-    return arrays if too_soon.mean() > _TOO_SOON_SHARE and has_interior(arrays, chart) else none

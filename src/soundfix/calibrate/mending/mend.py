@@ -9,13 +9,9 @@ import numpy as np
 from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit, undo_misplacement
 from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, Dossier, guess_of
-from soundfix.calibrate.mending.district import (
-    district_landmarks,
-    has_interior,
-    inherit_doubt,
-    stepped_district,
-)
-from soundfix.calibrate.mending.stand_in import provide_stand_ins
+from soundfix.calibrate.mending.district import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
+from soundfix.calibrate.mending.steps import StepFinder
 from soundfix.calibrate.resect.case import Case, Guess
 from soundfix.calibrate.resect.fit import expected_matches
 from soundfix.calibrate.state.chart import Chart
@@ -43,6 +39,7 @@ class Mender:
     def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._amender = Amender(chart, evidence)
+        self._steps = StepFinder(chart, intake, evidence)
         self.behind = False
         """Whether the last round ran out of budget while it was still placing arrays."""
 
@@ -53,8 +50,13 @@ class Mender:
         delivering = self._intake.last_id - arrays["last_id"] < PLACEMENT_REPORTS * len(arrays)
         return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
 
+    def find_steps(self, effort: Effort) -> bool:
+        """Withdraw or mend the clocks that receipts show to have stepped. Return whether there were any."""
+        return self._steps.find(effort)
+
     def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
+        self._intake.bar_shared_names(now_s)
         self._work_on_due(newest, effort)
         provide_stand_ins(self._chart, self._intake, now_s)
 
@@ -79,7 +81,6 @@ class Mender:
         clocks = arrays["clock"].copy()
         retimed = self._retime(np.flatnonzero(lost), book)
         self._retime_district(retimed, effort)
-        self._audit_district(effort)
         stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
         num_placements = len(chart.placements)
         overdue = arrays["num_reports"] - arrays["due_reports"]
@@ -113,7 +114,7 @@ class Mender:
                 case = book.case(dossier, frames[array], placement["position_m"]).part(dossier.run)
                 if found := book.search_clock(case, dossier, placement):
                     self._amender.retime(array, found)
-                elif chart.arrays["reason"][array] == Reason.REBOOTED and _is_elsewhere(
+                elif chart.arrays["reason"][array] in STILL_IN_PLACE and _is_elsewhere(
                     case, dossier, placement
                 ):
                     chart.arrays["reason"][array] = Reason.RESIDUALS
@@ -134,17 +135,6 @@ class Mender:
             book = Casebook(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
             if not self._retime(waiting, book, shared_s):
                 return
-
-    def _audit_district(self, effort: Effort) -> None:
-        """Inside a district whose clocks stepped together no sound was located either, so none was missed."""
-        chart = self._chart
-        if len(stepped := stepped_district(chart, self._intake)):
-            landmarks, shared_s = district_landmarks(stepped, chart, self._intake, effort)
-            book = Casebook(stepped, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
-            first_new = len(chart.clocks)
-            for array in stepped.tolist():
-                audit(array, chart, book, self._amender, effort)
-            inherit_doubt(stepped[chart.arrays["clock"][stepped] >= first_new], shared_s, chart)
 
     def _polish(self, array: int, book: Casebook) -> None:
         chart = self._chart

@@ -1,8 +1,8 @@
-"""Gives a rebooted array a rough clock, read from its reports' receipts, until sounds give it a true one.
+"""Gives an array that has lost its clock a rough one, read from its receipts, until sounds give a true one.
 
 In a quiet forest that can take days, and after a power cut no array would be left to locate with. With a
 stand-in its directions are used. A stand-in is a row of the array's boot that is open-ended, but is not its
-present clock: the array stays `calibrating`, and is neither followed nor audited.
+present clock: the array is not `calibrated`, and is neither followed nor audited.
 """
 
 import numpy as np
@@ -14,6 +14,9 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
+STILL_IN_PLACE = (Reason.REBOOTED, Reason.CLOCK_STEPPED)
+"""The reasons for which an array lacks only its clock."""
+
 _WAIT_S = 10.0  # from its first report; a busy site has usually found the true clock by then
 _NEWEST_S = 600.0  # over this long a crystal's drift is small beside the radio's spread
 _LONE_FACTOR = 2.0  # on the sigma of a clock that is read from one report
@@ -23,7 +26,7 @@ _STALE_FACTOR = 1.5  # a stand-in is replaced, which costs an epoch, when its er
 def provide_stand_ins(chart: Chart, intake: Intake, now_s: float) -> None:
     """Start or refresh the stand-ins of the rebooted arrays, and end those of any that no longer fit."""
     watched, held = chart.arrays, chart.stand_ins()
-    rebooted = (watched["clock"] == NO_ROW) & (watched["reason"] == Reason.REBOOTED)
+    rebooted = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
     chart.void_clocks(np.flatnonzero(held & ~rebooted[chart.clocks["array"]]))
     due = rebooted & (watched["since_id"] < intake.first_id_after(now_s - _WAIT_S))
     if len(reports := intake.since_change(due)):

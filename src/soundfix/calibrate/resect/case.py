@@ -77,6 +77,11 @@ class Guess(NamedTuple):
         offset_s = self.offset_s + self.drift * (array_time_s - self.reference_array_time_s)
         return self._replace(reference_array_time_s=array_time_s, offset_s=offset_s)
 
+    def stepped(self, step_s: float) -> Self:
+        """Return the same clock, set forward."""
+        reference_s = self.reference_array_time_s + step_s
+        return self._replace(reference_array_time_s=reference_s, offset_s=self.offset_s + step_s)
+
 
 class RoughClock(NamedTuple):
     """An array's clock less the frame's, as far as times of receipt tell."""

@@ -24,7 +24,7 @@ _NUM_RIVALS = 3
 _MIN_HEARD_SHARE = 0.3  # of the sounds that an array there should have reported
 
 # A pair votes for a clock if its directions agree this well. Votes this near in lag are one pile.
-_SAME_WAY_RAD, _SAME_LAG_S = 0.35, 0.025
+_SAME_WAY_RAD, SAME_LAG_S = 0.35, 0.025
 _FAINT_VOTE = 0.6  # of a sound from beyond the half range
 # Scores are log-likelihood ratios, in nats. A clock has about e^7 values to be lucky in.
 _CLOCK_SCORE, _CLOCK_LEAD, _CLOCK_MATCHES = 19.0, 8.0, 2.8
@@ -46,12 +46,9 @@ _FIT_OVERHEAD_REPORTS = 100  # a fit of no reports costs as much as this many
 
 def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | None:
     """Return the clock of an array whose placement is right in `rough`, if the sounds leave no doubt."""
-    lags_s, weights = _lags(case, rough)
-    width_s = _SAME_LAG_S + DRIFT_SIGMA * float(np.ptp(case.heard["array_time_s"]))
-    total = np.concatenate([[0.0], np.cumsum(weights)])
-    piles = (
-        total[np.searchsorted(lags_s, lags_s + width_s)] - total[np.searchsorted(lags_s, lags_s - width_s)]
-    )
+    lags_s, weights = lags(case, rough)
+    width_s = SAME_LAG_S + DRIFT_SIGMA * float(np.ptp(case.heard["array_time_s"]))
+    piles = pile_sizes(lags_s, width_s, weights)
     prior, blur = sigmas(offset_s=1.0, drift=DRIFT_SIGMA), sigmas(offset_s=width_s, drift=DRIFT_SIGMA)
     fits: list[Fit] = []
     while len(fits) < _NUM_RIVALS and piles.any() and piles.max() > 1:
@@ -122,7 +119,15 @@ def _mirrored(found: Fit) -> Guess:
     return found.guess._replace(position_m=position_m, frame_from_array=roll @ found.guess.frame_from_array)
 
 
-def _lags(case: Case, rough: Guess) -> tuple[Floats, Floats]:
+def pile_sizes(lags_s: Floats, width_s: float, weights: Floats | None = None) -> Floats:
+    """Return, for each lag, the weight or the number of those within this width of it."""
+    order = np.argsort(lags_s, kind="stable")
+    total = np.concatenate([[0.0], np.cumsum(np.ones(len(order)) if weights is None else weights[order])])
+    first, stop = np.searchsorted(lags_s[order], [lags_s - width_s, lags_s + width_s])
+    return np.asarray(total[stop] - total[first])
+
+
+def lags(case: Case, rough: Guess) -> tuple[Floats, Floats]:
     """Return, in rising order, the lags of the pairs that agree in direction, and their votes."""
     paths_m = case.landmarks["position_m"] - rough.position_m
     range_m = np.linalg.norm(paths_m, axis=1) + 1e-3

@@ -20,6 +20,7 @@ from soundfix.calibrate.state.motion import Motion, tying_of
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame, Reason
+from soundfix.model.report import REPORT
 from soundfix.model.sensing import SIDES, judge_sensing
 from soundfix.model.tables import extended, joined, recast, renumbering
 
@@ -261,6 +262,16 @@ class Chart:
         )
         self.arrays["clock"][arrays], self.arrays["reason"][arrays] = NO_ROW, reason
         self.begin_again(arrays, since_ids, unfit)
+
+    def unplace(self, arrays: Ints, until_s: float, since_id: int, reason: Reason) -> None:
+        """End these arrays' placements and clocks. New ones are sought by their reports from this id on."""
+        watched, none = self.arrays, np.zeros(0, REPORT)
+        self.withdraw_clocks(arrays[watched["clock"][arrays] != NO_ROW], until_s, since_id, none, reason)
+        self.void_clocks(np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays)))
+        rows = watched["placement"][arrays]
+        self.placements["until_s"][rows[rows != NO_ROW]] = until_s
+        watched["placement"][arrays], watched["reason"][arrays] = NO_ROW, reason
+        self.begin_again(arrays, since_id, none)
 
     def begin_again(self, arrays: Ints, since_ids: Ints | int, reports: Table) -> None:
         """Have some arrays that lack clocks sought by their reports from these ids on, among `reports`."""

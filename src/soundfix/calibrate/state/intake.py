@@ -3,10 +3,12 @@
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.jumps import Jumps
+from soundfix.calibrate.state.namesakes import Namesakes
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
-from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.report import HEARTBEAT_KIND, MAX_ARRAYS, REPORT
 from soundfix.model.sensing import count_side
 from soundfix.model.tables import Recent
 
@@ -27,6 +29,9 @@ class Intake:
         self._chart = chart
         self._recent = Recent(REPORT)
         self.last_id = -1
+        self.jumps, self._namesakes = Jumps(chart), Namesakes(chart)
+        self._barred = np.zeros(MAX_ARRAYS, bool)
+        self._barred[: len(chart.arrays)] = self._namesakes.shared
 
     @property
     def reports(self) -> Table:
@@ -39,13 +44,29 @@ class Intake:
         chart = self._chart
         chart.know_arrays(int(reports["array"].max()) + 1)
         temperature_c = np.empty(len(reports))
-        _note(reports, chart.arrays, temperature_c)
+        rebooted = np.zeros(len(reports), bool)
+        _note(reports, chart.arrays, temperature_c, rebooted)
         chart.note_sensing(np.unique(reports["array"]))
-        sounded = reports["kind"] != HEARTBEAT_KIND
+        self.jumps.observe(reports)
+        self._namesakes.observe(reports)
+        own_name = ~self._namesakes.shared[reports["array"]]
+        for array, time_s, first_id in reports[["array", "received_s", "id"]][rebooted & own_name].tolist():
+            chart.changes.add(array, Reason.REBOOTED, time_s, first_id)
+        sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
         self._recent.append(kept, int(np.clip(_REPORTS_PER_ARRAY * len(chart.arrays), *_CAPACITY)))
         self.last_id = int(reports["id"][-1])
+
+    def bar_shared_names(self, now_s: float) -> None:
+        """Leave each name that two devices share without a place, until one of them has it alone."""
+        chart, watched, shared = self._chart, self._chart.arrays, self._namesakes.shared
+        watched["reason"][~shared & (watched["reason"] == Reason.SHARED_NAME)] = Reason.UNLINKED
+        for array in np.flatnonzero(shared & ~self._barred[: len(shared)]).tolist():
+            chart.changes.add(array, Reason.SHARED_NAME, now_s)
+        self._barred[: len(shared)] = shared
+        if shared.any():
+            chart.unplace(np.flatnonzero(shared), now_s, self.last_id + 1, Reason.SHARED_NAME)
 
     def since(self, first_id: int) -> Table:
         """Return a view of the reports from this id on."""
@@ -91,14 +112,16 @@ def _bisect(column: Ints | Floats, value: float) -> int:
 
 
 @compiled
-def _note(reports: Table, arrays: Table, temperature_c: Floats) -> None:
+def _note(reports: Table, arrays: Table, temperature_c: Floats, rebooted: Mask) -> None:
     for i in range(len(reports)):
         report, array = reports[i], arrays[reports[i]["array"]]
         if array["num_deliveries"] == 0:
             array["first_id"] = report["id"]
         array["num_deliveries"] += 1
         array["last_id"], array["last_received_s"] = report["id"], report["received_s"]
-        array["num_lower_boots"] = array["num_lower_boots"] + 1 if report["boot"] < array["boot"] else 0
+        # A restarted calibrator reads again what came before the present boot.
+        lower = report["boot"] < array["boot"] and report["id"] > array["boot_id"]
+        array["num_lower_boots"] = array["num_lower_boots"] + 1 if lower else 0
         if array["num_lower_boots"] <= 1:
             array["lower_boot_s"] = report["received_s"]
         reset = (
@@ -106,6 +129,8 @@ def _note(reports: Table, arrays: Table, temperature_c: Floats) -> None:
             and report["received_s"] - array["lower_boot_s"] > _RESET_S
         )
         if report["boot"] > array["boot"] or reset:
+            rebooted[i], array["boot_id"] = array["boot"] != NO_ROW, report["id"]
+            array["stepped_array_time_s"] = -np.inf
             array["boot"], array["clock"], array["due_reports"] = report["boot"], NO_ROW, 0
             array["polish_reports"] = 0
             array["since_id"], array["since_reports"] = report["id"], array["num_reports"]

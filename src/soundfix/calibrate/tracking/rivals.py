@@ -14,7 +14,7 @@ from soundfix.calibrate.state.chart import WANDER, Chart
 from soundfix.calibrate.tracking.estimates import clock_covariance
 from soundfix.locate.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
 from soundfix.model.tables import joined
 
@@ -144,6 +144,8 @@ class Rivals:
         new["drift"] = rival["drift"]
         new["offset_sigma_s"], new["drift_sigma"] = np.sqrt(rival["covariance"][[0, 2]])
         onset_s = float(rival["onset_s"] - old["offset_s"])
+        step_s = float(self._steps_s()[array, step] * np.sign(_STEPS_S[step]))
+        chart.changes.add(array, Reason.CLOCK_STEPPED, onset_s, step_s=step_s)
         watched = chart.arrays[array].copy()
         chart.start_clocks(new)
         # A small move can pass for a step, so the watch goes on.

@@ -1,8 +1,9 @@
 // The operator's panel, for admins only: the calibration, arrays in trouble, the nodes and the ties.
 
 import { call, get, nowS, put } from "./api.js";
+import { TOGETHER, describeChange, groupChanges } from "./changes.js";
 import { coverageOf } from "./coverage.js";
-import { byId, coordinates, duration, element, fill, item, metres, plural, say } from "./dom.js";
+import { byId, coordinates, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
 import { EARTH, fromMetres, latLonOf, spaceOf } from "./map.js";
 
 const MAX_TROUBLE_ROWS = 100;
@@ -22,6 +23,7 @@ const WHY = {
   moved: "Has been moved, and its new place is being learned.",
   turned: "Has been turned, and its new heading is being learned.",
   residuals: "Its reports disagree with its neighbours'. Check its mount and microphones.",
+  shared_name: "Two devices report under this name. Give one of them another.",
   silent: "Has stopped reporting. Check its battery and radio.",
 };
 
@@ -31,6 +33,7 @@ export class Operator {
   coverage = null;
   overlay = null;
   #arrays = [];
+  #changes = [];
   #status = null;
   #ties = { ties: [], unheard: [] };
   #progress = [];
@@ -54,6 +57,7 @@ export class Operator {
       this.#arrays = await calibration();
       this.#fetched = { epoch: status.epoch, atS: nowS() };
       this.placed = this.#arrays.filter((array) => array.frame);
+      this.#changes = groupChanges(this.#arrays);
       this.coverage = coverageOf(this.placed, status.hearing_range_m);
     }
     const [ties, overlay] = await Promise.all([get("ties"), get("overlay")]);
@@ -78,6 +82,7 @@ export class Operator {
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(nodeRow));
     this.#renderTrouble();
+    this.#renderChanges();
     fill(
       byId("ties"),
       this.#ties.ties.map((tie) => this.#tieRow(tie)),
@@ -144,6 +149,20 @@ export class Operator {
       });
     byId("trouble-count").textContent = trouble.length ? plural(trouble.length, "array") : "none";
     fill(byId("trouble"), trouble.slice(0, MAX_TROUBLE_ROWS).map(row));
+  }
+
+  #renderChanges() {
+    const row = ({ arrays, change }) => {
+      const place = arrays.length === 1 && this.placed.find((each) => each.array === arrays[0]);
+      return item({
+        tone: TOGETHER.has(change.what) ? "good" : "warn",
+        title: arrays.length === 1 ? arrays[0] : plural(arrays.length, "array"),
+        aside: moment(change.time),
+        text: describeChange(change),
+        onClick: place ? () => this.#page.goTo(place) : null,
+      });
+    };
+    fill(byId("changes"), this.#changes.slice(0, MAX_TROUBLE_ROWS).map(row));
   }
 
   #tieRow(tie) {

@@ -1,0 +1,259 @@
+"""Decides whether arrays whose times have jumped against their receipts have stepped their clocks.
+
+Clocks that step together agree with each other, and locate a second copy of every sound. So nothing misfits,
+and only the receipts show it at once. A radio that has slowed shows the same, and must cost nothing. These
+tell the two apart:
+
+- Sounds that the other arrays locate. The suspects' reports fit them with the old clocks, or with a step.
+- Proof. No radio delivers a report before its sound, or makes times go back while the counter goes on.
+- Time, where there are no other arrays. A backlog drains, so a long delay that stays the same is a step.
+
+A clock that has stepped is withdrawn at the step, and then sought like a rebooted one. Where many have
+stepped alike the step is measured once for all, and one sound is enough to give each its clock back.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.mending.amend import Amender
+from soundfix.calibrate.mending.casebook import guess_of
+from soundfix.calibrate.resect.case import Case
+from soundfix.calibrate.resect.fit import EARSHOT
+from soundfix.calibrate.resect.search import SAME_LAG_S, lags, pile_sizes
+from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.evidence import Evidence
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
+from soundfix.calibrate.tracking.watch import MISFIT_ALARM
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
+
+_SUSPECT_SCORE = 3  # deliveries in a row; a calm radio gives as many about once in 2,000
+# So many suspects, each with another among its nearest, could locate a sound of their own.
+_LEAST_GROUP, _NEIGHBOURS = 3, 12
+_CLOCK_SIGMAS = 3.0  # of a clock's own error, which is no step
+_PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
+# A common step needs so many votes, and so many times those for the old clocks. Chance gives one report in
+# fifty a vote for any one step.
+_STEP_VOTES, _STEP_LEAD = 6, 3.0
+_ACQUITTING_VOTES = 2
+# A run that nothing has decided in this time is a slow radio's. But it is a step if it is so late that the
+# tracker cannot use it, and this share of the arrays that deliver have one.
+_UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
+_STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread
+_LEAD_S = 4.0  # a sound's first report is at most this long before any other
+_HEARD_REPORTS, _VOTING_REPORTS = 60, 8  # for each array: the most that are associated, and that vote
+_VOTING_WORK = 6  # in the work of fitting one report
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class _Votes:
+    """Pairs of a suspect's report and a located sound that agree in direction. Counts are by suspect."""
+
+    for_old: Ints
+    for_step: Ints
+    step_s: float
+    """The step that most pairs agree on, and next their scatter about it."""
+    scatter_s: float
+
+    @property
+    def stepped(self) -> bool:
+        return bool(self.for_step.sum() >= max(_STEP_VOTES, _STEP_LEAD * self.for_old.sum()))
+
+    @property
+    def acquitted(self) -> Mask:
+        return np.asarray((self.for_old >= _ACQUITTING_VOTES) & (self.for_old > self.for_step))
+
+
+class StepFinder:
+    """Acts on the runs that `Intake.jumps` has found."""
+
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
+        self._chart, self._intake, self._evidence = chart, intake, evidence
+        self._amender = Amender(chart, evidence)
+        self._common_s, self._common_at_s = np.nan, -np.inf
+        """The last step that a group took, and when its latest array took it."""
+
+    def find(self, effort: Effort) -> bool:
+        """Return whether any clock was withdrawn."""
+        chart, jumps = self._chart, self._intake.jumps
+        running, timed = jumps.rows["score"] > 0, chart.arrays["clock"] != NO_ROW
+        self._restart_untimed(np.flatnonzero(running & ~timed))
+        arrays = np.flatnonzero(running & timed)
+        early_s, allowed_s = self._earliness_s(arrays)
+        firm, explained = jumps.rows["score"][arrays] >= _SUSPECT_SCORE, np.abs(early_s) < allowed_s
+        jumps.accept(arrays[firm & explained])
+        proven = (early_s > allowed_s + chart.radio.usual_s) | jumps.rows["reversed"][arrays]
+        arrays, firm, proven = arrays[~explained], firm[~explained], proven[~explained]
+        following = self._follow_common_step(arrays)
+        grouped = firm | self._leap_together(arrays, proven)
+        grouped[grouped] = self._have_company(arrays[grouped])
+        grouped = grouped & (grouped.sum() >= _LEAST_GROUP) | following
+        stepped = grouped.any() and self._try_group(arrays[grouped], proven[grouped], effort)
+        self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
+        return bool(stepped)
+
+    def _shifts_s(self, arrays: Ints) -> Floats:
+        """Return the step of each array's clock, as far as its receipts tell."""
+        rows = self._intake.jumps.rows[arrays]
+        return np.asarray(rows["lead_s"] - rows["usual_lead_s"])
+
+    def _earliness_s(self, arrays: Ints) -> tuple[Floats, Floats]:
+        """Return how much sooner than usual each run comes by its present clock, and how much is no sign."""
+        chart, rows = self._chart, self._intake.jumps.rows[arrays]
+        clocks = chart.clocks[chart.arrays["clock"][arrays]]
+        shown_s = array_time_s(clocks, rows["last_received_s"])
+        drifted_s = SHARED_DRIFT_SIGMA * (shown_s - clocks["reference_array_time_s"])
+        sigma_s = np.hypot(clock_sigma_s(clocks, shown_s), drifted_s)
+        early_s = rows["lead_s"] + chart.radio.usual_s - (shown_s - rows["last_received_s"])
+        return early_s, self._intake.jumps.tolerance_s + _CLOCK_SIGMAS * sigma_s
+
+    def _restart_untimed(self, arrays: Ints) -> None:
+        """An array that has no clock yet is sought only by its reports since a step that is beyond doubt."""
+        chart, jumps = self._chart, self._intake.jumps
+        arrays = arrays[jumps.rows["score"][arrays] >= _SUSPECT_SCORE]
+        rows = jumps.rows[arrays]
+        # A backlog that has caught up also jumps forward, but from a lead that never held for long.
+        held = rows["usual_received_s"] - rows["usual_since_s"] > LONGEST_DELAY_S / 2
+        shifts_s = self._shifts_s(arrays)
+        leapt = (np.abs(shifts_s) > LONGEST_DELAY_S) & np.where(shifts_s > 0, held, rows["reversed"])
+        leapt &= rows["first_id"] > chart.arrays["since_id"][arrays]
+        if leapt.any():
+            first_ids = rows["first_id"][leapt]
+            chart.begin_again(arrays[leapt], first_ids, self._intake.since(int(first_ids.min())))
+            chart.arrays["stepped_array_time_s"][arrays[leapt]] = rows["first_array_time_s"][leapt] - _LEAD_S
+        jumps.accept(arrays)
+
+    def _follow_common_step(self, arrays: Ints) -> Mask:
+        """Return whose runs are of the last common step's size, and may have begun about when it did."""
+        jumps = self._intake.jumps
+        alike = np.abs(self._shifts_s(arrays) - self._common_s) < jumps.tolerance_s
+        # In a quiet forest an array's next delivery may come hours later.
+        return np.asarray(
+            alike & (jumps.rows["usual_received_s"][arrays] < self._common_at_s + _STRAGGLING_S)
+        )
+
+    def _leap_together(self, arrays: Ints, proven: Mask) -> Mask:
+        """One report can have a wild time, but several arrays' are not wild alike."""
+        shifts_s = self._shifts_s(arrays)
+        leapt = proven & (np.abs(shifts_s) > LONGEST_DELAY_S)
+        leapt[leapt] = pile_sizes(shifts_s[leapt], self._intake.jumps.tolerance_s) > _LEAST_GROUP
+        return leapt
+
+    def _have_company(self, suspects: Ints) -> Mask:
+        if len(suspects) < _LEAST_GROUP:
+            return np.zeros(len(suspects), bool)
+        timed = np.flatnonzero(self._chart.arrays["clock"] != NO_ROW)
+        return np.asarray(
+            np.isin(self._chart.nearest(suspects, timed, _NEIGHBOURS), suspects).sum(axis=1) > 1
+        )
+
+    def _is_lasting(self, group: Ints) -> bool:
+        """Whether nearly all the arrays that deliver have long been too late to use."""
+        rows = self._intake.jumps.rows
+        span_s = np.median(rows["last_received_s"][group] - rows["first_received_s"][group])
+        as_usual = rows["usual_received_s"] > np.median(rows["first_received_s"][group]) + _LEAD_S
+        whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual.sum())
+        return bool(whole and span_s > _UNDECIDED_S / 2 and np.median(self._shifts_s(group)) < -_UNUSABLE_S)
+
+    def _try_group(self, group: Ints, proven: Mask, effort: Effort) -> bool:
+        """Withdraw the clocks that have stepped, and give back those that stepped alike. Say if any had."""
+        chart, jumps = self._chart, self._intake.jumps
+        reports = self._reports_around(group)
+        rows = jumps.rows[reports["array"]]
+        in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
+        others = Hearing.of(reports[~in_run], chart, effort).trusted().landmarks(chart)
+        votes = self._vote(group, reports[in_run], others, effort)
+        acquitted, scores = votes.acquitted, jumps.rows["score"][group]
+        jumps.accept(group[acquitted])
+        certain = proven.mean() > _PROVEN_SHARE or self._is_lasting(group)
+        certain &= acquitted.mean() < _PROVEN_SHARE
+        if certain and len(group) >= _LEAST_GROUP and votes.for_step.sum() < _STEP_VOTES:
+            votes = self._vote(group, reports[in_run], self._if_alike(group, reports[in_run], effort), effort)
+        measured = votes.stepped or votes.step_s == self._common_s
+        alike = measured & (votes.for_step > votes.for_old)
+        # One delivery alone may only have been held up.
+        stepped = ~acquitted & (alike | (certain or measured) & (proven | (scores >= _SUSPECT_SCORE)))
+        if not stepped.any():
+            return False
+        steps_s = np.where(alike, votes.step_s, self._shifts_s(group))
+        ended = chart.arrays["clock"][group].astype(np.int64)
+        until_s = self._withdraw(group[stepped], steps_s[stepped], reports)
+        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s)
+        if measured:
+            self._common_s, self._common_at_s = votes.step_s, float(until_s.max())
+        if stepped.sum() >= _LEAST_GROUP:
+            # What these clocks have located since is a second copy, which would bear the old clocks out.
+            for frame in np.unique(chart.frame_of_arrays()[group[stepped]]).tolist():
+                self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
+        return True
+
+    def _withdraw(self, arrays: Ints, steps_s: Floats, reports: Table) -> Floats:
+        """End some arrays' clocks where their runs begin, and return those site times."""
+        chart, rows = self._chart, self._intake.jumps.rows[arrays]
+        clocks, shown_s = chart.clocks[chart.arrays["clock"][arrays]], rows["first_array_time_s"] - steps_s
+        since_s = shown_s - clocks["reference_array_time_s"]
+        until_s: Floats = shown_s - clocks["offset_s"] - clocks["drift"] * since_s
+        chart.withdraw_clocks(arrays, until_s, rows["first_id"], reports, Reason.CLOCK_STEPPED)
+        chart.arrays["stepped_array_time_s"][arrays] = rows["first_array_time_s"]
+        self._intake.jumps.accept(arrays)
+        return until_s
+
+    def _reports_around(self, group: Ints) -> Table:
+        """Return the reports made near a group since its runs began, by the old clocks or by receipt."""
+        chart, intake = self._chart, self._intake
+        began_s = intake.jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(max=0)
+        near = chart.arrays_near(group, EARSHOT * chart.half_range_m) & (chart.arrays["clock"] != NO_ROW)
+        first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
+        return intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
+
+    def _if_alike(self, group: Ints, reports: Table, effort: Effort) -> Table:
+        """Return the sounds that the reports of some runs make, if all those runs are of one step."""
+        chart, rows = self._chart, self._intake.jumps.rows
+        shift_s, draft = float(np.median(self._shifts_s(group))), replace(chart, clocks=chart.clocks.copy())
+        stepped = np.flatnonzero((rows["score"] > 0) & (chart.arrays["clock"] != NO_ROW))
+        for name in ("offset_s", "reference_array_time_s"):
+            draft.clocks[name][chart.arrays["clock"][stepped]] += shift_s
+        draft.clocks["from_array_time_s"][chart.arrays["clock"][stepped]] = -np.inf
+        return Hearing.of(reports, draft, effort).trusted().landmarks(draft)
+
+    def _vote(self, group: Ints, reports: Table, landmarks: Table, effort: Effort) -> _Votes:
+        chart, tolerance_s = self._chart, self._intake.jumps.tolerance_s
+        effort.spend(Task.FIT_REPORT, _VOTING_WORK * len(group))
+        reports = reports.take(np.argsort(reports["array"], kind="stable"))
+        firsts, stops = np.searchsorted(reports["array"], [group, group + 1])
+        tree, frames = KDTree(landmarks["position_m"][:, :2]), chart.frame_of_arrays()
+        for_old, steps_s = np.zeros(len(group), np.int64), []
+        for k, (array, shift_s) in enumerate(zip(group.tolist(), self._shifts_s(group), strict=True)):
+            watched = chart.arrays[array]
+            held = guess_of(chart.placements[watched["placement"]], chart.clocks[watched["clock"]])
+            near = landmarks[tree.query_ball_point(held.position_m[:2], EARSHOT * chart.half_range_m)]
+            own = reports[firsts[k] : stops[k]][-_VOTING_REPORTS:]
+            case = Case(own, near[near["frame"] == frames[array]], 0.0)
+            for_old[k] = np.count_nonzero(np.abs(lags(case, held)[0]) < SAME_LAG_S)
+            lags_s = lags(case, held.stepped(shift_s))[0]
+            steps_s.append(shift_s + lags_s[np.abs(lags_s) < tolerance_s])
+        voters = np.repeat(np.arange(len(group)), [len(own_s) for own_s in steps_s])
+        if not len(all_s := np.concatenate(steps_s)):
+            return _Votes(for_old, np.zeros_like(for_old), np.nan, np.nan)
+        sizes, step_s = pile_sizes(all_s, SAME_LAG_S), self._common_s
+        pile = np.abs(all_s - step_s) < SAME_LAG_S
+        # Stragglers take the step that their group has measured, unless many agree on another.
+        if not pile.any() or sizes.max() > 2 * pile.sum() + _STEP_VOTES:
+            pile = np.abs(all_s - all_s[sizes.argmax()]) < SAME_LAG_S
+            step_s = float(np.median(all_s[pile]))
+        scatter_s = float(np.median(np.abs(all_s[pile] - step_s)))
+        return _Votes(for_old, np.bincount(voters[pile], minlength=len(group)), step_s, scatter_s)
+
+    def _leave_to_audit(self, suspects: Ints) -> None:
+        """Have each run examined once against the tracker's sounds, and end those that have lasted."""
+        watched, jumps = self._chart.arrays, self._intake.jumps
+        new = suspects[~jumps.rows["audited"][suspects] & (watched["misfit"][suspects] <= MISFIT_ALARM)]
+        watched["misfit"][new], watched["since_id"][new] = 2 * MISFIT_ALARM, jumps.rows["first_id"][new]
+        jumps.rows["audited"][suspects] = True
+        span_s = jumps.rows["last_received_s"][suspects] - jumps.rows["first_received_s"][suspects]
+        jumps.accept(suspects[span_s > _UNDECIDED_S])

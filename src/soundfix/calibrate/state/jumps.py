@@ -1,0 +1,139 @@
+"""Notices when an array's times jump against their receipts, with no calibration and no association.
+
+A delivery's *lead* is its time less its receipt: the array's clock error less the radio's delay. Each array
+has a usual lead. Deliveries in a row that agree on another lead are a *run*. A run may be a clock that has
+stepped or a radio that has slowed, and `mending.steps` decides which. A backlog makes none that lasts,
+because it drains, so that its lead keeps rising.
+"""
+
+import math
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.locate.kernel import kernel
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.jit import compiled
+from soundfix.model.tables import joined
+
+_TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty is further from the usual
+_DRIFT = 15e-6  # the sigma of a cheap crystal's rate, by which a usual lead ages through a silence
+_LEAST_GAIN = 1 / 16  # the usual lead is the mean of about so many deliveries
+# A usual delivery takes this much from a run's score, and the score is capped so that a few will end it.
+_CONTRARY_SCORE, _MOST_SCORE = 2, 6
+_FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
+
+JUMP = np.dtype(
+    [
+        ("boot", "i8"),
+        ("usual_lead_s", "f8"),
+        ("usual_variance", "f8"),  # infinite until there is a usual lead
+        ("usual_received_s", "f8"),  # of the last delivery that had it
+        ("usual_since_s", "f8"),  # and of the first
+        ("newest_seq", "i8"),
+        ("newest_array_time_s", "f8"),  # of the delivery with that counter
+        # The run, if its score is above 0.
+        ("score", "i4"),
+        ("count", "i4"),
+        ("lead_s", "f8"),
+        ("first_id", "i8"),
+        ("first_array_time_s", "f8"),
+        ("first_received_s", "f8"),
+        ("last_received_s", "f8"),
+        ("reversed", "?"),  # its times went back while its counter went on, which no radio can cause
+        ("audited", "?"),
+    ],
+    align=True,
+)
+
+
+class Jumps:
+    """A `JUMP` row for each array of a chart."""
+
+    def __init__(self, chart: Chart) -> None:
+        self._chart, self.rows = chart, np.zeros(0, JUMP)
+        self._know_arrays()
+        # After a restart the clocks say what is usual, so a step made in the meantime still shows.
+        timed = np.flatnonzero(chart.arrays["clock"] != NO_ROW)
+        clocks = chart.clocks[chart.arrays["clock"][timed]]
+        self.rows["boot"][timed] = clocks["boot"]
+        self.rows["usual_lead_s"][timed] = clocks["offset_s"] - chart.radio.usual_s
+        self.rows["usual_variance"][timed] = chart.radio.sigma_s**2
+        self.rows["usual_received_s"][timed] = clocks["reference_array_time_s"] - clocks["offset_s"]
+
+    @property
+    def tolerance_s(self) -> float:
+        """How far the radio alone takes a delivery's lead from the usual one, unless it holds it up."""
+        return _TOLERANCE_SIGMAS * self._chart.radio.sigma_s
+
+    def observe(self, reports: Table) -> None:
+        """Take `REPORT` rows in order of id, heartbeats too, once the chart has noted their boots."""
+        self._know_arrays()
+        _follow(reports, self._chart.arrays["boot"].copy(), self.rows, self.tolerance_s)
+
+    def accept(self, arrays: Ints) -> None:
+        """End these arrays' runs, whose leads are the usual ones from now on."""
+        rows = self.rows[arrays]
+        rows["usual_lead_s"], rows["usual_received_s"] = rows["lead_s"], rows["last_received_s"]
+        rows["usual_variance"], rows["score"] = self._chart.radio.sigma_s**2 / rows["count"], 0
+        rows["usual_since_s"], rows["reversed"] = rows["first_received_s"], False
+        self.rows[arrays] = rows
+
+    def _know_arrays(self) -> None:
+        if (num_new := len(self._chart.arrays) - len(self.rows)) > 0:
+            new = np.zeros(num_new, JUMP)
+            new["boot"] = NO_ROW
+            self.rows = joined(self.rows, new)
+
+
+@compiled
+def _follow(reports: Table, boots: Ints, jumps: Table, tolerance_s: float) -> None:
+    for i in range(len(reports)):
+        report, jump = reports[i], jumps[reports[i]["array"]]
+        if report["boot"] != boots[report["array"]]:
+            continue
+        if report["boot"] != jump["boot"]:
+            jump["boot"], jump["usual_variance"], jump["score"] = report["boot"], np.inf, 0
+            jump["usual_since_s"] = report["received_s"]
+        lead_s = report["array_time_s"] - report["received_s"]
+        aged = jump["usual_variance"] + (_DRIFT * (report["received_s"] - jump["usual_received_s"])) ** 2
+        from_usual_s, from_run_s = lead_s - jump["usual_lead_s"], lead_s - jump["lead_s"]
+        if jump["score"] > 0 and abs(from_run_s) < min(abs(from_usual_s), tolerance_s):
+            jump["score"], jump["count"] = min(jump["score"] + 1, _MOST_SCORE), jump["count"] + 1
+            jump["lead_s"] += from_run_s / jump["count"]
+            jump["last_received_s"] = report["received_s"]
+        elif abs(from_usual_s) < math.sqrt(tolerance_s**2 + _TOLERANCE_SIGMAS**2 * aged):
+            _note_usual(jump, report, lead_s, aged, (tolerance_s / _TOLERANCE_SIGMAS) ** 2)
+        elif jump["score"] <= 1 or from_run_s > 0:
+            _start_run(jump, report, lead_s)
+        else:
+            # It may only have been held up, so it weakens the run but does not replace it.
+            jump["score"] -= 1
+        _note_order(jump, report, tolerance_s)
+
+
+@kernel
+def _note_usual(jump: Table, report: Table, lead_s: float, aged: float, radio_variance: float) -> None:
+    gain = max(1 / (1 + radio_variance / aged), _LEAST_GAIN)
+    jump["usual_lead_s"] += gain * (lead_s - jump["usual_lead_s"])
+    jump["usual_variance"], jump["usual_received_s"] = gain * radio_variance, report["received_s"]
+    jump["score"] = max(jump["score"] - _CONTRARY_SCORE, 0)
+    jump["reversed"] &= jump["score"] > 0
+
+
+@kernel
+def _start_run(jump: Table, report: Table, lead_s: float) -> None:
+    jump["score"], jump["count"], jump["lead_s"], jump["audited"] = 1, 1, lead_s, False
+    jump["first_id"], jump["first_array_time_s"] = report["id"], report["array_time_s"]
+    jump["first_received_s"] = jump["last_received_s"] = report["received_s"]
+
+
+@kernel
+def _note_order(jump: Table, report: Table, tolerance_s: float) -> None:
+    ahead = report["seq"] - jump["newest_seq"]
+    if 0 < ahead <= _FOLLOWING_SEQS and jump["score"] > 0:
+        back_s = jump["newest_array_time_s"] - report["array_time_s"]
+        jump["reversed"] |= back_s > max(tolerance_s, (jump["usual_lead_s"] - jump["lead_s"]) / 4)
+    if not -_FOLLOWING_SEQS < ahead <= 0:
+        jump["newest_seq"], jump["newest_array_time_s"] = report["seq"], report["array_time_s"]

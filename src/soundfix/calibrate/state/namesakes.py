@@ -1,0 +1,107 @@
+"""Notices two devices that report under one name, from their counters and clocks alone.
+
+Each name's detections are sorted into two *streams*, each of one boot and a rising counter. A name is shared
+when its streams take turns, and the clocks of both keep pace with the service's. One device gives two streams
+as well, when it sends a backlog beside its live reports, but a backlog keeps no such pace for long.
+"""
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
+from soundfix.locate.kernel import kernel
+from soundfix.model.arrays import Mask, Table
+from soundfix.model.calibration import Reason
+from soundfix.model.jit import compiled
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
+
+# A stream's counter may fall back so far, for a report that was held up, and rise so far over lost ones.
+_SEQS_BACK, _SEQS_ON = 8, 32
+_APART_SEQS = 48  # nearer streams may be one counter, out of order; two devices' soon drift this far apart
+_NEXT_SEQS = 3  # reports that were held up are scattered along a counter, and seldom this close
+# A stream that has gained or lost this much on the service's clock is a backlog, and begins again.
+_GAINED_S, _LOST_S = 3.0, LONGEST_DELAY_S
+# Each stream must take so many turns, over so long. A wrap or a reboot gives one or two. Where the clocks are
+# as far apart as a backlog is late, it takes longer to be sure.
+_TURNS, _SPAN_S, _FAR_SPAN_S = 3, 20.0, 100.0
+# A name is its device's own again when one stream has gone on alone for so many reports and so long.
+_ALONE_REPORTS, _ALONE_S = 60, 600.0
+
+_STREAM = np.dtype(
+    [
+        ("boot", "i8"),
+        ("seq", "i8"),
+        ("lead_s", "f8"),  # the first report's time less its receipt
+        ("num_turns", "i8"),
+    ],
+    align=True,
+)
+_NAME = np.dtype(
+    [
+        ("streams", _STREAM, 2),
+        ("last", "i8"),  # the stream that was last heard
+        ("since_s", "f8"),  # when the younger stream began
+        ("turned_s", "f8"),  # the last turn, and the reports since
+        ("num_alone", "i8"),
+        ("shared", "?"),
+    ],
+    align=True,
+)
+
+
+class Namesakes:
+    """Knows which of a chart's names are shared."""
+
+    def __init__(self, chart: Chart) -> None:
+        self._chart, self._names = chart, np.zeros(len(chart.arrays), _NAME)
+        self._names["shared"] = chart.arrays["reason"] == Reason.SHARED_NAME
+
+    @property
+    def shared(self) -> Mask:
+        """By array."""
+        return self._names["shared"]
+
+    def observe(self, reports: Table) -> None:
+        """Take `REPORT` rows in order of id."""
+        if (num_new := len(self._chart.arrays) - len(self._names)) > 0:
+            self._names = joined(self._names, np.zeros(num_new, _NAME))
+        _follow(reports, self._names)
+
+
+@compiled
+def _follow(reports: Table, names: Table) -> None:
+    for i in range(len(reports)):
+        report = reports[i]
+        if report["kind"] == HEARTBEAT_KIND:  # some devices count these apart
+            continue
+        name = names[report["array"]]
+        streams, last, now_s = name["streams"], name["last"], report["received_s"]
+        gap, other_gap = _gap(streams[last], report), _gap(streams[1 - last], report)
+        own = last if gap <= other_gap and gap <= _SEQS_ON else 1 - last
+        stream, other = streams[own], streams[1 - own]
+        lead_s = report["array_time_s"] - now_s
+        if min(gap, other_gap) > _SEQS_ON or not -_LOST_S < lead_s - stream["lead_s"] < _GAINED_S:
+            stream["boot"], stream["seq"], stream["lead_s"] = report["boot"], report["seq"], lead_s
+            stream["num_turns"], other["num_turns"], name["since_s"] = 0, 0, now_s
+        elif own != last and 0 < report["seq"] - stream["seq"] <= _NEXT_SEQS:
+            stream["num_turns"] += 1
+            name["turned_s"], name["num_alone"] = now_s, 0
+            turns = min(stream["num_turns"], other["num_turns"])
+            span_s = _FAR_SPAN_S if abs(stream["lead_s"] - other["lead_s"]) > _LOST_S else _SPAN_S
+            apart = stream["boot"] != other["boot"] or abs(stream["seq"] - other["seq"]) > _APART_SEQS
+            name["shared"] |= apart and turns >= _TURNS and now_s - name["since_s"] > span_s
+        stream["seq"] = max(stream["seq"], report["seq"])
+        if name["num_alone"] == 0:
+            name["turned_s"] = now_s
+        name["last"], name["num_alone"] = own, name["num_alone"] + 1
+        if name["num_alone"] > _ALONE_REPORTS and now_s - name["turned_s"] > _ALONE_S:
+            name["shared"], stream["num_turns"], other["num_turns"] = False, 0, 0
+
+
+@kernel
+def _gap(stream: Table, report: Table) -> int:
+    """Return how far a report's counter is from a stream's next; more than _SEQS_ON if it is not of it."""
+    ahead = report["seq"] - stream["seq"]
+    fits = report["boot"] == stream["boot"] and -_SEQS_BACK <= ahead <= _SEQS_ON
+    return int(abs(ahead - 1)) if fits else _SEQS_ON + 1
