@@ -166,6 +166,9 @@ def test_mountains_and_slopes_have_their_relief():
     position_m = stage_of("slope", 1).fleet.placements["position_m"]
     plane = np.linalg.lstsq(np.column_stack([position_m[:, :2], np.ones(150)]), position_m[:, 2])[0]
     assert 15 < np.degrees(np.arctan(np.hypot(*plane[:2]))) < 25
+    orientation = stage_of("slope", 1, num_arrays=2000).fleet.placements["orientation"]
+    top = Rotation.from_quat(orientation, scalar_first=True).apply([0, 0, 1]).mean(axis=0)
+    assert -0.16 < top[:2] @ plane[:2] / np.hypot(*plane[:2]) < -0.02
 
 
 def test_flat_arrays_fold_elevation_or_send_none():

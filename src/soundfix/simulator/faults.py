@@ -3,9 +3,11 @@
 from dataclasses import replace
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Floats, Ints
 from soundfix.simulator.fleet import CHANGE, FOLDED, LEVEL, Fleet, draw_clocks, row_in_force
+from soundfix.simulator.land import Land
 from soundfix.simulator.scenario import DAY_S, Scenario
 
 _STRANGERS_PER_ARRAY = 5
@@ -66,6 +68,16 @@ def _boxed(fleet: Fleet, _scenario: Scenario, rng: np.random.Generator) -> Fleet
     devices = fleet.devices.copy()
     devices["thermometer_bias_c"] += rng.uniform(2, 5)
     return replace(fleet, devices=devices)
+
+
+def with_lean(fleet: Fleet, land: Land, rng: np.random.Generator) -> Fleet:
+    """Trunks and poles on a slope lean downhill, so the arrays' mean top is not the vertical."""
+    east, north = np.array(land.grade) / np.hypot(*land.grade)
+    lean = Rotation.from_rotvec(np.radians(rng.uniform(2, 8)) * np.array([north, -east, 0]))
+    placements = fleet.placements.copy()
+    upright = Rotation.from_quat(placements["orientation"], scalar_first=True)
+    placements["orientation"] = (lean * upright).as_quat(scalar_first=True)
+    return replace(fleet, placements=placements)
 
 
 def _namesakes(fleet: Fleet, scenario: Scenario, rng: np.random.Generator) -> Fleet:

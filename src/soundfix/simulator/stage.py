@@ -8,7 +8,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.simulator.air import Air, draw_air
 from soundfix.simulator.churn import with_churn
-from soundfix.simulator.faults import FAULTS
+from soundfix.simulator.faults import FAULTS, with_lean
 from soundfix.simulator.fleet import Fleet, draw_fleet
 from soundfix.simulator.land import Land, as_islands, draw_land, with_massif, with_slope
 from soundfix.simulator.laws import Laws, draw_laws, noisier, very_noisy
@@ -72,6 +72,8 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
     if scenario.churn:
         fleet = with_churn(fleet, scenario, land, stream("churn"), start_unix_s)
         ties["xy_m"][-1, 0] += _WRONG_TIE_M
+    if "slope" in effects:
+        fleet = with_lean(fleet, land, stream("lean"))
     for effect, fault in FAULTS.items():
         if effect in effects:
             fleet = fault(fleet, scenario, stream(effect))
