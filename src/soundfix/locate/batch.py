@@ -1,17 +1,20 @@
 """Groups and locates a finished window of reports, by running the stream's kernels in order of site time."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
+from soundfix.locate.drive import drive
 from soundfix.locate.ellipse import honest_covariance
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.measure import compare, leverage, robust_weights
 from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
+from soundfix.locate.runs.workspace import Workspace
 from soundfix.locate.scene import Scene, lay_out
-from soundfix.locate.stream import advance
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.jit import compiled
@@ -37,6 +40,7 @@ MATCH = np.dtype(
         ("clock", "i4"),  # the row that covers it, or NO_ROW
         ("echo", "?"),  # it has no sound, and is likelier to be the echo of one than to be clutter
         ("echo_hz", "f4"),  # the rate of echoes expected at its moment
+        ("lasting", "?"),  # it has no sound, and is likelier to be a run's than to be clutter
         ("site_time_s", "f8"),
         ("range_m", "f4"),  # this and the rest are zero where it has no sound
         ("log_odds", "f4"),  # that it belongs to its sound, judged by the sound's other reports
@@ -66,9 +70,11 @@ class Sounds:
     """`SOUND` rows, in order of time."""
     matches: Table
     """A `MATCH` row for each report, in the order given."""
+    runs: Sequence[Proposal] = ()
+    """The events of lasting and moving sources. They have no onsets, so nothing is learned from them."""
 
     def proposals(self, decided_s: float = 0.0) -> list[Proposal]:
-        """Return a proposal for each sound, whose track is its index."""
+        """Return a proposal for each sound and then for each event of a run, whose track is its index."""
         used = self.matches[["sound", "id"]][self.matches["sound"] != NO_ROW]
         ids = used["id"][np.lexsort((used["id"], used["sound"]))].tolist()
         sounds, stops = self.sounds, np.cumsum(self.sounds["support"]).tolist()
@@ -87,6 +93,9 @@ class Sounds:
             for track, (stop, covariance, support, kind, time_s, region, (x, y, z)) in enumerate(
                 zip(stops, covariances, *columns, strict=True)
             )
+        ] + [
+            msgspec.structs.replace(event, track=track, decided_s=decided_s)
+            for track, event in enumerate(self.runs, len(sounds))
         ]
 
 
@@ -118,7 +127,7 @@ def associate(
     listening = ordered["array"] if reachable is None else np.flatnonzero(reachable[: len(memory.listeners)])
     memory.listeners["usable"][listening] = True
     end_s = float(ordered["received_s"][-1] + RETENTION_S)
-    advance(scene, memory, ordered, clock_rows[order], times_s[order], 0, end_s)
+    proposed = drive(scene, memory, Workspace(), ordered, clock_rows[order], times_s[order], end_s)
 
     tracks = memory.tracks[: memory.desk["last_track"] + 1]
     kept = np.flatnonzero((tracks["serial"] != NOBODY) & (tracks["number"] != NOBODY))
@@ -126,7 +135,21 @@ def associate(
     kept = kept[np.argsort(tracks["source"][kept, 3], kind="stable")]
     sounds = np.zeros(len(kept), SOUND)
     _describe(scene, memory, kept, sounds, matches)
-    return Sounds(sounds, matches)
+    return Sounds(sounds, matches, _standing_runs(proposed, matches))
+
+
+def _standing_runs(proposed: list[Proposal], matches: Table) -> list[Proposal]:
+    """Return the runs' events that were not retracted, with their reports' ids in place of their rows."""
+    ids, free = matches["id"], matches["sound"] == NO_ROW
+    return [
+        msgspec.structs.replace(
+            event,
+            report_ids=sorted(ids[rows].tolist()),
+            kin_ids=tuple(ids[list(event.kin_ids)].tolist()),
+        )
+        for event in {event.track: event for event in proposed}.values()
+        if len(rows := [row for row in event.report_ids if free[row]]) >= 3
+    ]
 
 
 @compiled
@@ -134,6 +157,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
     for serial in range(1, memory.desk["last_heard"] + 1):
         heard, match = at(memory.heard, serial), matches[at(memory.reports, serial)["id"]]
         match["echo"] = heard["echo_hz"] > heard["clutter_hz"]
+        match["lasting"] = heard["lasting_hz"] > heard["clutter_hz"]
         match["echo_hz"] = heard["echo_hz"] / heard["stray_focus"]
     for index in range(len(serials)):
         track, sound = memory.tracks[serials[index]], sounds[index]
@@ -147,7 +171,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]
             seen = compare(scene.laws, track, at(memory.heard, track["members"][k]))
-            match["sound"], match["echo"] = index, False
+            match["sound"], match["echo"], match["lasting"] = index, False, False
             match["range_m"], match["log_odds"] = seen.range_m, track["gains"][k]
             time_weight, direction_weight = robust_weights(scene.laws, seen)
             for part, row in enumerate((seen.time, seen.azimuth, seen.elevation)):

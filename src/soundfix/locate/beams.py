@@ -9,7 +9,28 @@ import math
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import compare, direction_odds, foreseen
 from soundfix.locate.memory import BEAMS, NOBODY, Memory, at
-from soundfix.locate.scene import Scene, label_odds
+from soundfix.locate.scene import Scene
+
+USUAL_HZ = 0.3
+"""A detector reports a sound that goes on every few seconds."""
+SWEEP_S = 0.25
+"""Runs are attended to at whole multiples of this."""
+# Until a site has shown its own share of runs among its sounds, this many are imagined among this many.
+_IMAGINED_RUNS, _IMAGINED_SOUNDS = 0.3, 300.0
+# Even in a forest that is nearly always silent, a run begins in 10 km² about this often.
+_LEAST_RUNS_HZ_PER_M2 = 1 / (1e7 * 1000.0)
+
+
+@kernel
+def next_sweep_s(after_s: float) -> float:
+    return (math.floor(after_s / SWEEP_S) + 1) * SWEEP_S
+
+
+@kernel
+def runs_hz_per_m2(scene: Scene, desk: Record, family: int) -> float:
+    """Return how often a run with this label begins, going by their share of the site's recent sounds."""
+    share = (desk["runs_seen"][family] + _IMAGINED_RUNS) / (desk["tracks_seen"] + _IMAGINED_SOUNDS)
+    return float(share * scene.laws["sounds_hz_per_km2"] * 1e-6 + _LEAST_RUNS_HZ_PER_M2)
 
 
 @kernel
@@ -43,7 +64,7 @@ def likeness(laws: Record, run: Record, heard: Record) -> float:
     """Return how much likelier a report's direction and label are from the run than by chance."""
     place_for(run, heard)
     aim = direction_odds(laws, heard, foreseen(run, compare(laws, run, heard)))
-    return aim * label_odds(laws, run["family"], heard["family"])
+    return float(aim * run["label_odds"][heard["family"]])
 
 
 @kernel
@@ -58,9 +79,7 @@ def lasting_hz(scene: Scene, memory: Memory, heard: Record, but: int) -> float:
         if run["serial"] != serial:
             listener["beam_runs"][beam] = NOBODY
         elif run["frame"] == heard["frame"]:
-            echoes = (
-                laws["echo_share"] * heard["stray_focus"] * label_odds(laws, run["family"], heard["family"])
-            )
+            echoes = laws["echo_share"] * heard["stray_focus"] * run["label_odds"][heard["family"]]
             rate_hz += listener["beam_hz"][beam] * (likeness(laws, run, heard) + echoes)
     return rate_hz
 

@@ -9,6 +9,7 @@ import math
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, Memory, at, push_deadline
+from soundfix.locate.proposal import Sort
 from soundfix.locate.scene import Scene
 
 
@@ -80,6 +81,15 @@ def name(memory: Memory, track: Record, number: int) -> None:
         _unname_bearer(memory, number)
     event = at(memory.events, number)
     event["number"], event["track"], track["number"] = number, track["serial"], number
+
+
+@kernel
+def name_run(memory: Memory, run: Record) -> int:
+    """Return the number of a new event of a run. No track bears it, but it is no orphan."""
+    number = memory.desk["last_number"] = memory.desk["last_number"] + 1
+    event = at(memory.events, number)
+    event["number"], event["track"], event["born_s"] = number, -run["serial"], memory.desk["now_s"]
+    return int(number)
 
 
 @kernel
@@ -156,6 +166,17 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
 
 
 @kernel
+def set_kin(memory: Memory, earlier: Record, sort: int) -> None:
+    """Make the newest proposal a run's, whose reports before those that it lists are a draft's members."""
+    desk = memory.desk
+    proposal = memory.proposed[desk["num_proposed"] - 1]
+    proposal["sort"], proposal["num_kin"] = sort, earlier["count"]
+    for k in range(earlier["count"]):
+        memory.proposed_ids[proposal["stop"] + k] = at(memory.reports, earlier["members"][k])["id"]
+    desk["num_proposed_ids"] += earlier["count"]
+
+
+@kernel
 def _add_proposal(memory: Memory, event: Record) -> Record:
     desk, source = memory.desk, event["source"]
     proposal = memory.proposed[desk["num_proposed"]]
@@ -164,5 +185,5 @@ def _add_proposal(memory: Memory, event: Record) -> Record:
     proposal["first"] = proposal["stop"] = desk["num_proposed_ids"]
     proposal["kind"], proposal["region"], proposal["time_s"] = event["kind"], event["region"], source[3]
     proposal["x_m"], proposal["y_m"], proposal["z_m"] = source[0], source[1], source[2]
-    proposal["xx"], proposal["merged_into"] = math.nan, NOBODY
+    proposal["xx"], proposal["merged_into"], proposal["sort"] = math.nan, NOBODY, Sort.BANG.value
     return proposal

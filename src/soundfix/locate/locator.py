@@ -9,21 +9,21 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate.drive import drive
 from soundfix.locate.memory import (
     HABITS,
     HORIZON_S,
-    NOBODY,
     RADIO_LAW,
     REFUSALS,
     RETENTION_S,
-    Memory,
     empty_memory,
     with_room,
 )
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.proposal import Fix, Proposal
+from soundfix.locate.proposal import Proposal
+from soundfix.locate.runs.workspace import Workspace
 from soundfix.locate.scene import Scene, lay_out, steady_arrays
-from soundfix.locate.stream import advance, read_again
+from soundfix.locate.stream import read_again
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
 from soundfix.model.tables import rows_of
@@ -64,6 +64,7 @@ class Locator:
         self._options = options
         self._memory = empty_memory(streaming=True)
         self._memory.desk["last_number"] = first_track
+        self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
         self._scene = lay_out(Calibration(), [], options)
@@ -130,15 +131,9 @@ class Locator:
             return []
         memory, reports = self._memory, np.ascontiguousarray(reports)
         clock_rows, times_s = self._clocks.read(reports)
-        proposals: list[Proposal] = []
-        taken = 0
-        while taken <= len(reports):
-            taken = advance(self._scene, memory, reports, clock_rows, times_s, taken, float(now_s))
-            if memory.desk["num_proposed"]:
-                proposals += _take_proposals(memory)
-        self._next_deadline_s = (
-            float(memory.deadlines["due_s"][0]) if memory.desk["num_deadlines"] else math.inf
-        )
+        proposals = drive(self._scene, memory, self._workspace, reports, clock_rows, times_s, float(now_s))
+        deadline_s = memory.deadlines["due_s"][0] if memory.desk["num_deadlines"] else math.inf
+        self._next_deadline_s = float(min(deadline_s, memory.desk["sweep_s"]))
         return proposals
 
     def ignored(self) -> dict[str, int]:
@@ -163,16 +158,3 @@ def _padded(mask: Mask, size: int, fill: bool) -> Mask:
     padded = np.full(size, fill)
     padded[: len(mask)] = mask[:size]
     return padded
-
-
-def _take_proposals(memory: Memory) -> list[Proposal]:
-    desk = memory.desk
-    ids = memory.proposed_ids[: desk["num_proposed_ids"]].tolist()
-    lines = memory.proposed[: desk["num_proposed"]].tolist()
-    desk["num_proposed"] = desk["num_proposed_ids"] = 0
-    proposals = []
-    for track, decided_s, first, stop, kind, time_s, region, x_m, y_m, z_m, xx, xy, yy, heir, *_ in lines:
-        fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy))
-        merged_into = None if heir == NOBODY else heir
-        proposals.append(Proposal(track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into))
-    return proposals

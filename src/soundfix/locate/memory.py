@@ -133,6 +133,9 @@ RUN = extended(
     ("state_covariance", "f8", (5, 5)),
     ("swerve_mps2", "f8"),  # the sigma of its acceleration
     ("sort_odds", "f8", 3),  # log chances that it is still, moving and aloft
+    ("labels", "f8", FAMILIES),  # how many of its recent reports had each; an engine is often given several
+    ("label_odds", "f8", FAMILIES),  # of each, against a chance report's
+    ("kinds", "i4", FAMILIES),  # the newest label in each family
     ("loudness", "f8"),  # a factor on its family's half range
     ("rate_hz", "f8"),  # how often an array that hears it well reports it
     ("began_s", "f8"),

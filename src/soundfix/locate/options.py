@@ -35,6 +35,8 @@ class LocatorOptions:
     """Revise when the reports have doubled and the variance has fallen to this share of the last."""
     final_shrink: float = 0.75
     """The same for the last reports of a sound, however few they are."""
+    onset_doubt: float = 0.003
+    """With this chance that a run made a bang's reports, its ellipse must hold on their directions alone."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

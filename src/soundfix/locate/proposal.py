@@ -1,6 +1,16 @@
 """What a locator hands to the arbiter."""
 
+from enum import IntEnum
+
 import msgspec
+
+
+class Sort(IntEnum):
+    """The model that a source was located with."""
+
+    BANG = 0
+    LASTING = 1
+    MOVING = 2
 
 
 class Fix(msgspec.Struct, frozen=True, gc=False):
@@ -35,3 +45,6 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     """None on a withdrawal, and for reports in a degraded region that agree but are too few to locate."""
     merged_into: int | None = None
     """On a withdrawal, the track that replaces this one."""
+    sort: Sort = Sort.BANG
+    kin_ids: tuple[int, ...] = ()
+    """For a source that lasts, some of its reports from just before these. Their events are its incident."""

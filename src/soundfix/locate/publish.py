@@ -23,6 +23,7 @@ from soundfix.locate.evidence import count_aimed
 from soundfix.locate.fuse import fit, remove_member, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
+from soundfix.locate.onsets import allow_for_run
 from soundfix.locate.scene import Scene
 
 PAIR_WAIT_S = 0.9
@@ -179,7 +180,7 @@ def _settle_claims(scene: Scene, memory: Memory, line: Record, number: int) -> N
 def _revise_rival(scene: Scene, memory: Memory, number: int) -> bool:
     """Revise an event to what its track still has, if that is enough, and say so."""
     serial, line = at(memory.events, number)["track"], memory.drafts[RIVALS_LINE]
-    if serial == NOBODY:
+    if serial <= NOBODY:
         return False
     memory.drafts[RIVALS_LINE] = at(memory.tracks, serial)
     for k in range(line["count"] - 1, -1, -1):
@@ -202,5 +203,7 @@ def _refit(scene: Scene, memory: Memory, line: Record) -> None:
 @kernel
 def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     """Two members get no fix."""
-    no_fix = (math.nan, math.nan, math.nan)
-    revise(memory, number, line, honest_covariance(scene, memory, line) if line["count"] > 2 else no_fix)
+    covariance = (math.nan, math.nan, math.nan)
+    if line["count"] > 2:
+        covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
+    revise(memory, number, line, covariance)

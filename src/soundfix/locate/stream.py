@@ -1,5 +1,8 @@
 """The loop that takes reports one at a time, and meets deadlines between them."""
 
+import math
+
+from soundfix.locate.beams import next_sweep_s
 from soundfix.locate.drafts import gain_by_joining, window_s
 from soundfix.locate.events import expire
 from soundfix.locate.evidence import place_of_array
@@ -33,8 +36,8 @@ def advance(
 ) -> int:
     """Take the reports from `first` on, and then the deadlines up to `now_s`.
 
-    Stop early if the proposals need emptying. Return the next report to take, or one more than their
-    number when all is done.
+    Stop early if the proposals need emptying or a sweep is due. Return the next report to take, or one more
+    than their number when all is done.
     """
     return _advance(by_reference(scene), by_reference(memory), reports, clock_rows, times_s, first, now_s)
 
@@ -46,18 +49,22 @@ def _advance(
     desk, index = memory.desk, first
     while desk["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
         next_s = reports[index]["received_s"] if index < len(reports) else now_s
-        if desk["num_deadlines"] and memory.deadlines[0]["due_s"] <= next_s:
+        if desk["num_deadlines"] and memory.deadlines[0]["due_s"] <= min(next_s, desk["sweep_s"]):
             desk["now_s"] = max(desk["now_s"], memory.deadlines[0]["due_s"])
             serial = pop_deadline(memory)
             if serial < 0:
                 expire(memory, -serial)
             elif at(memory.tracks, serial)["serial"] == serial:
                 check(scene, memory, at(memory.tracks, serial))
+        elif desk["sweep_s"] <= next_s and desk["sweep_s"] < math.inf:
+            desk["now_s"] = max(desk["now_s"], desk["sweep_s"])
+            break
         elif index < len(reports):
             desk["now_s"] = max(desk["now_s"], next_s)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
+                desk["sweep_s"] = min(desk["sweep_s"], next_sweep_s(desk["now_s"]))
             index += 1
         else:
             return index + 1

@@ -9,7 +9,7 @@ takes it; a line lists exactly the reports that its position was computed from.
 """
 
 import math
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
 from soundfix.locate.proposal import Proposal
@@ -88,16 +88,11 @@ class Arbiter:
         revision = self._published.events.get(event or "")
         return revision if revision and revision.report_ids else None
 
-    def _claims(self, report_ids: list[int]) -> list[tuple[Revision, int]]:
-        """Return the events that own any of these reports, and how many, most first."""
-        counts = Counter(filter(None, map(self._published.owners.get, report_ids)))
-        return [(self._published.events[event], shared) for event, shared in counts.most_common()]
-
     def _twins(self, proposal: Proposal) -> list[Revision]:
         """Return the events that are this same sound."""
         if self._published.owners.keys().isdisjoint(proposal.report_ids):
             return []
-        claims = self._claims(proposal.report_ids)
+        claims = self._published.owning(proposal.report_ids)
         return [rival for rival, shared in claims if _is_twin(proposal, rival, shared)]
 
     def _same_sound(self, proposal: Proposal) -> Revision | None:
@@ -108,7 +103,7 @@ class Arbiter:
         event = own.location.event if own else None
         if set(map(self._published.owners.get, proposal.report_ids)) <= {None, event}:
             return self._pen.write(proposal, solved, own)
-        rivals = [claim for claim in self._claims(proposal.report_ids) if claim[0] is not own]
+        rivals = [claim for claim in self._published.owning(proposal.report_ids) if claim[0] is not own]
         stronger = [rival for rival, _ in rivals if _outweighs(rival, proposal)]
         if stronger:
             taken = {report_id for rival in stronger for report_id in rival.report_ids}

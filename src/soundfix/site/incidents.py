@@ -1,6 +1,7 @@
 """Incidents: events that a ranger sees as one thing, such as a running chainsaw or a volley.
 
-An event joins the incident of its kind that was lately heard at the same spot. An incident is only
+An event of a lasting or moving source joins the incident that has that source's earlier reports. Any other
+joins the incident of its kind that was lately heard at the same spot. An incident is only
 a name on its events; `summarise` makes its position and ellipse from them whenever it is asked for.
 """
 
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from soundfix.locate.proposal import Sort
 from soundfix.model.location import Ellipse, Location
 
 ALERT_KINDS = ("gunshot", "chainsaw")
@@ -27,6 +29,8 @@ _MAX_APART_M = 100.0
 _CELL_M = 2 * _MAX_APART_M
 # An incident's spot moves to a newer event whose ellipse is at most this much wider.
 _FOLLOW_M = 5.0
+# One report may fit two sources by chance, and a vehicle on a forest track goes no faster than this.
+_LEAST_KIN, _FASTEST_MPS = 2, 25.0
 # Sounds of one incident cross the same paths, whose errors repeat. So a summary's ellipse is that of
 # a typical good event: the one at this quantile of size, as the very smallest is a lucky draw.
 _TYPICAL_QUANTILE = 0.25
@@ -107,6 +111,31 @@ def _place(summary: Incident, events: list[Location]) -> Incident:
         lon=lon,
         ellipse=ellipse,
     )
+
+
+def carried_on(
+    kin: Sequence[tuple[Location, int]],
+    frame: str,
+    time_s: float,
+    x_m: float,
+    y_m: float,
+    ellipse: Ellipse,
+    sort: Sort,
+) -> str | None:
+    """Return the incident that a new event of a run carries on, if any.
+
+    `kin` are the events that list the run's earlier reports, with how many each has, most first. A far array
+    cannot tell two saws apart, so those of a neighbour are among them, and only its place rules it out.
+    """
+    for event, shared in kin:
+        if shared < _LEAST_KIN or event.ellipse is None:
+            continue
+        assert event.x is not None and event.y is not None and event.time is not None
+        reach_m = math.hypot(event.ellipse.semi_major_m, ellipse.semi_major_m) + 2 * _SLACK_M
+        reach_m += _FASTEST_MPS * abs(time_s - event.time) * (sort == Sort.MOVING)
+        if event.frame != frame or math.hypot(event.x - x_m, event.y - y_m) < reach_m:
+            return event.incident
+    return None
 
 
 @dataclass(slots=True)

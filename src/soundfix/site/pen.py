@@ -13,6 +13,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import Head, Revision
+from soundfix.site.incidents import carried_on
 from soundfix.site.labels import Labels
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
@@ -60,6 +61,9 @@ class Pen:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
             incident = old.incident if old and old.kind == kind else None
+            if proposal.kin_ids and not incident:
+                kin = [(each.location, shared) for each, shared in self._published.owning(proposal.kin_ids)]
+                incident = carried_on(kin, frame.name, time_s, x_m, y_m, ellipse, proposal.sort)
             incident = incident or self._published.incidents.find(frame.name, kind, time_s, x_m, y_m, ellipse)
             incident = incident or make_id("i", self._cursor)
         location = Location(

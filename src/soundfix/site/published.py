@@ -6,7 +6,8 @@ this arbiter published it or an earlier one did.
 """
 
 import math
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from soundfix.site.history import MOST_LINES_FOLLOWED, History, Revision
@@ -63,6 +64,11 @@ class Published:
             if len(self.events) >= count + _EVENTS_A_STEP:
                 yield
                 count = len(self.events)
+
+    def owning(self, report_ids: Iterable[int]) -> list[tuple[Revision, int]]:
+        """Return the events that own any of these reports, and how many, most first."""
+        counts = Counter(filter(None, map(self.owners.get, report_ids)))
+        return [(self.events[event], shared) for event, shared in counts.most_common()]
 
     def record(self, revision: Revision) -> None:
         """Take note of a new line. Its reports must be free, or already its event's."""

@@ -7,14 +7,15 @@ and no report is in two sounds.
 
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.calibrate.workers import Workers, processes_for
-from soundfix.locate.batch import BATCH_OPTIONS, MATCH, Sounds, associate
+from soundfix.locate.batch import BATCH_OPTIONS, MATCH, SOUND, Sounds, associate
 from soundfix.locate.options import LocatorOptions
+from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.tables import joined, renumbering
@@ -71,6 +72,7 @@ def associate_in_slices(
     workers.host([])
 
     sounds: list[Table] = []
+    runs: list[Proposal] = []
     for span, rows, part in zip(spans, map(np.flatnonzero, read), parts, strict=True):
         sound, free = part.matches["sound"].copy(), matches["sound"][rows] == NO_ROW
         own = np.append(_within(axis.of_sounds(part.sounds), *span), False)
@@ -79,7 +81,15 @@ def associate_in_slices(
         part.matches["sound"] = np.where(own[sound], renumbering(own)[sound] + sum(map(len, sounds)), NO_ROW)
         matches[rows[taken]] = part.matches.compress(taken)
         sounds.append(part.sounds[own[:-1]])
-    return _in_order(joined(*sounds), matches)
+        runs += itertools.compress(part.runs, _within(axis.of_sounds(_as_sounds(part.runs)), *span))
+    return _in_order(joined(*sounds), matches, runs)
+
+
+def _as_sounds(events: Sequence[Proposal]) -> Table:
+    sounds = np.zeros(len(events), SOUND)
+    sounds["time_s"] = [event.time_s for event in events]
+    sounds["position_m"][:, 0] = [event.fix.x_m for event in events if event.fix]
+    return sounds
 
 
 def _axes(matches: Table, calibration: Calibration) -> tuple[_Axis, _Axis]:
@@ -92,10 +102,10 @@ def _axes(matches: Table, calibration: Calibration) -> tuple[_Axis, _Axis]:
     )
 
 
-def _in_order(sounds: Table, matches: Table) -> Sounds:
+def _in_order(sounds: Table, matches: Table, runs: list[Proposal]) -> Sounds:
     order = np.argsort(sounds["time_s"], kind="stable")
     matches["sound"] = np.append(np.argsort(order), NO_ROW)[matches["sound"]]
-    return Sounds(sounds.take(order), matches)
+    return Sounds(sounds.take(order), matches, runs)
 
 
 def _within(values: Floats, low: float, high: float) -> Mask:

@@ -332,7 +332,7 @@ def _learn_detection(window: _Window, noise: Noise, placements: Table) -> tuple[
 
 def _learn_clutter(window: _Window, noise: Noise, placements: Table) -> tuple[Noise, Floats]:
     """Share the reports that belong to no sound between each array's clutter and the echoes."""
-    free = window.matches["sound"] == NO_ROW
+    free = (window.matches["sound"] == NO_ROW) & ~window.matches["lasting"]
     placement, echo_hz = window.placement[free], window.matches["echo_hz"][free]
     clutter_hz = placements["clutter_hz"].astype(float)
     is_clutter = clutter_hz[placement] / (clutter_hz[placement] + echo_hz)

@@ -36,7 +36,7 @@ def watch(settled: Hearing, trusted: Hearing, followed: Table, late: Table, char
     surprise = np.column_stack([followed["surprise"], np.where(aimed, upward, 0.0) * upward_root])
     roots = np.column_stack([np.sqrt(followed["precision"]), upward_root])
 
-    outcome = np.where(settled.matches["sound"] == NO_ROW, _STRAY, _UNSURE)
+    outcome = np.where((settled.matches["sound"] == NO_ROW) & ~settled.matches["lasting"], _STRAY, _UNSURE)
     fits = np.abs(surprise).max(axis=1, initial=0) < _MAX_SURPRISE
     outcome[np.searchsorted(settled.reports["id"], trusted.reports["id"])] = np.where(fits, _MATCHED, _STRAY)
     present = settled.matches["clock"] == chart.arrays["clock"][settled.reports["array"]]

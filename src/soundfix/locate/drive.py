@@ -1,0 +1,66 @@
+"""Runs the two compiled loops in turn: the one that takes reports, and the sweeps that follow runs."""
+
+import math
+
+from soundfix.locate.memory import NOBODY, Memory
+from soundfix.locate.proposal import Fix, Proposal, Sort
+from soundfix.locate.runs.sweep import sweep
+from soundfix.locate.runs.workspace import Workspace
+from soundfix.locate.scene import Scene
+from soundfix.locate.stream import advance
+from soundfix.model.arrays import Floats, Ints, Table
+
+
+def drive(
+    scene: Scene,
+    memory: Memory,
+    workspace: Workspace,
+    reports: Table,
+    clock_rows: Ints,
+    times_s: Floats,
+    now_s: float,
+) -> list[Proposal]:
+    """Take the reports, let time run to `now_s`, and return what was proposed."""
+    desk, proposals, taken = memory.desk, list[Proposal](), 0
+    while taken <= len(reports):
+        taken = advance(scene, memory, reports, clock_rows, times_s, taken, now_s)
+        proposals += _take_proposals(memory)
+        while taken <= len(reports) and desk["sweep_s"] <= desk["now_s"]:
+            sweep(scene, memory, workspace.work, workspace.drafts)
+            proposals += _take_proposals(memory)
+    return proposals
+
+
+def _take_proposals(memory: Memory) -> list[Proposal]:
+    desk = memory.desk
+    if not desk["num_proposed"]:
+        return []
+    ids = memory.proposed_ids[: desk["num_proposed_ids"]].tolist()
+    lines = memory.proposed[: desk["num_proposed"]].tolist()
+    desk["num_proposed"] = desk["num_proposed_ids"] = 0
+    proposals = []
+    for (
+        track,
+        decided_s,
+        first,
+        stop,
+        kind,
+        time_s,
+        region,
+        x_m,
+        y_m,
+        z_m,
+        xx,
+        xy,
+        yy,
+        heir,
+        sort,
+        kin,
+    ) in lines:
+        fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy))
+        merged_into = None if heir == NOBODY else heir
+        run = (Sort(sort), tuple(ids[stop : stop + kin])) if sort else ()
+        proposals.append(
+            Proposal(track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into, *run)
+        )
+    return proposals

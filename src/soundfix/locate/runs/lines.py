@@ -1,0 +1,125 @@
+"""Proposes a run: one event when it is found, and then one for each slot of time in which it is heard.
+
+An event lists the reports that it was located from, and has one revision. Slots are the same on every core
+and in the backfill, so that all make the same events of a run, and the arbiter knows them by their reports.
+"""
+
+import math
+
+from soundfix.locate.ellipse import map_covariance
+from soundfix.locate.events import event_of, name_run, revise, set_kin
+from soundfix.locate.fuse import remove_member
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.proposal import Sort
+from soundfix.locate.runs.fit import count_arrays, fit_as, move_to
+from soundfix.locate.runs.listen import NEVER, listen
+from soundfix.locate.runs.workspace import ALOFT, MOVING, STILL
+from soundfix.locate.scene import Scene
+from soundfix.model.arrays import Table
+
+# A still run has a line in each slot of the first length, and any other in each of the second.
+STILL_SLOT_S, SLOT_S = 8.0, 4.0
+# By this long after a slot, the radio has brought most of its reports and the bangs have taken theirs.
+SLOT_WAIT_S = 0.5
+# Log chances. A run is taken for still only above the first, and gets no line if aloft above the second.
+_SURELY_STILL, _PERHAPS_ALOFT = math.log(0.97), math.log(0.2)
+# The log odds that a slot's own reports must give a run that is known already.
+_SLOT_ODDS = 6.0
+# A report is listed if it is at least this likely to be the run's.
+_LISTED_SHARE = 0.6
+# With three arrays a fix follows their errors, tails and all. Further ones outvote an outlier.
+_TAIL_EXCESS = 2.0
+# Directions are not linear: a source that is farther than it seems is also less sure than it seems.
+_FAR_EXCESS = 6.0
+# A known motion counts for this share of its square, which leaves the ends of the track well inside.
+_MOTION_SHARE = 0.6
+_LEAST_ARRAYS = 3
+
+
+@kernel
+def is_still(run: Record) -> bool:
+    return bool(run["sort_odds"][STILL] > _SURELY_STILL)
+
+
+@kernel
+def is_aloft(run: Record) -> bool:
+    return bool(run["sort_odds"][ALOFT] > _PERHAPS_ALOFT)
+
+
+@kernel
+def slot_end_s(run: Record) -> float:
+    """Return the end of the run's next slot."""
+    slot_s = STILL_SLOT_S if is_still(run) else SLOT_S
+    # A sliver of a slot would have too few reports, so it goes with the next.
+    return float(math.ceil((run["listed_s"] + SLOT_S / 2) / slot_s) * slot_s)
+
+
+@kernel
+def propose(
+    scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record, span_s: tuple[float, float]
+) -> bool:
+    """Propose an event from a run's reports of a span of time, if they are enough, and say so."""
+    line, drafts[0] = drafts[0], run
+    if is_aloft(run) or not listen(scene, memory, work, line, span_s, NEVER) > _SLOT_ODDS:
+        return False
+    first_s, last_s = _choose_listed(memory, work, line, math.inf if is_still(run) else SLOT_S)
+    if line["count"] < _LEAST_ARRAYS:
+        return False
+    move_to(line, (first_s + last_s) / 2)
+    fit_as(scene, memory, work, line, STILL if is_still(run) else MOVING)
+    if count_arrays(work, line) < _LEAST_ARRAYS:
+        return False
+    for axis in range(3):
+        line["source"][axis] = line["state"][axis]
+    # It is still sounding, so its time is that of the newest sound that the line rests on.
+    line["source"][3] = last_s
+    number = name_run(memory, run)
+    revise(memory, number, line, _covariance(scene, work, line, (last_s - first_s) / 2))
+    run["number"] = number if run["number"] == NOBODY else run["number"]
+    line["began_s"] = -math.inf
+    listen(scene, memory, work, line, (span_s[0] - STILL_SLOT_S, span_s[0]), NEVER)
+    set_kin(
+        memory,
+        line,
+        Sort.LASTING.value if run["sort_odds"][STILL] > run["sort_odds"][MOVING] else Sort.MOVING.value,
+    )
+    return True
+
+
+@kernel
+def _choose_listed(memory: Memory, work: Record, line: Record, longest_s: float) -> tuple[float, float]:
+    """Keep the members that are sure, free and recent enough. Return when their first and last sounds were made."""
+    made_s, first_s, last_s = work["member_made_s"], math.inf, -math.inf
+    for k in range(line["count"]):
+        if (
+            line["gains"][k] < _LISTED_SHARE
+            or event_of(memory, at(memory.heard, line["members"][k])) != NOBODY
+        ):
+            made_s[k] = -math.inf
+        last_s = max(last_s, made_s[k])
+    for k in range(line["count"] - 1, -1, -1):
+        if made_s[k] > last_s - longest_s:
+            first_s = min(first_s, made_s[k])
+        else:
+            remove_member(line, k)
+    return first_s, last_s
+
+
+@kernel
+def _covariance(scene: Scene, work: Record, line: Record, half_span_s: float) -> tuple[float, float, float]:
+    """Return xx, xy and yy of an ellipse that holds the source for this long either side of its state."""
+    state, known, dof = line["state"], line["state_covariance"], scene.laws["direction_dof"]
+    # Reweighting overstates the information in a Student-t sample by this factor.
+    factor = scene.options["margin"] * (dof + 4) / (dof + 2) * max(work["misfit"], 1.0)
+    factor *= 1 + _TAIL_EXCESS / (count_arrays(work, line) - 2)
+    factor *= (
+        1 + _FAR_EXCESS * min(math.sqrt(known[0, 0] + known[1, 1]) / max(line["nearest_m"], 100.0), 1.0) ** 2
+    )
+    span_s2, swerve_m2 = half_span_s**2, (line["swerve_mps2"] * half_span_s**2 / 2) ** 2
+    swerve_m2 += work["extent_var"]
+    xx, xy, yy = map_covariance(scene, line)
+    xx += factor * known[0, 0] + span_s2 * (known[3, 3] + _MOTION_SHARE * state[3] ** 2) + swerve_m2
+    xy += factor * known[0, 1] + span_s2 * (known[3, 4] + _MOTION_SHARE * state[3] * state[4])
+    yy += factor * known[1, 1] + span_s2 * (known[4, 4] + _MOTION_SHARE * state[4] ** 2) + swerve_m2
+    return xx, xy, yy

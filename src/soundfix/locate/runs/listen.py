@@ -1,0 +1,214 @@
+"""The odds on a run, from what each array about it has reported that no bang explains.
+
+An array is one witness however often it reports: a bird or a creaking tree near it would also give report
+after report from one direction. So its word is capped, and a run needs several arrays. Those that should
+hear the run and do not count against it.
+"""
+
+import math
+
+from soundfix.locate.beams import USUAL_HZ, lasting_hz, likeness, set_beam
+from soundfix.locate.evidence import LAST_HEARD
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.measure import cue_density, detection
+from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.scene import REACH, Scene, find_near
+
+# Arrays differ in how often they report one run, as a gamma law of this shape does.
+_RATE_SHAPE = 4.0
+# An array hears a run, at one moment or another, this much more often than it does a single bang. Even a near
+# one may be shadowed or down. A far one reports at least this share as often as a near one.
+_PERSISTENCE, _MOST_HEARING, _LEAST_RATE_SHARE = 1.3, 0.92, 0.3
+# All of an array's clutter may come from a few spots near it, but no more than this many sound at once.
+_MOST_STREAMS = 3.0
+# A run is louder or fainter than the bangs of its label by one of these factors, with these chances.
+_LOUDNESS = ((0.4, 0.02), (0.65, 0.2), (1.0, 0.65), (1.6, 0.1), (2.5, 0.03))
+# A run's odds are summed over dozens of reports, so a small excess of chance ones over their law would make
+# runs of its own. They lie nearer the horizon than it says, and their rates are only estimates.
+_CHANCE_MARGIN = 2.0
+# The level of a run need not follow the law of the bangs, so its cues count for at most this either way.
+_MOST_CUE_ODDS = 3.0
+# A report that is less likely than this to be the run's is not fitted.
+_LEAST_SHARE = 0.3
+# Further reports from one array add next to nothing to a fix.
+_MOST_REPEATS = 4
+# Where arrays are few, as at the edge of a site, those farther off are asked too, up to this many.
+_WITNESSES = 40
+# However quiet it has been, an array that should hear a run is expected to at this share of the rate.
+_LEAST_BEAM_SHARE = 0.25
+
+NEVER = (math.inf, math.inf)
+
+
+@kernel
+def is_loose(heard: Record, serial: int, frame: int) -> bool:
+    """Return whether a report has a direction, and belongs to no bang."""
+    free = heard["track"] == NOBODY and heard["usable"]
+    return bool(free and heard["serial"] == serial and heard["aimed"] and heard["frame"] == frame)
+
+
+@kernel
+def chance_hz(heard: Record) -> float:
+    return float(_CHANCE_MARGIN * (heard["clutter_hz"] + heard["echo_hz"]))
+
+
+@kernel
+def listen(
+    scene: Scene,
+    memory: Memory,
+    work: Record,
+    run: Record,
+    span_s: tuple[float, float],
+    deaf_s: tuple[float, float],
+) -> float:
+    """Choose a run's members among the reports of a span of time, and return the log odds that they give it.
+
+    Sounds that it made within `deaf_s` are passed over. Its witnesses are left on the desk.
+    """
+    desk, state, point = memory.desk, run["state"], memory.desk["point"]
+    point[0], point[1], point[3] = state[0], state[1], span_s[1]
+    usual_m = scene.laws["half_range_m"][run["family"]]
+    reach_m = usual_m * max(run["loudness"], 1.0)
+    radii_m = (LAST_HEARD * reach_m, REACH * reach_m)
+    desk["num_near"] = find_near(scene, run["frame"], point, _WITNESSES, radii_m, desk["near"])
+    run["half_range_m"], run["count"] = usual_m * run["loudness"], 0
+    for index in range(desk["num_near"]):
+        post = scene.posts[desk["near"][index]]
+        range_m = math.sqrt(
+            (post["x_m"] - state[0]) ** 2 + (post["y_m"] - state[1]) ** 2 + (post["z_m"] - state[2]) ** 2
+        )
+        work["range"][index] = range_m / (usual_m * post["range_scale"])
+        from_s = max(span_s[0], run["began_s"] + range_m / run["speed_mps"])
+        _ask(scene, memory, work, run, index, range_m, (from_s, span_s[1]), deaf_s)
+    return _weigh_loudness(scene, memory, work, run)
+
+
+@kernel
+def _ask(
+    scene: Scene,
+    memory: Memory,
+    work: Record,
+    run: Record,
+    index: int,
+    range_m: float,
+    span_s: tuple[float, float],
+    deaf_s: tuple[float, float],
+) -> None:
+    """Set one witness's odds and rate, and take its reports that fit."""
+    laws, desk = scene.laws, memory.desk
+    listener = memory.listeners[scene.posts[desk["near"][index]]["array"]]
+    relative_range = work["range"][index] / run["loudness"]
+    usual_hz = run["rate_hz"] * min(
+        max(_PERSISTENCE * detection(laws, relative_range), _LEAST_RATE_SHARE), 1.0
+    )
+    listened_s = max(min(span_s[1], desk["now_s"] - desk["median_delay_s"]) - span_s[0], 0.0)
+    exposure_s = _RATE_SHAPE / usual_hz + listened_s
+    odds, count, streams, taken = (1 + usual_hz * listened_s / _RATE_SHAPE) ** -_RATE_SHAPE, 0.0, 0.0, 0
+    places = heard_between(listener, span_s[0], span_s[1])
+    for place in range(places.stop - 1, places.start - 1, -1):
+        serial = listener["heard"][place % RECENT]
+        heard = at(memory.heard, serial)
+        if not is_loose(heard, serial, run["frame"]):
+            continue
+        like = likeness(laws, run, heard)
+        if deaf_s[0] <= run["source"][3] <= deaf_s[1]:
+            continue
+        other_hz = chance_hz(heard)
+        if like * usual_hz > _LEAST_SHARE * other_hz:
+            cues = cue_density(laws, heard, relative_range) / heard["cue_chance"]
+            other_hz /= min(max(cues, 1 / _MOST_CUE_ODDS), _MOST_CUE_ODDS)
+            other_hz += lasting_hz(scene, memory, heard, run["serial"])
+        gain = (_RATE_SHAPE + count) / exposure_s * like / other_hz
+        share = gain / (1 + gain)
+        odds, count = odds * (1 + gain), count + share
+        streams += share * min(min(heard["clutter_hz"] / USUAL_HZ, _MOST_STREAMS) / like, 1.0)
+        if share > _LEAST_SHARE and taken < _MOST_REPEATS:
+            taken += 1
+            _take(work, run, serial, share, range_m * taken)
+    if count:
+        odds /= 1 + streams / count * (odds - 1)
+    elif not (listener["reachable"] and listener["usable"]) or listener["unread"]:
+        odds = 1.0
+    if not (listener["reachable"] and listener["usable"]):
+        odds = max(odds, 1.0)
+    work["odds"][index], work["rate_hz"][index] = odds, (_RATE_SHAPE + count) / exposure_s
+
+
+@kernel
+def _take(work: Record, run: Record, serial: int, share: float, range_m: float) -> None:
+    """Make a report a member. With no room, the farthest gives way, and a repeat counts as farther."""
+    place = run["count"]
+    if place < MAX_MEMBERS:
+        run["count"] += 1
+    else:
+        place = 0
+        for k in range(MAX_MEMBERS):
+            if work["member_range_m"][k] > work["member_range_m"][place]:
+                place = k
+        if work["member_range_m"][place] < range_m:
+            return
+    run["members"][place], run["gains"][place] = serial, share
+    work["member_range_m"][place], work["member_made_s"][place] = range_m, run["source"][3]
+
+
+@kernel
+def _hearing(laws: Record, relative_range: float) -> float:
+    return min(_PERSISTENCE * detection(laws, relative_range), _MOST_HEARING)
+
+
+@kernel
+def _weigh_loudness(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
+    """Give the run its likeliest loudness, and return the log odds at that."""
+    best = -math.inf
+    for loudness, chance in _LOUDNESS:
+        odds, product = math.log(chance), 1.0
+        for index in range(memory.desk["num_near"]):
+            product *= 1 + _hearing(scene.laws, work["range"][index] / loudness) * (work["odds"][index] - 1)
+            # A logarithm for each witness would cost more than all the rest.
+            if index % 16 == 15:
+                odds, product = odds + math.log(product), 1.0
+        odds += math.log(product)
+        if odds > best:
+            best, run["loudness"] = odds, loudness
+    return best
+
+
+@kernel
+def learn_rate(scene: Scene, memory: Memory, work: Record, run: Record) -> None:
+    """Set how often the run is reported, from the witnesses on the desk that hear it well."""
+    total_hz, weights = USUAL_HZ, 1.0
+    for index in range(memory.desk["num_near"]):
+        hearing = _hearing(scene.laws, work["range"][index] / run["loudness"])
+        if hearing == _MOST_HEARING and work["odds"][index] > 1:
+            total_hz, weights = total_hz + work["rate_hz"][index], weights + 1
+    run["rate_hz"] = total_hz / weights
+
+
+@kernel
+def aim_beams(scene: Scene, memory: Memory, work: Record, run: Record, belief: float) -> None:
+    """Tell the witnesses on the desk what to expect of a run that is real with this chance."""
+    for index in range(memory.desk["num_near"]):
+        hearing, odds = _hearing(scene.laws, work["range"][index] / run["loudness"]), work["odds"][index]
+        hearing = max(hearing * odds / (1 + hearing * (odds - 1)), _LEAST_BEAM_SHARE * hearing)
+        listener = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]
+        set_beam(listener, run["serial"], belief * hearing * work["rate_hz"][index])
+
+
+@kernel
+def explain_past(scene: Scene, memory: Memory, run: Record, from_s: float) -> None:
+    """Let a new run explain what the witnesses on the desk have already reported, and debit bangs for it."""
+    for index in range(memory.desk["num_near"]):
+        listener = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]
+        for place in heard_between(listener, from_s, math.inf):
+            serial = listener["heard"][place % RECENT]
+            heard = at(memory.heard, serial)
+            if heard["serial"] != serial or heard["frame"] != run["frame"]:
+                continue
+            more_hz = lasting_hz(scene, memory, heard, NOBODY) - heard["lasting_hz"]
+            if heard["track"] != NOBODY:
+                track = at(memory.tracks, heard["track"])
+                lost = math.log1p(more_hz / (chance_hz(heard) + heard["repeat_hz"] + heard["lasting_hz"]))
+                heard["gain"] -= lost
+                track["odds"] -= lost
+                track["support"] -= lost
+            heard["lasting_hz"] += more_hz

@@ -1,0 +1,45 @@
+"""Working space for the kernels that follow runs. Nothing in it outlives a sweep."""
+
+import numpy as np
+
+from soundfix.locate.kernel import Record
+from soundfix.locate.memory import MAX_MEMBERS, RUN
+from soundfix.locate.scene import MAX_NEAR
+
+STILL, MOVING, ALOFT = range(3)
+"""The sorts of run, as places in its `sort_odds`."""
+STATE = 5
+STEPS = 24
+"""The places along a seed's ray at which a run is sought."""
+_MOST_RAYS = 128
+
+_WORK = np.dtype(
+    [
+        ("information", "f8", (STATE, STATE)),  # this and the next come from the reports alone
+        ("gradient", "f8", STATE),
+        ("pull", "f8", STATE),  # the gradient with a prior's added
+        ("step", "f8", STATE),
+        ("sort_evidence", "f8", 3),
+        ("extent_var", "f8"),  # how far on each axis its members' rays pass from it, beyond their own errors
+        ("misfit", "f8"),  # the members' mean squared sigmas of azimuth
+        ("member_range_m", "f8", MAX_MEMBERS),
+        ("member_made_s", "f8", MAX_MEMBERS),
+        ("member_repeats", "f8", MAX_MEMBERS),  # the members from the same array, itself included
+        # The rest are by post on the desk.
+        ("range", "f8", MAX_NEAR),  # in half ranges of the run's family
+        ("odds", "f8", MAX_NEAR),  # on its reports if it hears the run, against not hearing it
+        ("rate_hz", "f8", MAX_NEAR),  # at which it reports the run, if it does
+        ("rays", "i8", _MOST_RAYS),
+        ("step_m", "f8", STEPS),
+        ("votes", "f8", STEPS),
+        ("arrays_votes", "f8", STEPS),
+    ],
+    align=True,
+)
+
+
+class Workspace:
+    def __init__(self) -> None:
+        self.work: Record = np.zeros(1, _WORK)[0]
+        self.drafts = np.zeros(1, RUN)
+        """A run that is being guessed, or a line of one."""
