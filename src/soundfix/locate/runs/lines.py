@@ -89,7 +89,7 @@ def propose(
 
 @kernel
 def _choose_listed(memory: Memory, work: Record, line: Record, longest_s: float) -> tuple[float, float]:
-    """Keep the members that are sure, free and recent enough. Return when their first and last sounds were made."""
+    """Keep the members that are sure, free and recent. Return when their first and last sounds were made."""
     made_s, first_s, last_s = work["member_made_s"], math.inf, -math.inf
     for k in range(line["count"]):
         if (

@@ -26,6 +26,8 @@ _LOUDNESS = ((0.4, 0.02), (0.65, 0.2), (1.0, 0.65), (1.6, 0.1), (2.5, 0.03))
 # A run's odds are summed over dozens of reports, so a small excess of chance ones over their law would make
 # runs of its own. They lie nearer the horizon than it says, and their rates are only estimates.
 _CHANCE_MARGIN = 2.0
+# A report points elsewhere if its cosine is below this. So few of those show no rise in the rate of chance.
+_ELSEWHERE, _USUAL_STRAYS = 0.9, 2
 # The level of a run need not follow the law of the bangs, so its cues count for at most this either way.
 _MOST_CUE_ODDS = 3.0
 # A report that is less likely than this to be the run's is not fitted.
@@ -105,6 +107,7 @@ def _ask(
     exposure_s = _RATE_SHAPE / usual_hz + listened_s
     odds, count, streams, taken = (1 + usual_hz * listened_s / _RATE_SHAPE) ** -_RATE_SHAPE, 0.0, 0.0, 0
     places = heard_between(listener, span_s[0], span_s[1])
+    least_hz = _storm_hz(memory, run, listener, places, span_s[1] - span_s[0])
     for place in range(places.stop - 1, places.start - 1, -1):
         serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
@@ -113,7 +116,7 @@ def _ask(
         like = likeness(laws, run, heard)
         if deaf_s[0] <= run["source"][3] <= deaf_s[1]:
             continue
-        other_hz = chance_hz(heard)
+        other_hz = max(chance_hz(heard), least_hz)
         if like * usual_hz > _LEAST_SHARE * other_hz:
             cues = cue_density(laws, heard, relative_range) / heard["cue_chance"]
             other_hz /= min(max(cues, 1 / _MOST_CUE_ODDS), _MOST_CUE_ODDS)
@@ -121,7 +124,7 @@ def _ask(
         gain = (_RATE_SHAPE + count) / exposure_s * like / other_hz
         share = gain / (1 + gain)
         odds, count = odds * (1 + gain), count + share
-        streams += share * min(min(heard["clutter_hz"] / USUAL_HZ, _MOST_STREAMS) / like, 1.0)
+        streams += share * min(min(max(heard["clutter_hz"], least_hz) / USUAL_HZ, _MOST_STREAMS) / like, 1.0)
         if share > _LEAST_SHARE and taken < _MOST_REPEATS:
             taken += 1
             _take(work, run, serial, share, range_m * taken)
@@ -132,6 +135,21 @@ def _ask(
     if not (listener["reachable"] and listener["usable"]):
         odds = max(odds, 1.0)
     work["odds"][index], work["rate_hz"][index] = odds, (_RATE_SHAPE + count) / exposure_s
+
+
+@kernel
+def _storm_hz(memory: Memory, run: Record, listener: Record, places: range, span_s: float) -> float:
+    """Return the rate of chance that an array's strays from other directions show, in this very span."""
+    count = 0
+    for place in places if len(places) > _USUAL_STRAYS else range(0):
+        serial = listener["heard"][place % RECENT]
+        heard = at(memory.heard, serial)
+        if is_loose(heard, serial, run["frame"]) and heard["lasting_hz"] < heard["clutter_hz"]:
+            x_m, y_m = run["state"][0] - heard["x_m"], run["state"][1] - heard["y_m"]
+            count += x_m * heard["east"] + y_m * heard["north"] < _ELSEWHERE * math.sqrt(
+                x_m * x_m + y_m * y_m
+            )
+    return _CHANCE_MARGIN * max(count - _USUAL_STRAYS, 0) / max(span_s, 1.0)
 
 
 @kernel

@@ -25,22 +25,26 @@ _LEAST_VOTES, _MOST_VOTES = 500.0, 100.0
 _MEETING, _PARALLEL = 2.5, 0.15
 # Three arrays are the fewest that locate, and chance often gives one report from each.
 _LEAST_RAYS = 3
+# An array with more strays than this in the long span is in rain or a chorus, and its reports are poor seeds.
+_MOST_STRAYS = 5
 # A report is a repeat if it points within this many sigmas of an earlier one.
 _REPEAT_SIGMAS = 2.0
 
 
 @kernel
 def span_for(memory: Memory, seed: Record) -> float:
-    """Return how far back to look. Only an array that repeats itself can be hearing a run that is old."""
-    listener = memory.listeners[seed["array"]]
+    """Return how far back to look, if at all. Only an array that repeats itself hears a run that is old."""
+    listener, span_s, strays = memory.listeners[seed["array"]], BRIEF_S, 0
     for place in heard_between(listener, seed["time_s"] - LONG_S, seed["time_s"]):
         serial = listener["heard"][place % RECENT]
         other = at(memory.heard, serial)
         if serial != seed["serial"] and is_loose(other, serial, seed["frame"]):
             chord2 = (other["east"] - seed["east"]) ** 2 + (other["north"] - seed["north"]) ** 2
             if chord2 < _REPEAT_SIGMAS**2 * (other["bearing_var"] + seed["bearing_var"]):
-                return LONG_S
-    return BRIEF_S
+                span_s = LONG_S
+            elif other["lasting_hz"] < other["clutter_hz"]:
+                strays += 1
+    return span_s if strays <= _MOST_STRAYS else 0.0
 
 
 @kernel

@@ -108,7 +108,7 @@ def _count_tracks(desk: Record) -> None:
 @kernel
 def _try_seed(scene: Scene, memory: Memory, work: Record, drafts: Table, seed: Record) -> None:
     desk, draft, span_s = memory.desk, drafts[0], span_for(memory, seed)
-    range_m = guess_range_m(scene, memory, work, draft, seed, span_s)
+    range_m = guess_range_m(scene, memory, work, draft, seed, span_s) if span_s else 0.0
     if not range_m:
         return
     draft["serial"], draft["number"], draft["frame"], draft["confirmed"] = (
