@@ -50,13 +50,13 @@ def _acknowledge_early() -> None:
     """Reports are acknowledged from memory, and written a moment later."""
     submit, writes = Service.submit, set()
 
-    async def write_behind(service, reports):
+    async def write_behind(service, reports, sender):
         await asyncio.sleep(_WRITE_BEHIND_S)
         with contextlib.suppress(Unavailable, Overloaded):
-            await submit(service, reports)
+            await submit(service, reports, sender)
 
-    async def acknowledge(service, reports):
-        writes.add(write := asyncio.create_task(write_behind(service, reports)))
+    async def acknowledge(service, reports, sender):
+        writes.add(write := asyncio.create_task(write_behind(service, reports, sender)))
         write.add_done_callback(writes.remove)
         return {}
 

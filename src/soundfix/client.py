@@ -171,8 +171,8 @@ class Client:
         self, method: str, path: str, params: Params, body: bytes | None = None
     ) -> aiohttp.ClientResponse:
         """Bring in one node after another, until any answers."""
-        # Asked of two nodes at once, these would issue two tokens, or find the token already revoked.
-        alone = method != "GET" and path.startswith("/v1/tokens")
+        # Asked of two nodes at once, these would make two of a thing, or find the token already revoked.
+        alone = method != "GET" and path.startswith(("/v1/tokens", "/v1/withdrawals"))
         if alone:
             (await self._ask("GET", "/readyz", {})).release()
         race = _Race(method, path, {name: value for name, value in params.items() if value is not None}, body)

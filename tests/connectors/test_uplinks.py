@@ -114,7 +114,7 @@ def test_a_payload_that_the_server_has_not_decrypted_is_refused(node):
 
 
 def test_uplinks_outlast_an_outage_of_the_log_up_to_a_limit(node, monkeypatch):
-    async def refuse(reports):
+    async def refuse(*_):
         raise Unavailable("no majority")
 
     with monkeypatch.context() as patch:
@@ -176,6 +176,34 @@ def test_both_servers_uplinks_come_by_mqtt_and_a_bad_one_stops_nothing(broker, t
         assert sorted(each["seq"] for each in stored(node)) == [1, 2, 3]
 
 
+def test_a_webhook_takes_only_the_arrays_of_its_token_whose_eui_may_be_in_capitals(node):
+    issued = [
+        node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": [name]})).json
+        for name in ("another", EUI)
+    ]
+    answers = [
+        node.ask("POST", "/v1/uplinks/chirpstack", chirpstack(frame(seq)), token=each["token"])
+        for seq, each in enumerate(issued)
+    ]
+    assert [answer.status for answer in answers] == [400, 200]
+    assert [(each["seq"], each["token"]) for each in stored(node)] == [(1, issued[1]["id"])]
+
+
+@pytest.mark.parametrize(
+    ("limit", "outcome"), [({"arrays": ["oak"]}, "bad"), ({"max_unplaced": 0}, "dropped")]
+)
+def test_a_broker_has_limits_like_a_token_and_its_reports_bear_its_name(broker, tmp_path, limit, outcome):
+    brokers = [replace(broker.settings("chirpstack"), **limit), broker.settings("things-stack")]
+    with Node(tmp_path, brokers=brokers) as node:
+        until_connected(node)
+        until_connected(node, "things-stack")
+        broker.publish(chirpstack(frame(1)))
+        wait_for(lambda: metric(node, "uplinks_total", outcome=outcome) == 1)
+        broker.publish(things_stack(frame(2)), "v3/forest@ttn/devices/oak/up")
+        wait_for(lambda: metric(node, "uplinks_total", outcome="stored") == 1)
+        assert [(each["seq"], each["token"]) for each in stored(node)] == [(2, "mqtt/things-stack")]
+
+
 def test_a_node_finds_its_broker_again_and_gets_what_was_kept_for_it(broker, tmp_path):
     brokers = [broker.settings("chirpstack")]
     with Node(tmp_path, brokers=brokers) as node:
@@ -205,7 +233,7 @@ def test_a_narrowed_topic_stores_nothing_from_another_application(broker, tmp_pa
 
 
 def test_uplinks_that_a_stopped_node_had_not_stored_come_again_from_the_broker(broker, tmp_path, monkeypatch):
-    async def refuse(reports):
+    async def refuse(*_):
         raise Unavailable("no majority")
 
     # More than mosquitto would queue behind its usual window of unacknowledged messages.

@@ -101,11 +101,13 @@ class Node(Author):
         super().__init__()
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
+    def children(self):
+        return _Child(lambda: Pulse(1 << 60, 1, {})), _Child(lambda: Calibrated(None, False, 0.0))
+
     @contextlib.asynccontextmanager
     async def serving(self):
         self._loop, self._stop = asyncio.get_running_loop(), asyncio.Event()
-        self._core = _Child(lambda: Pulse(1 << 60, 1, {}))
-        self._calibrator = _Child(lambda: Calibrated(None, False, 0.0))
+        self._core, self._calibrator = self.children()
 
         def start(module):
             return contextlib.nullcontext(self._core if module == "core_process" else self._calibrator)
@@ -123,7 +125,7 @@ class Node(Author):
             await web.TCPSite(runner, "127.0.0.1", 0, backlog=4096).start()
             self.port = runner.addresses[0][1]
             self.url = f"http://127.0.0.1:{self.port}"
-            while not (self.service.ready and self._core.term):
+            while not (self.service.ready and self.service._core._term):
                 await asyncio.sleep(0.01)
             self.cursor = self.service.cursor
             yield

@@ -114,7 +114,7 @@ def test_large_bodies_wait_their_turn_while_small_ones_pass(shared_node, monkeyp
 
 @pytest.mark.parametrize(("error", "status"), [(Overloaded, 429), (Unavailable, 503)])
 def test_reports_that_were_not_stored_are_to_be_sent_again(shared_node, monkeypatch, error, status):
-    async def refuse(_):
+    async def refuse(*_):
         raise error("busy")
 
     monkeypatch.setattr(shared_node.service, "submit", refuse)

@@ -23,7 +23,9 @@ COMMANDS = {
     "ties": ("ties", "Set or show the phone fixes that put the map on the Earth."),
     "export": ("export", "Save history as GeoJSON, GPX, CSV or JSON Lines."),
     "test-alert": ("test_alert", "Send a test alert to the rangers' tools."),
-    "token": ("token", "Issue, list and revoke tokens."),
+    "token": ("token", "Issue, limit, list and revoke tokens."),
+    "withdraw": ("withdraw", "Take back a token's or an array's reports, and what rested on them."),
+    "retire": ("retire", "Stop expecting arrays that have been taken out of the forest."),
 }
 
 

@@ -1,5 +1,7 @@
-"""`soundfix token`: issue, list and revoke tokens."""
+"""`soundfix token`: issue, limit, list and revoke tokens."""
 
+from collections.abc import Callable
+from typing import Any
 from urllib.parse import quote
 
 import click
@@ -8,32 +10,81 @@ import msgspec
 from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.times import format_time
+from soundfix.store.senders import MAX_UNPLACED
 from soundfix.store.settings import SECRET_PREFIX, hash_token, token_id_of
 
 
 @click.group()
 def token() -> None:
-    """Issue, list and revoke tokens. This needs an admin token."""
+    """Issue, limit, list and revoke tokens. This needs an admin token."""
+
+
+def _limit_options(command: Callable[..., None]) -> Callable[..., None]:
+    command = click.option(
+        "--max-unplaced",
+        type=click.IntRange(0),
+        help=f"How many of its arrays may have no place yet. For a new token, {MAX_UNPLACED:,}.",
+    )(command)
+    return click.option(
+        "--array",
+        "arrays",
+        multiple=True,
+        help="An array that it may report for, and no others; repeat for more.",
+    )(command)
+
+
+def _limits(arrays: tuple[str, ...], max_unplaced: int | None) -> dict[str, Any]:
+    given = {"arrays": arrays or None, "max_unplaced": max_unplaced}
+    return {name: value for name, value in given.items() if value is not None}
+
+
+def id_of(name: str) -> str:
+    """Return a token's id, given that or the token itself. A secret must not reach a proxy's log."""
+    return token_id_of(hash_token(name)) if name.startswith(SECRET_PREFIX) else name
 
 
 @token.command()
 @click.argument("role", type=click.Choice(["device", "viewer", "admin"]))
 @click.option("--label", default="", help="Whose it is. It signs that person's marks on incidents.")
+@_limit_options
 @with_client("admin")
-async def issue(client: Client, role: str, label: str) -> None:
+async def issue(client: Client, role: str, label: str, **limits: Any) -> None:
     """Print a new token. It cannot be shown again."""
-    issued = await client.call("POST", "/v1/tokens", body=msgspec.json.encode({"role": role, "label": label}))
+    body = msgspec.json.encode({"role": role, "label": label, **_limits(**limits)})
+    issued = await client.call("POST", "/v1/tokens", body=body)
     click.echo(f"Issued the {role} token with the id {issued['id']}:", err=True)
     click.echo(issued["token"])
+
+
+@token.command()
+@click.argument("name", metavar="ID")
+@_limit_options
+@click.option("--any-array", is_flag=True, help="Let it report for any array again.")
+@with_client("admin")
+async def limit(client: Client, name: str, any_array: bool, **limits: Any) -> None:
+    """Change what a device token may report. The arrays that you give replace those that it had."""
+    if any_array and limits["arrays"]:
+        raise click.UsageError("give --array or --any-array, not both")
+    if not (wish := _limits(**limits) | ({"arrays": None} if any_array else {})):
+        raise click.UsageError("give --array, --any-array or --max-unplaced")
+    path = f"/v1/tokens/{quote(id_of(name), safe='')}"
+    _print([await client.call("PATCH", path, body=msgspec.json.encode(wish))])
 
 
 @token.command("list")
 @with_client("admin")
 async def list_tokens(client: Client) -> None:
     """List the tokens in force, without their secrets."""
-    tokens = (await client.call("GET", "/v1/tokens"))["tokens"]
-    rows = [[each["id"], each["role"], format_time(each["issued"]), each["label"]] for each in tokens]
-    print_table(["ID", "ROLE", "ISSUED", "LABEL"], rows)
+    _print((await client.call("GET", "/v1/tokens"))["tokens"])
+
+
+def _print(tokens: list[dict[str, Any]]) -> None:
+    rows = []
+    for each in tokens:
+        limits = [len(each["arrays"] or ()) or "any", f"{each['unplaced']}/{each['max_unplaced']}"]
+        shown = ["-", "-"] if each["role"] == "viewer" else limits
+        rows.append([each["id"], each["role"], format_time(each["issued"]), *shown, each["label"]])
+    print_table(["ID", "ROLE", "ISSUED", "ARRAYS", "UNPLACED", "LABEL"], rows)
 
 
 @token.command()
@@ -41,7 +92,5 @@ async def list_tokens(client: Client) -> None:
 @with_client("admin")
 async def revoke(client: Client, name: str) -> None:
     """Revoke a token, and end its streams. ID is from `token list`, or is the token itself."""
-    # A secret must not go into an address, which proxies log.
-    token_id = token_id_of(hash_token(name)) if name.startswith(SECRET_PREFIX) else name
-    await client.call("DELETE", f"/v1/tokens/{quote(token_id, safe='')}")
+    await client.call("DELETE", f"/v1/tokens/{quote(id_of(name), safe='')}")
     click.echo("Revoked.")

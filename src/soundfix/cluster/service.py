@@ -20,6 +20,7 @@ from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
+from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.intake import Intake
 from soundfix.cluster.serving.metrics import Metrics
@@ -29,7 +30,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
-from soundfix.cluster.serving.settings_desk import SettingsDesk
+from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
@@ -44,10 +45,12 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.queries import Line, Page, Query
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
+from soundfix.store.senders import Sender
 from soundfix.store.settings import Role
 
 _LOOK_EVERY_S = 0.025
 _EXPORT_REPORTS = 2048
+_ANYBODY = Sender()
 
 _logger = logging.getLogger(__name__)
 
@@ -68,7 +71,7 @@ class ServiceOptions:
     start_worker: StartWorker = start_process
 
 
-class Service(SettingsDesk):
+class Service(SendersDesk):
     """Opens the archive at once, creating it if there is none; `run` does the rest, and closes it."""
 
     def __init__(
@@ -91,11 +94,18 @@ class Service(SettingsDesk):
         bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
         self._presence = presence = Presence(name, options.num_replicas, replica, options.wall_clock)
-        self._core = CoreRole(replica, presence, metrics, options.start_worker, options.post)
+        self.census = census = Census(replica, archive, presence.now_s)
+        self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
-        self._intake = Intake(replica, metrics, presence.now_s, self._core.lag)
+        self._intake = Intake(replica, presence, census, metrics, self._core.lag)
         calibrator = CalibratorRole(
-            replica, presence, metrics, options.start_worker, options.calibrator, options.calibrator_processes
+            replica,
+            presence,
+            census,
+            metrics,
+            options.start_worker,
+            options.calibrator,
+            options.calibrator_processes,
         )
         self._seats = [
             SeatKeeper(LEADER, replica, presence, metrics, self._lead),
@@ -108,6 +118,7 @@ class Service(SettingsDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
+        parts.append(self.census.run)
         try:
             async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
                 await self._watch_readiness()
@@ -156,14 +167,14 @@ class Service(SettingsDesk):
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
-    async def submit(self, reports: Sequence[Report]) -> dict[int, str]:
+    async def submit(self, reports: Sequence[Report], sender: Sender = _ANYBODY) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused.
 
         Raises `Overloaded`, and `InputError` past `intake.MAX_REQUEST_REPORTS`.
         """
         if not self.ready:
             raise Unavailable(self._archiver.failure or "this node is not ready")
-        return await self._intake.submit(reports)
+        return await self._intake.submit(reports, sender)
 
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node may have answered with."""
@@ -218,7 +229,8 @@ class Service(SettingsDesk):
         if until_s is not None:
             stop_id = await search(Archive.first_id_since, until_s, stop_id)
         for start in range(first_id, stop_id, _EXPORT_REPORTS):
-            yield await search(export_reports, start, min(start + _EXPORT_REPORTS, stop_id), self.roster)
+            stop = min(start + _EXPORT_REPORTS, stop_id)
+            yield await search(export_reports, start, stop, self.roster, self.census.withdrawals)
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
         """Return an epoch, by default the one in force; None if there is no such epoch."""

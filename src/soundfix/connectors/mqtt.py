@@ -21,6 +21,7 @@ from soundfix.cluster.tasks import running
 from soundfix.connectors.access import client_tls, read_secret
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.model.errors import InputError
+from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
 
 _TOPICS: dict[RadioServer, str] = {
     "chirpstack": "application/+/device/+/event/up",
@@ -47,6 +48,8 @@ class Subscription:
         self._settings = settings
         self._identifier = f"soundfix-{settings.name}-{node}"
         self._uplinks = uplinks
+        arrays = None if settings.arrays is None else permitted(settings.arrays)
+        self._sender = Sender(BROKER_PREFIX + settings.name, arrays, settings.max_unplaced)
         self._connected = connected
         path = settings.password_file
         self._password = read_secret(path, "mqtt.password_file") if path else None
@@ -102,7 +105,7 @@ class Subscription:
         while message.qos and self._uplinks.full:
             await asyncio.sleep(_FULL_RETRY_S)
         try:
-            return self._uplinks.take(self._settings.server, message.payload)
+            return self._uplinks.take(self._settings.server, message.payload, self._sender)
         except (InputError, Overloaded) as error:
             self._complain(type(error).__name__, f"dropped a message on {str(message.topic)!r}: {error}")
             return None

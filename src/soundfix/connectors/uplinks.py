@@ -6,7 +6,7 @@ a report is durable from the moment that `Uplinks.take`'s future is done, and no
 
 import asyncio
 import logging
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, NoReturn
 
@@ -20,6 +20,7 @@ from soundfix.cluster.service import Service
 from soundfix.formats.frames import PORT, decode_frame
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
+from soundfix.store.senders import Sender
 
 MAX_UPLINK_BYTES = 256 << 10
 # About 100 MB, and many hours of what LoRaWAN can carry.
@@ -39,6 +40,12 @@ class _Uplink(NamedTuple):
     frame: bytes
     encrypted: bool
     """A server that does not decrypt a payload names its key instead. Its bytes would pass for a frame."""
+
+
+class _Held(NamedTuple):
+    sender: Sender
+    reports: list[Report]
+    stored: asyncio.Future[int]
 
 
 class _ChirpStackDevice(msgspec.Struct, rename="camel"):
@@ -108,8 +115,9 @@ class Uplinks:
 
     def __init__(self, service: Service) -> None:
         self._service = service
-        self._held: deque[tuple[list[Report], asyncio.Future[int]]] = deque()
+        self._held: deque[_Held] = deque()
         self._num_held = 0
+        self._causes_told: set[str] = set()
         self._filled = asyncio.Event()
         registry = service.registry
         self._outcomes = Counter(
@@ -123,13 +131,17 @@ class Uplinks:
         """Whether `take` would refuse any more reports."""
         return self._num_held >= MAX_HELD_REPORTS
 
-    def take(self, server: RadioServer, body: bytes) -> asyncio.Future[int]:
+    def take(self, server: RadioServer, body: bytes, sender: Sender) -> asyncio.Future[int]:
         """Hold a message. The future, which must not be cancelled, gives how many reports became durable.
 
         Raises `InputError`, and `Overloaded` when no more can be held.
         """
         try:
             reports = read_uplink(server, body)
+            if reports and sender.arrays is not None and reports[0].array not in sender.arrays:
+                raise InputError(
+                    f"{reports[0].array!r} is not among the `arrays` that this sender may report for"
+                )
         except InputError:
             self._outcomes.labels("bad").inc()
             raise
@@ -141,7 +153,7 @@ class Uplinks:
             self._outcomes.labels("dropped").inc()
             raise Overloaded("this node can hold no more uplinks until the log takes some")
         else:
-            self._held.append((reports, stored))
+            self._held.append(_Held(sender, reports, stored))
             self._num_held += len(reports)
             self._filled.set()
         return stored
@@ -161,8 +173,18 @@ class Uplinks:
     async def _store_some(self) -> None:
         # Newest first: after an outage, what is happening now must not wait for the backlog.
         batch = [self._held.pop() for _ in range(min(len(self._held), _BATCH_UPLINKS))][::-1]
+        by_sender = defaultdict(list)
+        for held in batch:
+            by_sender[held.sender].append(held)
+        outcomes = await asyncio.gather(*map(self._store, by_sender.values()), return_exceptions=True)
+        for outcome in filter(None, outcomes):
+            raise outcome
+
+    async def _store(self, batch: list[_Held]) -> None:
+        """Store uplinks of one sender, or hold them again."""
         try:
-            refused = await self._service.submit([report for reports, _ in batch for report in reports])
+            reports = [report for held in batch for report in held.reports]
+            refused = await self._service.submit(reports, batch[0].sender)
         except Exception as error:
             self._held.extendleft(reversed(batch))
             if not isinstance(error, Unavailable | Overloaded):
@@ -170,9 +192,13 @@ class Uplinks:
             await asyncio.sleep(_RETRY_S)
             return
         first = 0
-        for reports, stored in batch:
+        for _, reports, stored in batch:
             # A frame is one array's, and an array is refused whole.
             self._outcomes.labels("dropped" if first in refused else "stored").inc()
             stored.set_result(0 if first in refused else len(reports))
             first += len(reports)
         self._num_held -= first
+        for cause in set(refused.values()) - self._causes_told:
+            # A radio server tells nobody of a refusal.
+            self._causes_told.add(cause)
+            _logger.warning("dropped uplinks from %s: %s", batch[0].sender.name, cause)

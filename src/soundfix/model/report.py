@@ -19,7 +19,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT, kind_of
 
 MAX_LINE_BYTES = 4096  # ten times a report with every hint
-MAX_ARRAYS = 200_000  # ten times the largest site that was measured; it bounds the tables kept by array
+MAX_ARRAYS = 200_000  # at one time; ten times the largest site that was measured
 MAX_KINDS = 256  # the log holds a kind in one byte
 # Until the year 2242 a float64 holds a microsecond. A time in milliseconds lies far beyond it.
 MAX_TIME_S = 2.0**33
@@ -99,6 +99,7 @@ REPORT = np.dtype(
         ("level_db", "f4"),  # this and the next two are NaN when absent
         ("temperature_c", "f4"),
         ("duration_s", "f4"),
+        ("sender", "i4"),  # index into Roster.senders; 0 where that is not known
     ],
     align=True,
 )
@@ -128,10 +129,12 @@ class Names:
 
 @dataclass(frozen=True, slots=True)
 class Roster:
-    """The names behind the `array` and `kind` columns. Both lists only grow."""
+    """The names behind the `array`, `kind` and `sender` columns. The lists only grow."""
 
     arrays: Names = field(default_factory=Names)
     kinds: Names = field(default_factory=lambda: Names([HEARTBEAT, "other", "gunshot", "chainsaw"]))
+    senders: Names = field(default_factory=lambda: Names([""]))
+    """The tokens and brokers that have brought reports. Only a node's ledger knows them."""
 
     def add_kind(self, kind: str) -> int:
         """Return the kind's number. Once there are MAX_KINDS, new labels count as `other`."""

@@ -22,6 +22,13 @@ def recast(table: Table, dtype: np.dtype[np.void]) -> Table:
     return result
 
 
+def widened(table: Table, size: int) -> Table:
+    """Return a copy with zeros after it, up to this size. They take no memory until they are written."""
+    result = np.zeros(size, table.dtype)
+    result[: len(table)] = table
+    return result
+
+
 def joined(*tables: Table) -> Table:
     """Concatenate tables of one dtype, keeping its padding, and as fast as bytes are copied."""
     raw = np.dtype((np.void, tables[0].dtype.itemsize))

@@ -77,5 +77,8 @@ class History(Protocol):
     def lines_between(self, after: int, last: int) -> list[Revision]:
         """Return the lines with after < cursor <= last, which are among the newest MOST_LINES_FOLLOWED."""
 
+    def lines_before(self, cursor: int) -> list[Revision]:
+        """Return a few of the last lines before a cursor, in order; none only if history has none."""
+
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""

@@ -6,7 +6,7 @@ which say what has been published and which reports are still owed a look.
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from itertools import islice
@@ -31,6 +31,7 @@ from soundfix.site.published import Published
 from soundfix.site.refit import refit
 from soundfix.site.regions import is_news
 from soundfix.site.speaker import Track
+from soundfix.site.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
 
 _CHECKPOINT_S = 10.0
 # A sound's reports are decided on within this long of the first, so older ones are done with.
@@ -68,6 +69,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     plan: Plan | None = None
     last_change: int = 0
     """The reports that the arrays' changes up to this number have spoiled are done with, or in `debts`."""
+    withdrawals: dict[str, int] = {}
+    """`Withdrawals.progress`."""
 
     @classmethod
     def decode(cls, stored: bytes | None) -> "Checkpoint":
@@ -103,7 +106,10 @@ class Leader:
         self._published = published
         self._pen = Pen(head, roster, labels, self._published)
         self._pen.degraded = {state.region for state in head.regions if state.state == "degraded"}
-        arbiter = Arbiter(self._published, self._pen, self._refit)
+        self.withdrawals = Withdrawals(
+            history, published, self._pen, self._refit, self._checkpoint.withdrawals
+        )
+        arbiter = self._new_arbiter()
         self.backfill = Backfill(history, arbiter, labels, executor, workers, self._checkpoint.debts)
         self._epoch = epoch
         self._epoch_in_force = head.epoch
@@ -124,6 +130,12 @@ class Leader:
     def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
         """Owe the backfill all that these arrays have reported since the last that is surely done with."""
         self.backfill.owe(arrays, self._progress[0][1], next_report_id)
+
+    def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
+        """Take the present withdrawals, which every locator knows of before it reads the next report."""
+        for each in self.withdrawals.take(withdrawals, next_report_id):
+            arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
+            self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
 
     def begin(self, epoch: Epoch, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
@@ -151,7 +163,7 @@ class Leader:
     def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
         """Inherit the recent tracks of a core that begins to speak."""
         inherited = {track.proposal.track: (track, solved) for track, solved in opening}
-        return Turn(Arbiter(self._published, self._pen, self._refit), inherited)
+        return Turn(self._new_arbiter(), inherited)
 
     def publish(self, turn: Turn, proposals: list[Proposal], solved: Epoch) -> None:
         """Write a turn's next proposals."""
@@ -188,8 +200,9 @@ class Leader:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S or plan != self._checkpoint.plan:
             done_id, unresolved = self._progress[0][1], dict(self._unresolved)
+            withdrawals = dict(self.withdrawals.progress)
             checkpoint = Checkpoint(
-                done_id, self.backfill.debts, unreachable, unresolved, plan, self._last_change
+                done_id, self.backfill.debts, unreachable, unresolved, plan, self._last_change, withdrawals
             )
             self._checkpoint_changed = checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s
@@ -201,6 +214,8 @@ class Leader:
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
             self.backfill.work(heard_s, epoch)
+            if self.withdrawals.work():
+                self._checkpoint_s = -math.inf
         if not (
             pen.written
             or self._regions_changed
@@ -214,6 +229,9 @@ class Leader:
         pen.written, self._epoch_in_force = [], pen.epoch
         self._regions_changed = self._checkpoint_changed = False
         return batch
+
+    def _new_arbiter(self) -> Arbiter:
+        return ScreenedArbiter(self._published, self._pen, self._refit, self.withdrawals)
 
     def _reconcile(self, turn: Turn, proposals: list[Proposal]) -> None:
         """Bring the feed up to some more of the tracks that a core followed before its turn.

@@ -16,6 +16,7 @@ from soundfix.site.history import MOST_LINES_FOLLOWED, Batch, Head, History, Rev
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
 _NEAR_S = 8.0
+_LINES_AT_ONCE = 256
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Revision).decode
@@ -103,6 +104,10 @@ class MemoryHistory:
     def lines_between(self, after: int, last: int) -> list[Revision]:
         newest_first = islice(reversed(self._lines), self._head.cursor - last, self._head.cursor - after)
         return [_decode(line) for line in newest_first][::-1]
+
+    def lines_before(self, cursor: int) -> list[Revision]:
+        last = min(cursor - 1, self._head.cursor)
+        return self.lines_between(max(last - _LINES_AT_ONCE, 0), last)
 
     def opener(self) -> Callable[[], History]:
         return lambda: self

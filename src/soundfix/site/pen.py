@@ -38,6 +38,11 @@ class Pen:
         self.outages = Outages(Epoch(0, Calibration()), [])
         self.written: list[Revision] = []
 
+    @property
+    def cursor(self) -> int:
+        """That of the last line written."""
+        return self._cursor
+
     def advance(self, now_s: float) -> None:
         """Stamp further lines with this time, unless it is earlier than the last."""
         self.now_s = max(self.now_s, now_s)

@@ -19,7 +19,7 @@ def refit(report_ids: list[int], history: History, epoch: Epoch) -> Proposal | N
 
     It is found on a site of their arrays alone, so that the cost does not grow with the whole site.
     """
-    reports = _read(report_ids, history)
+    reports = read_reports(report_ids, history)
     rows, _ = epoch.clock_index.read(reports)
     reports, clocks = reports[rows != NO_ROW], epoch.calibration.clocks[np.unique(rows[rows != NO_ROW])]
     arrays, reports["array"] = np.unique(reports["array"], return_inverse=True)
@@ -31,7 +31,8 @@ def refit(report_ids: list[int], history: History, epoch: Epoch) -> Proposal | N
     return max(associate(reports, narrow).proposals(), key=lambda found: len(found.report_ids), default=None)
 
 
-def _read(report_ids: list[int], history: History) -> Table:
+def read_reports(report_ids: list[int], history: History) -> Table:
+    """Return the reports with these ids, which rise."""
     ids = np.array(report_ids)
     runs = np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1)
     parts = [history.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs]

@@ -34,30 +34,32 @@ class Regions:
             for row in np.flatnonzero(self._sizes).tolist()
         }
 
-    def states(self, reachable: Mask, now_s: float) -> list[RegionState]:
-        """Return every region's state. A region is degraded while most of its arrays are unreachable."""
-        epoch = self._epoch
+    def states(self, reachable: Mask, now_s: float, present: Mask) -> list[RegionState]:
+        """Return every region's state. It is degraded while most of its `present` arrays are unreachable."""
+        epoch, reachable = self._epoch, reachable & present
+        sizes = np.bincount(self._rows[present[epoch.placed]], minlength=len(self._sizes))
         counts = np.bincount(self._rows, reachable[epoch.placed], len(self._sizes))
         reasons: list[str | None] = [
             RegionReason.UNREACHABLE.value if 2 * count < size else None
-            for count, size in zip(counts, self._sizes, strict=True)
+            for count, size in zip(counts, sizes, strict=True)
         ]
         states = [
             RegionState(
                 region=epoch.region_names[row],
                 state="degraded" if reasons[row] else "healthy",
                 reason=reasons[row],
-                reachable=round(float(counts[row] / self._sizes[row]), 2),
-                arrays=int(self._sizes[row]),
+                reachable=round(float(counts[row] / sizes[row]), 2),
+                arrays=int(sizes[row]),
                 published=now_s,
                 frame=epoch.region_frames[row].name,
                 bbox_m=bbox_m,
                 bbox=bbox,
             )
             for row, (bbox_m, bbox) in self._boxes.items()
+            if sizes[row]
         ]
-        num_unplaced = len(reachable) - len(epoch.placed)
-        if num_unplaced >= len(epoch.placed):
+        num_unplaced = int(present.sum() - sizes.sum())
+        if num_unplaced >= sizes.sum():
             share = round(float(reachable.sum() - counts.sum()) / num_unplaced, 2) if num_unplaced else 1.0
             states.append(
                 RegionState(

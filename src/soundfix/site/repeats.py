@@ -13,28 +13,27 @@ from numpy.typing import NDArray
 
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.jit import compiled
-from soundfix.model.report import MAX_ARRAYS
+from soundfix.model.tables import recast, widened
 
 NEW, REPEAT, UNSURE = 0, 1, 2
 
 # Over a minute of one array's reports at peak, which covers all but a radio's outages.
 _KEPT = 64
+_LEAST_ROOM = 1024  # arrays
 _KEY = np.dtype([("boot", "i8"), ("seq", "i8"), ("array_time_s", "f8")])
 MARK = np.dtype([("count", "i8"), ("time_s", "f8"), ("boot", "i8"), ("boot_time_s", "f8")])
 _IDENTITY = ["array", "boot", "seq", "array_time_s"]
 
 
 class Repeats:
-    """The recent reports of every array. Pages of its tables that no array uses are never touched."""
+    """The recent reports of every array. One that has reported once touches one row of the large table."""
 
     def __init__(self, marks: Table | None = None) -> None:
         """Start afresh, or from the `marks()` of an earlier one."""
-        self._kept = np.zeros((MAX_ARRAYS, _KEPT), _KEY)
-        self._num_noted = np.zeros(MAX_ARRAYS, np.int64)
-        self._forgotten = np.zeros(MAX_ARRAYS, MARK)
-        self._all = np.zeros(MAX_ARRAYS, MARK)
-        if marks is not None:
-            self._forgotten[: len(marks)] = self._all[: len(marks)] = marks
+        self._all = np.zeros(0, MARK) if marks is None else recast(marks, MARK)
+        self._forgotten = self._all.copy()
+        self._kept = np.zeros((_KEPT, len(self._all)), _KEY)
+        self._num_noted = np.zeros(len(self._all), np.int64)
 
     def peek(self, reports: Table) -> NDArray[np.uint8]:
         """Return NEW, REPEAT or UNSURE for each `REPORT` row. A negative `array` is one never seen."""
@@ -42,11 +41,24 @@ class Repeats:
 
     def note(self, reports: Table) -> NDArray[np.uint8]:
         """Like `peek`, but remember each row in turn, so that a later copy of it is not NEW."""
+        self._make_room(int(reports["array"].max(initial=-1)) + 1)
         return _sift(reports, self._kept, self._num_noted, self._forgotten, self._all, True)
 
     def marks(self, num_arrays: int) -> Table:
         """Return the high-water marks of everything noted."""
+        self._make_room(num_arrays)
         return self._all[:num_arrays].copy()
+
+    def _make_room(self, num_arrays: int) -> None:
+        if num_arrays > len(self._all):
+            size = max(2 * num_arrays, _LEAST_ROOM)
+            kept, self._kept = self._kept, np.zeros((_KEPT, size), _KEY)
+            for slot in range(_KEPT):
+                used = np.flatnonzero(self._num_noted > slot)
+                self._kept[slot, used] = kept[slot, used]
+            self._num_noted, self._forgotten, self._all = (
+                widened(table, size) for table in (self._num_noted, self._forgotten, self._all)
+            )
 
 
 def among(reports: Table, others: Table) -> Mask:
@@ -79,16 +91,16 @@ def _sift(
     for i in range(len(reports)):
         array, boot, seq = reports[i]["array"], reports[i]["boot"], reports[i]["seq"]
         time_s = reports[i]["array_time_s"]
-        if array < 0:
+        if not 0 <= array < len(num_noted):
             continue
         if not _beyond(everything, array, boot, time_s):
             verdicts[i] = NEW if _beyond(forgotten, array, boot, time_s) else UNSURE
             for k in range(min(num_noted[array], _KEPT)):
-                key = kept[array, k]
+                key = kept[k, array]
                 if key["array_time_s"] == time_s and key["seq"] == seq and key["boot"] == boot:
                     verdicts[i] = REPEAT
         if remember and verdicts[i] != REPEAT:
-            slot = kept[array, num_noted[array] % _KEPT]
+            slot = kept[num_noted[array] % _KEPT, array]
             if num_noted[array] >= _KEPT:
                 _raise_mark(forgotten, array, slot["boot"], slot["array_time_s"])
             slot["boot"], slot["seq"], slot["array_time_s"] = boot, seq, time_s

@@ -6,6 +6,7 @@ leader's makes batches. It has no sockets, disks or clocks: a node and a replay 
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -15,10 +16,11 @@ import numpy as np
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
+from soundfix.model.tables import widened
 from soundfix.site.chair import Chair
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
@@ -29,6 +31,7 @@ from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
 from soundfix.site.regions import Regions
 from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
+from soundfix.site.withdrawals import Withdrawn, without_withdrawn
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.
@@ -80,6 +83,8 @@ class Site:
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
         self._reachability = Reachability(_guidance(head.checkpoint).unreachable)
+        self._withdrawals: Sequence[Withdrawn] = ()
+        self._absent = np.zeros(0, np.bool_)
         self._checkpoint: bytes | None = None
         self._leader: Leader | None = None
         self._chair: Chair | None = None
@@ -98,7 +103,7 @@ class Site:
     @property
     def busy(self) -> bool:
         """Whether `decide` has more to do at once."""
-        return self._leader is not None and self._leader.backfill.busy
+        return self._leader is not None and (self._leader.backfill.busy or self._leader.withdrawals.busy)
 
     @property
     def settled(self) -> bool:
@@ -134,6 +139,12 @@ class Site:
             self._unread.append(reports)
             self.next_report_id = int(reports["id"][-1]) + 1
 
+    def exclude(self, withdrawals: Sequence[Withdrawn], absent: Mask) -> None:
+        """Say which reports do not count, and which arrays no region waits for. `absent` may be short."""
+        if self._leader and withdrawals != self._withdrawals:
+            self._leader.withdraw(withdrawals, self.next_report_id)
+        self._withdrawals, self._absent = withdrawals, absent
+
     def take(self, message: Call | Answer, now_s: float) -> None:
         """Take what another node's core has sent."""
         if self._chair and isinstance(message, Answer):
@@ -156,6 +167,7 @@ class Site:
             self._published,
             self._epoch,
         )
+        self._leader.withdraw(self._withdrawals, self.next_report_id)
         self._chair = Chair(self._parts.name, term, self._parts, self._leader, self._epochs)
         self._chores_s = -math.inf
 
@@ -197,17 +209,18 @@ class Site:
                 self._reachability.believe(guidance.unreachable)
 
     def _take_unread(self) -> Table:
-        """Return the unread reports, which all but the locators have then taken note of."""
+        """Return the unread reports that count, which all but the locators have then taken note of."""
         unread, self._unread = self._unread or [_NO_REPORTS], []
         reports = unread[0] if len(unread) == 1 else np.concatenate(unread, dtype=REPORT)
         if len(reports):
+            self._labels.extend(reports)
+            self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
+        if len(reports := without_withdrawn(reports, self._withdrawals)):
             self._hear(reports)
         return reports
 
     def _hear(self, reports: Table) -> None:
-        self._labels.extend(reports)
         self._reachability.hear(reports)
-        self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
 
     def _progress(self) -> Progress:
         parts = self._parts
@@ -252,12 +265,13 @@ class Site:
         while self._replaced and self._replaced[0][0] < self._heard_s - MEMORY_S:
             del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
-        states = self._regions.states(reachable, now_s)
+        present = ~widened(self._absent[: len(reachable)], len(reachable))
+        states = self._regions.states(reachable, now_s, present)
         cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
         if self._leader:
             self._parts.rebalance(self._heard_s)
         self._parts.set_reachable(
-            reachable, np.array([name in cut_off for name in self._epoch.region_names], bool)
+            reachable & present, np.array([name in cut_off for name in self._epoch.region_names], bool)
         )
         if self._leader and self._chair:
             spoken_s, unreachable = self._chair.do_chores(self._progress(), now_s), np.flatnonzero(~reachable)

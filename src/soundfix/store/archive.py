@@ -20,11 +20,11 @@ from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
-from soundfix.site.repeats import MARK, among
+from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.epochs import StoredEpoch, Tables, unpack_calibration, unpack_tables
 from soundfix.store.records import Entry, NewerFormat
-from soundfix.store.state import Setting, State
+from soundfix.store.state import STORED_MARK, Setting, State
 
 FORMAT = 1
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
@@ -134,9 +134,9 @@ class Archive:
         return [unseal(block, kind) for (block,) in self.select(f"SELECT block FROM {table} ORDER BY rowid")]
 
     def marks(self) -> tuple[int, Table | None]:
-        """Return a report id, and `Repeats.marks()` of the reports below it."""
+        """Return a report id, and each array's `STORED_MARK` from the reports below it."""
         for stop_id, block in self.select("SELECT stop_id, block FROM marks"):
-            return stop_id, recast(unpack_table(block), MARK)
+            return stop_id, recast(unpack_table(block), STORED_MARK)
         return 0, None
 
     def report_chunk(self, chunk: int) -> Table:
@@ -199,6 +199,14 @@ class Archive:
             if (chunk + 1) * CHUNK_LINES - 1 in entries:
                 self._lines[chunk] = entries
         return entries
+
+    def lines_before(self, cursor: int) -> list[Entry]:
+        """Return the last lines before a cursor, in order: at most a chunk, and none only at the start."""
+        for (first,) in self.select(
+            "SELECT first FROM lines WHERE first < ? ORDER BY first DESC LIMIT 1", cursor
+        ):
+            return [entry for each, entry in self.line_chunk(first // CHUNK_LINES).items() if each < cursor]
+        return []
 
     def entries(self, cursors: Iterable[int]) -> dict[int, Entry]:
         """Return the lines with these cursors, which must all have been stored."""

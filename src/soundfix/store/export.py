@@ -1,6 +1,7 @@
 """Stored reports as the JSON Lines that they came in, which a replay takes."""
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT
 from soundfix.model.report import Report, Roster
+from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import Archive
 
 # Measurements are stored to 16 bits, which is a little under five digits.
@@ -15,15 +17,27 @@ _DIGITS = 4
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 
-def export_reports(archive: Archive, first_id: int, stop_id: int, roster: Roster) -> bytes:
+class StoredReport(Report, frozen=True, omit_defaults=True, kw_only=True, gc=False):
+    """A report, with what the service knows of it."""
+
+    token: str | None = None
+    """The id of the token that brought it, or `mqtt/NAME`."""
+    withdrawn: bool = False
+
+
+def export_reports(
+    archive: Archive, first_id: int, stop_id: int, roster: Roster, withdrawals: Sequence[Withdrawn] = ()
+) -> bytes:
     """Return the reports with first_id <= id < stop_id."""
     rows = archive.reports_by_id(first_id, stop_id)
     columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
     columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
+    columns.append([roster.senders.names[sender] or None for sender in rows["sender"].tolist()])
+    columns.append(is_withdrawn(rows, withdrawals).tolist())
     arrays, kinds = roster.arrays.names, roster.kinds.names
     return _encode_lines(
-        Report(
+        StoredReport(
             array=arrays[array],
             boot=boot,
             seq=seq,
@@ -31,12 +45,14 @@ def export_reports(archive: Archive, first_id: int, stop_id: int, roster: Roster
             doa=doa if reliability else None,
             reliability=None if kinds[kind] == HEARTBEAT else reliability,
             kind=kinds[kind],
-            level_db=hints[0],
-            temperature_c=hints[1],
-            duration_s=hints[2],
+            level_db=more[0],
+            temperature_c=more[1],
+            duration_s=more[2],
             received=received_s,
+            token=more[3],
+            withdrawn=more[4],
         )
-        for array, kind, boot, seq, time_s, received_s, doa, reliability, *hints in zip(*columns, strict=True)
+        for array, kind, boot, seq, time_s, received_s, doa, reliability, *more in zip(*columns, strict=True)
     )
 
 

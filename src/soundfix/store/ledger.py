@@ -10,12 +10,14 @@ import copy
 import itertools
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS, Roster
+from soundfix.model.tables import recast, widened
 from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
 from soundfix.store.archive import Archive
 from soundfix.store.recent import RecentReports
@@ -36,7 +38,8 @@ from soundfix.store.records import (
     decode_step,
     unpack_reports,
 )
-from soundfix.store.state import NOBODY, Changes, Committed, Seat, Setting
+from soundfix.store.senders import SENDER_PREFIX, read_all
+from soundfix.store.state import LAST_HEARD, NOBODY, STORED_MARK, Changes, Committed, Seat, Setting
 
 # Start-up reads at most twice this many reports to recognise repeats again: about 0.1 s.
 _MARKS_EVERY = 250_000
@@ -70,7 +73,16 @@ class Ledger:
         self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
         self._marks_id, marks = archive.marks()
         self._repeats = Repeats(marks)
-        self._repeats.note(archive.reports_by_id(self._marks_id, self.state.next_report_id))
+        self._last_heard = np.zeros(0, LAST_HEARD) if marks is None else recast(marks, LAST_HEARD)
+        self._repeats.note(since_marks := archive.reports_by_id(self._marks_id, self.state.next_report_id))
+        self._note_heard(since_marks)
+        for name in read_all(self.settings, SENDER_PREFIX, str):
+            self.roster.senders.add(name)
+
+    @property
+    def last_heard(self) -> Table:
+        """A `LAST_HEARD` for each array of the roster."""
+        return self._last_heard[: len(self.roster.arrays)]
 
     def apply(self, position: int, record: Record) -> Outcome:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
@@ -105,7 +117,9 @@ class Ledger:
         if stop_id > first_id:
             changes.reports = self.reports.by_id(first_id, stop_id)
         if stop_id >= self._marks_id + _MARKS_EVERY:
-            self._marks_id, changes.marks = stop_id, self._repeats.marks(len(self.roster.arrays))
+            marks = recast(self._repeats.marks(len(self.roster.arrays)), STORED_MARK)
+            marks[["received_s", "sender"]] = self.last_heard
+            self._marks_id, changes.marks = stop_id, marks
         self._taken = stop_id, len(self.roster.arrays), len(self.roster.kinds)
         return changes
 
@@ -124,9 +138,12 @@ class Ledger:
         table = unpack_reports(record)
         numbers = self._numbers_of(record.arrays)
         if _UNKNOWN in numbers:
-            numbers = [self._enrol(name) for name in record.arrays]
+            numbers = [self._enrol(name, record.num_absent) for name in record.arrays]
         table["array"] = np.array(numbers, np.int32)[table["array"]]
         table["kind"] = np.array([self.roster.add_kind(kind) for kind in record.kinds])[table["kind"]]
+        if record.senders:
+            senders, counts = zip(*record.senders, strict=True)
+            table["sender"] = np.repeat([self._number_sender(name) for name in senders], counts)
         verdicts = self._repeats.note(table)
         new = (verdicts != REPEAT) & (table["array"] != _UNKNOWN)
         if (unsure := verdicts == UNSURE).any():
@@ -140,6 +157,7 @@ class Ledger:
         table["id"] = np.arange(state.next_report_id, state.next_report_id + len(table))
         state.next_report_id += len(table)
         self.reports.add(table.tobytes())
+        self._note_heard(table)
         outcome = Outcome(reports=table)
         if _UNKNOWN in numbers:
             outcome.refused_arrays = frozenset(record.arrays).difference(self.roster.arrays.index)
@@ -148,11 +166,25 @@ class Ledger:
     def _numbers_of(self, arrays: list[str]) -> list[int]:
         return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))
 
-    def _enrol(self, name: str) -> int:
+    def _note_heard(self, reports: Table) -> None:
+        if len(self._last_heard) < len(self.roster.arrays):
+            self._last_heard = widened(self._last_heard, 2 * len(self.roster.arrays))
+        for name in ("received_s", "sender"):
+            self._last_heard[name][reports["array"]] = reports[name]
+
+    def _number_sender(self, name: str) -> int:
+        senders = self.roster.senders
+        if name not in senders.index:
+            # The zeros make the keys' order that of the numbers.
+            key = f"{SENDER_PREFIX}{len(senders):010}"
+            self.settings[key] = self._changes.settings[key] = Setting(key, 1, msgspec.msgpack.encode(name))
+        return senders.add(name)
+
+    def _enrol(self, name: str, num_absent: int) -> int:
         arrays = self.roster.arrays
         number = arrays.index.get(name)
         if number is None:
-            return arrays.add(name) if len(arrays) < self._max_arrays else _UNKNOWN
+            return arrays.add(name) if len(arrays) - num_absent < self._max_arrays else _UNKNOWN
         return number
 
     def _beat(self, beat: Beat) -> bool:

@@ -8,7 +8,6 @@ import msgspec
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.store.records import REPORTS_FIELD, cut_at_reports, decode_location
-from soundfix.store.settings import Role
 
 MAX_PAGE = 1000
 
@@ -48,7 +47,7 @@ class Line(msgspec.Struct, frozen=True, gc=False):
             stored, location = before + reports + after, msgspec.structs.replace(location, heard_by=heard_by)
         return cls(cursor, stored, location, earlier, before + after)
 
-    def json_for(self, role: Role) -> bytes:
+    def json_for(self, role: str) -> bytes:
         """Return what a token of this role is shown."""
         return self.json if role == "admin" else self.viewer_json
 

@@ -5,6 +5,7 @@ stale copy: reports their own identity, a claim the seat as it was seen, a seat 
 their term and sequence, and a setting the version that it replaces.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from typing import Literal, get_args
@@ -54,9 +55,9 @@ class _Record(msgspec.Struct, array_like=True, kw_only=True, gc=False):
     """Counts the origin's records, so that it knows its own when they come back."""
 
 
-class Beat(_Record, tag=1):
-    """A node's heartbeat. The first in a log founds the site."""
-
+# A record's fields are stored by position, those of `_Record` last. A release passes over any that follow
+# the ones that it knows, so further fields are keyword-only, in a subclass, and have defaults.
+class _BeatFields(_Record):
     node: str
     wall_s: float
     """The machine's own clock."""
@@ -69,14 +70,28 @@ class Beat(_Record, tag=1):
     """The base that it proposes for a new site."""
 
 
-class Reports(_Record, tag=2):
-    """Reports that one node took in together. None repeats a report with an id below `checked_id`."""
+class Beat(_BeatFields, tag=1, kw_only=True):
+    """A node's heartbeat. The first in a log founds the site."""
 
+    knows_senders: bool = False
+    """Whether its ledger reads the further fields of `Reports`. None is used until every node's does."""
+
+
+class _ReportsFields(_Record):
     received_s: float
     checked_id: int
     arrays: list[str]
     kinds: list[str]
     rows: bytes
+
+
+class Reports(_ReportsFields, tag=2, kw_only=True):
+    """Reports that one node took in together. None repeats a report with an id below `checked_id`."""
+
+    senders: list[tuple[str, int]] = []
+    """Who brought the rows, in runs: a sender's name, and a number of rows."""
+    num_absent: int = 0
+    """How many of the roster's names do not count toward its limit."""
 
 
 class Claim(_Record, tag=3):
@@ -244,17 +259,19 @@ def draft_reports(reports: Sequence[Report]) -> tuple[Table, Roster]:
 def pack_reports(table: Table, names: Roster, received_s: float, checked_id: int) -> Reports:
     """Return the record for some rows of a draft."""
     rows = table[_ROW_FIELDS].astype(_ROW).tobytes()
+    runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
     return Reports(
         math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
         checked_id,
         names.arrays.names,
         names.kinds.names,
         rows,
+        senders=[(names.senders.names[sender], len(list(run))) for sender, run in runs],
     )
 
 
 def unpack_reports(record: Reports) -> Table:
-    """Return the record's `REPORT` rows, still indexing its own names, with no id or time of receipt."""
+    """Return the record's `REPORT` rows, still indexing its own names, with no id, sender or receipt."""
     rows = np.frombuffer(record.rows, _ROW)
     table = np.zeros(len(rows), REPORT)
     table[_ROW_FIELDS] = rows

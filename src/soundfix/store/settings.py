@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from soundfix.model.tie import Tie
+from soundfix.store.senders import MAX_UNPLACED, Sender
 
 Role = Literal["device", "viewer", "admin"]
 Verdict = Literal["seen", "confirmed", "false"]
@@ -31,6 +32,14 @@ class Token(msgspec.Struct, frozen=True):
     role: Role
     label: str
     issued: float
+    arrays: frozenset[str] | None = None
+    """The only arrays that it may report for. None for any."""
+    max_unplaced: int = MAX_UNPLACED
+
+    @property
+    def sender(self) -> Sender:
+        """It, as one who brings reports."""
+        return Sender(self.id, self.arrays, self.max_unplaced)
 
 
 class Mark(msgspec.Struct, frozen=True):

@@ -3,13 +3,20 @@
 from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
+from soundfix.model.tables import extended
 from soundfix.site.history import Head
+from soundfix.site.repeats import MARK
 from soundfix.store.records import CALIBRATOR, LEADER, Entry, SeatName
 
 NOBODY = 0
+
+LAST_HEARD = np.dtype([("received_s", "f8"), ("sender", "i4")], align=True)
+"""Of an array's newest report."""
+STORED_MARK = extended(MARK, ("received_s", "f8"), ("sender", "i4"))
 
 
 class Seat(msgspec.Struct):
@@ -105,7 +112,7 @@ class Changes:
     """New names, in the roster's order."""
     reports: Table | None = None
     marks: Table | None = None
-    """Now and then, `Repeats.marks()` as of the last report."""
+    """Now and then, a `STORED_MARK` for each array, as of the last report."""
     lines: list[Committed] = field(default_factory=list)
     calibrations: list[tuple[int, bool, bytes]] = field(default_factory=list)
     """Epoch, whether it is a key frame, and block."""

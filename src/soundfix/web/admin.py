@@ -1,4 +1,4 @@
-"""What only an admin may do: everything that shows or sets an array's place, raw reports, and tokens."""
+"""What only an admin may do: everything that shows or sets an array's place, and raw reports."""
 
 import asyncio
 from dataclasses import dataclass, field
@@ -12,7 +12,6 @@ from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 from soundfix.site.calibration_lines import calibration_lines
 from soundfix.store.epochs import StoredEpoch
-from soundfix.store.settings import Role, Token
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, read_body, read_json, reply
 from soundfix.web.downloads import download
@@ -26,29 +25,6 @@ class Ties(msgspec.Struct):
     ties: list[Tie]
     unheard: list[str]
     """Their arrays that have never reported. A name here may be misspelt."""
-
-
-class NewToken(msgspec.Struct, forbid_unknown_fields=True):
-    """A request for a token. The label says whose it is."""
-
-    role: Role
-    label: Annotated[str, msgspec.Meta(max_length=64)] = ""
-
-
-class IssuedToken(msgspec.Struct):
-    """A new token. `token` is the secret, which cannot be had again."""
-
-    id: str
-    role: Role
-    label: str
-    issued: float
-    token: str
-
-
-class Tokens(msgspec.Struct):
-    """The tokens in force, without their secrets."""
-
-    tokens: list[Token]
 
 
 class Overlay(msgspec.Struct, forbid_unknown_fields=True):
@@ -115,28 +91,6 @@ async def put_ties(request: web.Request) -> web.Response:
 
 def _ties(ties: list[Tie], roster: Roster) -> Ties:
     return Ties(ties, sorted({tie.array for tie in ties if tie.array not in roster.arrays.index}))
-
-
-@calls.add("GET /v1/tokens", "admin", gives=Tokens)
-async def get_tokens(request: web.Request) -> web.Response:
-    """List the tokens."""
-    return reply(Tokens(await request.app[SERVICE].tokens()))
-
-
-@calls.add("POST /v1/tokens", "admin", takes=NewToken, gives=IssuedToken)
-async def post_token(request: web.Request) -> web.Response:
-    """Issue a token."""
-    wish = await read_json(request, NewToken)
-    token, secret = await request.app[SERVICE].issue_token(wish.role, wish.label)
-    return reply(IssuedToken(token.id, token.role, token.label, token.issued, secret))
-
-
-@calls.add("DELETE /v1/tokens/{id}", "admin")
-async def delete_token(request: web.Request) -> web.Response:
-    """Revoke a token on every node, and end its streams."""
-    if not await request.app[SERVICE].revoke_token(request.match_info["id"]):
-        raise web.HTTPNotFound(text="no token in force has this id")
-    return web.Response(status=204)
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

@@ -11,7 +11,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from soundfix.cluster.files.settings import AlertSettings, MqttSettings
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Connectors
-from soundfix.web import admin, basemap, feed, health, history, ingest, radios
+from soundfix.web import admin, basemap, feed, health, history, ingest, radios, senders
 from soundfix.web.calls import SERVICE, refusals, reply
 from soundfix.web.openapi import openapi
 from soundfix.web.siblings import ORIGINS, add_siblings
@@ -22,6 +22,7 @@ CALLS = (
     *feed.calls,
     *history.calls,
     *admin.calls,
+    *senders.calls,
     *health.calls,
     *basemap.calls,
 )

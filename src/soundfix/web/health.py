@@ -1,9 +1,9 @@
 """How the node and the site are doing."""
 
 import contextlib
-from collections import Counter
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Gauge, generate_latest
 
@@ -105,6 +105,9 @@ async def get_status(request: web.Request) -> web.Response:
 
 
 def _count_states(calibration: Calibration, service: Service) -> dict[str, int]:
-    counts = Counter(calibration.arrays["state"].tolist())
-    counts[State.CALIBRATING] += len(service.roster.arrays) - counts.total()
+    """An array that is retired, or a name that came to nothing, is in no state."""
+    present = ~service.census.absent()
+    states = calibration.arrays["state"][: len(present)]
+    counts = np.bincount(states[present[: len(states)]], minlength=len(State)).tolist()
+    counts[State.CALIBRATING] += int(present.sum()) - sum(counts)
     return {state.name.lower(): counts[state] for state in State}

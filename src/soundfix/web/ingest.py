@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry, Counter
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.model.report import Rejection, Report, parse_reports
-from soundfix.web.calls import SERVICE, Calls, read_body, reply, too_large
+from soundfix.web.calls import SERVICE, TOKEN, Calls, read_body, reply, too_large
 
 MAX_BODY_BYTES = 8 << 20
 MAX_BODY_LINES = 10_000
@@ -68,7 +68,7 @@ async def post_reports(request: web.Request) -> web.Response:
         reports, numbers, rejected = await _parse(body.splitlines())
         if len(reports) > MAX_BODY_LINES:
             raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-        refused = await request.app[SERVICE].submit(reports) if reports else {}
+        refused = await request.app[SERVICE].submit(reports, request[TOKEN].sender) if reports else {}
     rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
     if rejected:
         rejected.sort(key=lambda rejection: rejection.line)

@@ -9,9 +9,11 @@ import msgspec
 
 from soundfix.model.report import Report
 from soundfix.site.calibration_lines import ArrayLine
+from soundfix.store.export import StoredReport
 from soundfix.web.calls import Call, Failure
 
-_LINE_TYPES = (Report, ArrayLine)  # carried as JSON Lines, which OpenAPI 3.1 cannot describe in place
+# These are carried as JSON Lines, which OpenAPI 3.1 cannot describe in place.
+_LINE_TYPES = (Report, StoredReport, ArrayLine)
 
 
 def openapi(calls: Sequence[Call]) -> dict[str, Any]:

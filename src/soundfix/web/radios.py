@@ -7,7 +7,7 @@ from aiohttp import web
 
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.connectors.uplinks import MAX_UPLINK_BYTES, Uplinks
-from soundfix.web.calls import Calls, read_body, reply
+from soundfix.web.calls import TOKEN, Calls, read_body, reply
 
 # ChirpStack posts to its list of nodes in turn, so a node that cannot store must not keep it long.
 _PATIENCE_S = 0.5
@@ -43,7 +43,8 @@ async def post_things_stack(request: web.Request) -> web.Response:
 
 
 async def _take(request: web.Request, server: RadioServer) -> web.Response:
-    stored = request.app[UPLINKS].take(server, await read_body(request, MAX_UPLINK_BYTES))
+    body = await read_body(request, MAX_UPLINK_BYTES)
+    stored = request.app[UPLINKS].take(server, body, request[TOKEN].sender)
     await asyncio.wait([stored], timeout=_PATIENCE_S)
     return (
         reply(UplinkReceipt(stored.result(), False)) if stored.done() else reply(UplinkReceipt(0, True), 202)

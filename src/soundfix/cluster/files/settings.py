@@ -16,6 +16,7 @@ from msgspec import Meta, field
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.model.errors import InputError
 from soundfix.site.incidents import ALERT_KINDS
+from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
 LOOPBACK = "127.0.0.1"
@@ -122,6 +123,8 @@ class MqttSettings(SocketSettings, frozen=True, kw_only=True):
     topic: Annotated[str, Meta(pattern=r"^(([^/+#]*|\+)/)*([^/+#]+|\+|#)\Z")] | None = None
     username: str | None = None
     password_file: Path | None = None
+    arrays: ArrayNames | None = None
+    max_unplaced: Quota = MAX_UNPLACED
 
 
 Kinds = Annotated[tuple[str, ...], Meta(min_length=1)]

@@ -8,6 +8,7 @@ from typing import NoReturn
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.worker import CALIBRATOR, Crashes, StartWorker, Worker, WorkerEnded
+from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
@@ -31,6 +32,7 @@ class CalibratorRole:
         self,
         replica: Replica,
         presence: Presence,
+        census: Census,
         metrics: Metrics,
         start: StartWorker,
         options: CalibratorOptions,
@@ -38,6 +40,7 @@ class CalibratorRole:
     ) -> None:
         self._replica = replica
         self._presence = presence
+        self._census = census
         self._metrics = metrics
         self._start = start
         self._options = options
@@ -53,10 +56,10 @@ class CalibratorRole:
                 async with self._start(CALIBRATOR) as worker:
                     await self._replica.archiver.flush()
                     reread = len(self._crashes) < _CRASHES_TO_SKIP
-                    worker.send(
-                        Prepare(str(self._replica.archiver.path), self._options, self._processes, reread)
-                    )
-                    while True:
+                    path, withdrawals = str(self._replica.archiver.path), self._census.withdrawals
+                    worker.send(Prepare(path, self._options, self._processes, reread, withdrawals))
+                    # A calibrator cannot unlearn reports, so after a withdrawal another starts without them.
+                    while withdrawals == self._census.withdrawals:
                         await self._run_round(worker, tenure)
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)

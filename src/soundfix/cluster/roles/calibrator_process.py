@@ -9,6 +9,7 @@ from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.calibration import Calibration
+from soundfix.site.withdrawals import without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.settings import read_ties
@@ -32,6 +33,7 @@ class CalibratorHost:
             self._next_id = self._archive.first_id_since(
                 state.received_s - Calibrator.MEMORY_S, self._next_id
             )
+        self._withdrawals = prepare.withdrawals
         self._ties: bytes | None = None
         self._base: Calibration | None = None
         self._num_packed = 0
@@ -54,9 +56,8 @@ class CalibratorHost:
         roster = self._archive.roster()
         extend_roster(self._roster, roster.arrays.names, roster.kinds.names)
         for first_id in range(self._next_id, stop_id, _SLICE_REPORTS):
-            self._calibrator.observe(
-                self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
-            )
+            reports = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
+            self._calibrator.observe(without_withdrawn(reports, self._withdrawals))
         self._next_id = stop_id
 
 

@@ -10,8 +10,21 @@ import time
 from collections import deque
 from typing import NoReturn
 
-from soundfix.cluster.roles.messages import Begin, Decided, Heard, Lead, Letter, Message, Pulse, Status
+import numpy as np
+
+from soundfix.cluster.roles.messages import (
+    Begin,
+    Decided,
+    Exclude,
+    Heard,
+    Lead,
+    Letter,
+    Message,
+    Pulse,
+    Status,
+)
 from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, WorkerEnded
+from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.presence import Presence
@@ -41,13 +54,21 @@ class CoreRole:
     """One core for each node, whether or not it leads."""
 
     def __init__(
-        self, replica: Replica, presence: Presence, metrics: Metrics, start: StartWorker, post: Post | None
+        self,
+        replica: Replica,
+        presence: Presence,
+        census: Census,
+        metrics: Metrics,
+        start: StartWorker,
+        post: Post | None,
     ) -> None:
         self.has_run = False
         """Whether a core has started on this node, with its code compiled."""
         self._replica = replica
         self._ledger = replica.ledger
         self._presence = presence
+        self._census = census
+        self._exclude = self._exclusions()
         self._metrics = metrics
         self._start = start
         self._post = post
@@ -60,6 +81,7 @@ class CoreRole:
         self._changed = asyncio.Event()
         metrics.gauge("core_parts", "Parts that the site is cut into", lambda: self._pulse.num_parts)
         metrics.gauge("core_parts_held", "Parts that this node locates", lambda: self._pulse.num_held)
+        census.on_change.append(self._send_exclusions)
         replica.observers.append(self._observe)
         replica.after_entry.append(self._offer_reports)
         replica.archiver.on_stored.append(self._send_status)
@@ -145,10 +167,9 @@ class CoreRole:
             _logger.error("the core still crashes, so late reports wait for a restart or another leader")
         elif masked_id:
             _logger.error("the core keeps crashing, so reports before number %d go to the backfill", stop_id)
-        path = str(self._replica.archiver.path)
-        worker.send(
-            Begin(self._presence.name, path, status, roster.arrays.names, roster.kinds.names, masked_id, held)
-        )
+        path, names = str(self._replica.archiver.path), (roster.arrays.names, roster.kinds.names)
+        self._exclude = self._exclusions()
+        worker.send(Begin(self._presence.name, path, status, *names, masked_id, held, self._exclude))
         self._worker, self._sent_id, self._read_id = worker, status.archived_id, status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
         self._send_reports()
@@ -191,6 +212,16 @@ class CoreRole:
             arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
             self._worker.send(Heard(rows, arrays[self._num_arrays :], kinds[self._num_kinds :]))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
+
+    def _exclusions(self) -> Exclude:
+        return Exclude(self._census.withdrawals, np.packbits(self._census.absent()).tobytes().rstrip(b"\0"))
+
+    def _send_exclusions(self) -> None:
+        if self._worker and (exclude := self._exclusions()) != self._exclude:
+            # The reports go first, so that a leader knows which of them other cores may have read unaware.
+            self._send_reports()
+            self._worker.send(exclude)
+            self._exclude = exclude
 
     def _status(self) -> Status:
         stored = self._replica.archiver.stored

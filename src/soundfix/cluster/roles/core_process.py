@@ -12,7 +12,18 @@ import msgspec
 import numpy as np
 
 from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
-from soundfix.cluster.roles.messages import Begin, Decided, Heard, Lead, Letter, Message, Pulse, Status, Warm
+from soundfix.cluster.roles.messages import (
+    Begin,
+    Decided,
+    Exclude,
+    Heard,
+    Lead,
+    Letter,
+    Message,
+    Pulse,
+    Status,
+    Warm,
+)
 from soundfix.cluster.roles.room import Room
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import REPORT, Roster
@@ -59,6 +70,7 @@ class CoreHost:
         self._term: int | None = None
         self._unheard = bytearray()
         self._heard_s = self._pulsed_s = -_QUIET_S
+        self._take(begin.exclude)
 
     @property
     def leading(self) -> bool:
@@ -111,6 +123,11 @@ class CoreHost:
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status, self._parts.peers = message, message.peers
+            case Exclude():
+                self._hear()
+                self._history.withdrawals = message.withdrawals
+                absent = np.unpackbits(np.frombuffer(message.absent, np.uint8)).astype(np.bool_)
+                self._site.exclude(message.withdrawals, absent)
             case Letter():
                 # A node of another release may write what this one cannot read. It then seems silent.
                 with contextlib.suppress(msgspec.DecodeError):

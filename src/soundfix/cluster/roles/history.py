@@ -2,7 +2,7 @@
 
 import logging
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -11,9 +11,10 @@ from typing import ParamSpec, TypeVar
 import msgspec
 
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.history import Head, History, Revision
+from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import as_revision, revisions_between
 from soundfix.store.recent import RecentReports
@@ -33,15 +34,17 @@ class ArchiveHistory:
         self.reports = RecentReports(archive, first_id)
         self._path, self._archive = path, archive
         self._masked_id = masked_id
+        self.withdrawals: Sequence[Withdrawn] = ()
+        """Their reports read as heartbeats, which nothing is located from."""
 
     def head(self) -> Head:
         return msgspec.structs.replace(self._archive.state().head(), next_report_id=self.reports.next_id)
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
-        return self.reports.by_id(first_id, stop_id)
+        return self._without_withdrawn(self.reports.by_id(first_id, stop_id))
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
-        return self.mask(self.reports.around(since_s, until_s))
+        return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s)))
 
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         return revisions_between(self._archive, since_s, until_s)
@@ -50,10 +53,13 @@ class ArchiveHistory:
         entries = self._archive.entries(cursors := range(after + 1, last + 1))
         return [as_revision(entries[cursor]) for cursor in cursors]
 
+    def lines_before(self, cursor: int) -> list[Revision]:
+        return [as_revision(entry) for entry in self._archive.lines_before(cursor)]
+
     def opener(self) -> Callable[[], History]:
         first_id = self.reports.first_id
         rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()
-        return partial(_reopen, self._path, first_id, rows)
+        return partial(_reopen, self._path, first_id, rows, self.withdrawals)
 
     def mask(self, reports: Table) -> Table:
         """Turn the reports that the live locator must not hear into heartbeats, in place.
@@ -61,11 +67,19 @@ class ArchiveHistory:
         The backfill hears them in its own process, where it can find the harmful ones and locate the rest.
         """
         if len(reports) and reports["id"][0] < self._masked_id:
-            masked = reports["id"] < self._masked_id
-            reports["kind"][masked] = HEARTBEAT_KIND
-            reports["reliability"][masked] = reports["doa"][masked] = 0
-            reports["array_time_s"][masked] = reports["received_s"][masked]
+            _silence(reports, reports["id"] < self._masked_id)
         return reports
+
+    def _without_withdrawn(self, reports: Table) -> Table:
+        if self.withdrawals:
+            _silence(reports, is_withdrawn(reports, self.withdrawals))
+        return reports
+
+
+def _silence(reports: Table, chosen: Mask) -> None:
+    reports["kind"][chosen] = HEARTBEAT_KIND
+    reports["reliability"][chosen] = reports["doa"][chosen] = 0
+    reports["array_time_s"][chosen] = reports["received_s"][chosen]
 
 
 class BackfillProcess(Executor):
@@ -103,7 +117,8 @@ def _politely(job: Callable[[], _Result]) -> _Result:
     return job()
 
 
-def _reopen(path: Path, first_id: int, rows: bytes) -> History:
+def _reopen(path: Path, first_id: int, rows: bytes, withdrawals: Sequence[Withdrawn]) -> History:
     history = ArchiveHistory(path, Archive(path), first_id, masked_id=0)
     history.reports.add(rows)
+    history.withdrawals = withdrawals
     return history

@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.site.withdrawals import Withdrawn
 
 _LENGTH_BYTES = 4
 
@@ -30,6 +31,14 @@ class Status(_Message):
     """The other nodes that are alive."""
 
 
+class Exclude(_Message):
+    """To the core: what does not count."""
+
+    withdrawals: list[Withdrawn]
+    absent: bytes
+    """`numpy.packbits` of whether each array is absent."""
+
+
 class Begin(_Message):
     """To the core: start from the archive. The reports from `status.archived_id` on will follow."""
 
@@ -42,6 +51,7 @@ class Begin(_Message):
     """Reports below this id are left to the backfill, because one of them may be what crashes the core."""
     holds_backfill: bool
     """Whether even the backfill must wait, because its sounds may be what crashes the core."""
+    exclude: Exclude
 
 
 class Heard(_Message):
@@ -94,6 +104,7 @@ class Prepare(_Message):
     processes: int | None
     reread: bool
     """Whether to read the recent reports again. One of them may be what crashed it."""
+    withdrawals: list[Withdrawn] = []
 
 
 class Calibrate(_Message):
@@ -111,7 +122,20 @@ class Calibrated(_Message):
     pause_s: float
 
 
-Message = Warm | Status | Begin | Heard | Lead | Pulse | Letter | Decided | Prepare | Calibrate | Calibrated
+Message = (
+    Warm
+    | Status
+    | Exclude
+    | Begin
+    | Heard
+    | Lead
+    | Pulse
+    | Letter
+    | Decided
+    | Prepare
+    | Calibrate
+    | Calibrated
+)
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Message).decode

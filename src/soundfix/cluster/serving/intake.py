@@ -10,20 +10,23 @@ archive here, off the event loop, so that applying its record needs only what is
 import asyncio
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 import numpy as np
 
 from soundfix.cluster.errors import Overloaded, Unavailable
+from soundfix.cluster.serving.census import SITE_IS_FULL, Census
 from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.errors import InputError
-from soundfix.model.report import MAX_ARRAYS, Report
+from soundfix.model.report import Report
 from soundfix.site.repeats import NEW, UNSURE
 from soundfix.store.archive import Archive
 from soundfix.store.records import draft_reports, pack_reports
+from soundfix.store.senders import Sender
 
 MAX_REQUEST_REPORTS = 10_000
 # Tabulating this many holds the event loop for about 2 ms, and their record is far below the log's limit.
@@ -56,10 +59,11 @@ _BACKLOG_PACE = Pace(gap_s=0.05, in_flight=1, max_waiting=30_000, max_core_lag=2
 class _Piece:
     """At most _RECORD_REPORTS of one request."""
 
+    sender: Sender
     reports: Sequence[Report]
     queued_s: float
-    done: asyncio.Future[frozenset[str]]
-    """Gives the arrays that were refused."""
+    done: asyncio.Future[dict[str, str]]
+    """Gives the cause for each array that was refused."""
     unsure: list[Report] = field(default_factory=list)
     """What the live lane left for the backlog's."""
 
@@ -94,10 +98,10 @@ class _Lane:
         self._pieces: deque[_Piece] = deque()
         self._filled = asyncio.Event()
 
-    def put(self, reports: Sequence[Report]) -> list[_Piece]:
+    def put(self, sender: Sender, reports: Sequence[Report]) -> list[_Piece]:
         loop = asyncio.get_running_loop()
         pieces = [
-            _Piece(reports[start : start + _RECORD_REPORTS], time.monotonic(), loop.create_future())
+            _Piece(sender, reports[start : start + _RECORD_REPORTS], time.monotonic(), loop.create_future())
             for start in range(0, len(reports), _RECORD_REPORTS)
         ]
         self._pieces += pieces
@@ -124,11 +128,17 @@ class Intake:
     """Takes requests' reports to the log."""
 
     def __init__(
-        self, replica: Replica, metrics: Metrics, clock: Callable[[], float], core_lag: Callable[[], int]
+        self,
+        replica: Replica,
+        presence: Presence,
+        census: Census,
+        metrics: Metrics,
+        core_lag: Callable[[], int],
     ) -> None:
         self._replica = replica
         self._metrics = metrics
-        self._clock = clock
+        self._clock, self._peers = presence.now_s, presence.peers
+        self._census = census
         self._core_lag = core_lag
         self._gate = FloodGate()
         self._live, self._backlog = _Lane("live", LIVE_PACE), _Lane("backlog", _BACKLOG_PACE)
@@ -144,15 +154,19 @@ class Intake:
             for lane in (self._live, self._backlog):
                 tasks.create_task(self._serve(lane, tasks))
 
-    async def submit(self, reports: Sequence[Report]) -> dict[int, str]:
+    async def submit(self, reports: Sequence[Report], sender: Sender) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused."""
         if len(reports) > MAX_REQUEST_REPORTS:
             raise InputError(f"a request may hold at most {MAX_REQUEST_REPORTS} reports")
         started_s = time.monotonic()
-        flooding = self._gate.flooding(reports, started_s)
+        # First, so that a token cannot use up the allowance of an array that is not its own.
+        others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
+        refused = dict.fromkeys(others, "this token may not report for that array")
+        own = _without(reports, refused)
+        flooding = self._gate.flooding(own, started_s)
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
-        calm = [report for report in reports if report.array not in flooding] if flooding else reports
-        refused = await self._store(calm) if calm else frozenset()
+        if calm := _without(own, flooding):
+            refused |= await self._store(sender, calm)
         if flooding:
             self._refuse(
                 "flood", f"array {min(flooding)!r} sends over {_ARRAY_REPORTS_PER_S:.0f} reports a second"
@@ -160,27 +174,29 @@ class Intake:
         self._metrics.ack.observe(time.monotonic() - started_s)
         if not refused:
             return {}
-        cause = f"the site already has {MAX_ARRAYS} arrays, which is its limit"
-        return {index: cause for index, report in enumerate(reports) if report.array in refused}
+        return {
+            index: refused[report.array] for index, report in enumerate(reports) if report.array in refused
+        }
 
-    async def _store(self, reports: Sequence[Report]) -> frozenset[str]:
-        refused: frozenset[str] = frozenset()
+    async def _store(self, sender: Sender, reports: Sequence[Report]) -> dict[str, str]:
+        refused: dict[str, str] = {}
         age_s = self._clock() - max([report.time for report in reports])
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
         if len(reports) <= (_RECORD_REPORTS if age_s < _LIVE_S else _RECORD_REPORTS // 10):
-            (piece,) = self._enqueue(self._live, reports)
+            (piece,) = self._enqueue(self._live, sender, reports)
             refused, reports = await piece.done, piece.unsure
         if reports:
-            pieces = self._enqueue(self._backlog, reports)
-            refused = refused.union(*await asyncio.gather(*(piece.done for piece in pieces)))
+            pieces = self._enqueue(self._backlog, sender, reports)
+            for causes in await asyncio.gather(*(piece.done for piece in pieces)):
+                refused |= causes
         return refused
 
-    def _enqueue(self, lane: _Lane, reports: Sequence[Report]) -> list[_Piece]:
+    def _enqueue(self, lane: _Lane, sender: Sender, reports: Sequence[Report]) -> list[_Piece]:
         if lane.num_waiting + len(reports) > lane.pace.max_waiting:
             self._refuse(lane.name, f"this node's {lane.name} queue is full")
         if self._core_lag() > lane.pace.max_core_lag:
             self._refuse("core", "locating has fallen behind")
-        return lane.put(reports)
+        return lane.put(sender, reports)
 
     def _refuse(self, cause: str, message: str) -> NoReturn:
         self._metrics.refusals.labels(cause).inc()
@@ -200,19 +216,28 @@ class Intake:
     async def _send(self, lane: _Lane, group: list[_Piece]) -> None:
         self._metrics.batching.observe(time.monotonic() - group[0].queued_s)
         try:
-            refused = await self._commit(group, look_up=lane is self._backlog)
-            for piece in group:
+            with self._census.admitting([(piece.sender, piece.reports) for piece in group]) as admission:
+                for piece, refused in zip(group, admission.refused, strict=True):
+                    piece.reports = _without(piece.reports, refused)
+                no_room = await self._commit(group, admission.num_absent, look_up=lane is self._backlog)
+            for piece, refused in zip(group, admission.refused, strict=True):
                 if not piece.done.done():
-                    piece.done.set_result(refused)
+                    piece.done.set_result(refused | dict.fromkeys(no_room, SITE_IS_FULL))
         except Unavailable as error:
             self._metrics.refusals.labels("unavailable").inc()
             _fail(group, str(error))
         finally:
             _fail(group, "this node is stopping")
 
-    async def _commit(self, group: list[_Piece], look_up: bool) -> frozenset[str]:
+    async def _commit(self, group: list[_Piece], num_absent: int, look_up: bool) -> frozenset[str]:
+        """Return the new arrays for which the ledger had no room."""
         replica = self._replica
         draft, names = draft_reports([report for piece in group for report in piece.reports])
+        if self._peers.all_know_senders(time.monotonic()):
+            senders = [names.senders.add(piece.sender.name) for piece in group]
+            draft["sender"] = np.repeat(senders, [len(piece.reports) for piece in group])
+        else:
+            num_absent = 0
         numbered, verdicts = replica.ledger.recognise(draft, names)
         checked_id = replica.ledger.state.next_report_id
         new, unsure = verdicts == NEW, np.flatnonzero(verdicts == UNSURE)
@@ -227,12 +252,18 @@ class Intake:
             num_settled -= len(unsure)
         num_stored, refused = 0, frozenset[str]()
         if new.any():
-            outcome = await replica.commit(pack_reports(draft[new], names, self._clock(), checked_id))
+            record = pack_reports(draft[new], names, self._clock(), checked_id)
+            record.num_absent = num_absent
+            outcome = await replica.commit(record)
             assert outcome.reports is not None
             num_stored, refused = len(outcome.reports), outcome.refused_arrays
         self._metrics.reports.labels("stored").inc(num_stored)
         self._metrics.reports.labels("repeated_or_refused").inc(num_settled - num_stored)
         return refused
+
+
+def _without(reports: Sequence[Report], arrays: Collection[str]) -> Sequence[Report]:
+    return [report for report in reports if report.array not in arrays] if arrays else reports
 
 
 def _fail(group: list[_Piece], message: str) -> None:

@@ -67,6 +67,11 @@ class Peers:
         """Return whether another node could take the seat."""
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
+    def all_know_senders(self, now_s: float) -> bool:
+        """Return whether every node heard in the last day would apply all of a `Reports` record."""
+        peers = self._peers.values()
+        return all(peer.beat.knows_senders or now_s - peer.heard_s >= _FORGET_S for peer in peers)
+
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""
         target_s = self._median_offset_s(now_s, wall_s - now_s)

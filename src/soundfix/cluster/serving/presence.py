@@ -104,7 +104,9 @@ class Presence:
         able = [seat for seat, is_able in self.able.items() if is_able()]
         holds = {seat: term for seat, term in self.holds.items() if seat in able}
         clock_s = self.now_s() if self.ready else None
-        return Beat(self.name, self._wall_clock(), clock_s, able, holds, self._cursor_base)
+        return Beat(
+            self.name, self._wall_clock(), clock_s, able, holds, self._cursor_base, knows_senders=True
+        )
 
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):

@@ -1,6 +1,7 @@
 """Reading and writing the ledger's settings: tokens, marks, ties and named values."""
 
 import asyncio
+import functools
 import time
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
@@ -32,6 +33,7 @@ MAX_VALUE_BYTES = 64 * 1024
 _MAX_TIES_BYTES = 900_000  # they must fit one record
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
+_TOKENS_KEPT = 4096
 # A barrier is a write on every replica. Callers with unknown tokens wait to share one this often.
 _STRANGERS_EVERY_S = 0.1
 
@@ -64,13 +66,14 @@ class SettingsDesk:
             await self._replica.barrier()
             if key not in self._replica.ledger.settings and not self._presence.ready:
                 raise Unavailable("this node is not ready")
-        return self._read(key, Token)
+        return _decode_token(self._replica.ledger.setting(key).value)
 
-    async def issue_token(self, role: Role, label: str) -> tuple[Token, str]:
-        """Return a new token and its secret, which cannot be had again."""
+    async def issue_token(self, role: Role, label: str, **limits: object) -> tuple[Token, str]:
+        """Return a new token and its secret, which cannot be had again. The limits are fields of `Token`."""
         _check_text("label", label)
         secret = new_secret()
         token = new_token(hash_token(secret), role, label, self._presence.now_s())
+        token = msgspec.structs.replace(token, **limits)
         await self._put(TOKEN_PREFIX + hash_token(secret), _encode(token))
         return token, secret
 
@@ -142,6 +145,12 @@ class SettingsDesk:
     def _read_all(self, prefix: str, kind: type[_Value]) -> dict[str, _Value]:
         keys = [key for key in self._replica.ledger.settings if key.startswith(prefix)]
         return {key.removeprefix(prefix): value for key in keys if (value := self._read(key, kind))}
+
+
+@functools.lru_cache(_TOKENS_KEPT)
+def _decode_token(value: bytes | None) -> Token | None:
+    """A gateway's token may name thousands of arrays, and comes with every request."""
+    return None if value is None else msgspec.msgpack.decode(value, type=Token)
 
 
 def _check_text(name: str, text: str) -> None:

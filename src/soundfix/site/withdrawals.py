@@ -1,0 +1,162 @@
+"""Takes withdrawn reports out of the feed: each event that rests on one is located without it, or retracted.
+
+The feed is read backwards from its end, so what rangers are acting on now is put right first. The checkpoint
+says how far each reading has got. Reading a stretch again changes nothing, so a takeover is safe.
+"""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from soundfix.locate.proposal import Proposal
+from soundfix.model.arrays import Mask, Table
+from soundfix.site.arbiter import Arbiter, Refit
+from soundfix.site.epoch import Epoch
+from soundfix.site.history import History, Revision
+from soundfix.site.pen import Pen
+from soundfix.site.published import Published
+from soundfix.site.refit import read_reports
+
+DONE = 0
+"""In place of a cursor, once a withdrawal has been carried out."""
+# A line is stamped by the leader's clock and a report by its node's, and the two agree far better than this.
+_CLOCK_SLACK_S = 5.0
+
+
+class Withdrawn(msgspec.Struct, frozen=True):
+    """The reports of one sender or one array that were received from `since_s` and before `until_s`."""
+
+    name: str
+    """It changes when the withdrawal is cancelled."""
+    column: str
+    """`sender` or `array`."""
+    number: int
+    since_s: float
+    until_s: float
+    first_id: int
+    """No earlier report is among them."""
+    cancelled: bool = False
+
+
+def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
+    """Return which `REPORT` rows do not count."""
+    found, received_s = np.zeros(len(reports), np.bool_), reports["received_s"]
+    for each in withdrawals:
+        if not each.cancelled and (own := reports[each.column] == each.number).any():
+            found |= own & (each.since_s <= received_s) & (received_s < each.until_s)
+    return found
+
+
+def without_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Table:
+    """Return the `REPORT` rows that count."""
+    return reports.compress(~is_withdrawn(reports, withdrawals)) if withdrawals else reports
+
+
+class Withdrawals:
+    """One leader's work on the withdrawals."""
+
+    def __init__(
+        self, history: History, published: Published, pen: Pen, refit: Refit, progress: dict[str, int]
+    ) -> None:
+        self._history, self._published, self._pen, self._refit = history, published, pen, refit
+        self.progress = dict(progress)
+        """By name: the cursor from which the feed has been put right, or DONE."""
+        self._all: Sequence[Withdrawn] = ()
+        self._clean_from_id = 0
+        """Every locator knew of every withdrawal before it read this report."""
+        self._readings: dict[str, Iterator[None]] = {}
+
+    @property
+    def busy(self) -> bool:
+        """Whether `work` has more to do."""
+        return bool(self._readings)
+
+    def take(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> list[Withdrawn]:
+        """Take the present withdrawals. Return those newly cancelled, whose reports are owed a look."""
+        self._all = [each for each in withdrawals if not each.cancelled]
+        self._clean_from_id = next_report_id if self._all else 0
+        undone = [each for each in withdrawals if self.progress.get(each.name) != DONE]
+        self._readings = {
+            each.name: self._readings.get(each.name) or self._read_back(each, self._pen.cursor)
+            for each in undone
+            if not each.cancelled
+        }
+        cancelled = [each for each in undone if each.cancelled]
+        self.progress.update((each.name, DONE) for each in cancelled)
+        return cancelled
+
+    def work(self) -> bool:
+        """Take one small step of each reading. Return whether any has finished."""
+        finished = [name for name, reading in self._readings.items() if next(reading, DONE) == DONE]
+        for name in finished:
+            self.progress[name] = DONE
+            del self._readings[name]
+        return bool(finished)
+
+    def screen(self, proposal: Proposal, solved: Epoch) -> tuple[Proposal, Epoch]:
+        """Return a proposal without any withdrawn reports, and with none at all if the rest make no sound."""
+        report_ids = proposal.report_ids
+        if not report_ids or report_ids[0] >= self._clean_from_id:
+            return proposal, solved
+        if len(kept := self._kept(report_ids)) == len(report_ids):
+            return proposal, solved
+        if again := self._refit(kept):
+            return msgspec.structs.replace(again[0], track=proposal.track), again[1]
+        return msgspec.structs.replace(proposal, report_ids=[], fix=None), solved
+
+    def _kept(self, report_ids: list[int]) -> list[int]:
+        reports = read_reports(report_ids, self._history)
+        kept: list[int] = reports["id"][~is_withdrawn(reports, self._all)].tolist()
+        return kept
+
+    def _read_back(self, withdrawn: Withdrawn, end_cursor: int) -> Iterator[None]:
+        """Lines after `end_cursor` have been screened. The earlier ones may not be in history yet."""
+        while self._history.head().cursor < end_cursor:
+            yield
+        cursor = self.progress.get(withdrawn.name, end_cursor + 1)
+        while lines := self._history.lines_before(cursor):
+            for line in self._resting_on(withdrawn, lines):
+                yield from self._put_right(line)
+            cursor = self.progress[withdrawn.name] = int(lines[0].location.cursor)
+            if lines[0].location.published < withdrawn.since_s - _CLOCK_SLACK_S:
+                return
+            yield
+
+    def _resting_on(self, withdrawn: Withdrawn, lines: list[Revision]) -> list[Revision]:
+        """Return the lines that hold a withdrawn report, newest first."""
+        ids = sorted({each for line in lines for each in line.report_ids if each >= withdrawn.first_id})
+        if not ids:
+            return []
+        reports = read_reports(ids, self._history)
+        bad_ids = set(reports["id"][is_withdrawn(reports, [withdrawn])].tolist())
+        return [line for line in reversed(lines) if not bad_ids.isdisjoint(line.report_ids)]
+
+    def _put_right(self, line: Revision) -> Iterator[None]:
+        """The event may have been revised since this line, so it is judged as it stands."""
+        assert line.location.time is not None
+        yield from self._published.prepare(line.location.time)
+        self._published.recall(line.location.time)
+        event = self._published.events.get(line.location.event)
+        if event and event.report_ids and len(kept := self._kept(event.report_ids)) < len(event.report_ids):
+            if again := self._refit(kept):
+                self._pen.write(*again, event)
+            else:
+                self._pen.retract(event)
+            yield
+
+
+class ScreenedArbiter(Arbiter):
+    """Locators and sweeps that were at work when reports were withdrawn may still propose them."""
+
+    def __init__(self, published: Published, pen: Pen, refit: Refit, withdrawals: Withdrawals) -> None:
+        super().__init__(published, pen, refit)
+        self._screen = withdrawals.screen
+
+    def follow(self, proposal: Proposal, solved: Epoch) -> None:
+        super().follow(*self._screen(proposal, solved))
+
+    def offer(self, proposal: Proposal, solved: Epoch) -> None:
+        proposal, solved = self._screen(proposal, solved)
+        if proposal.report_ids:
+            super().offer(proposal, solved)

@@ -1,0 +1,79 @@
+"""Who brings reports, what each may bring, and what an admin has taken back.
+
+A sender is a token, known by its id, or a broker, known as `mqtt/NAME`. Withdrawals and retirements are
+settings of the ledger, each under a key of its own, so that two admins never overwrite each other's.
+"""
+
+import re
+from collections.abc import Iterable, Mapping
+from typing import Annotated, NamedTuple, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from soundfix.model.report import MAX_ARRAYS
+from soundfix.store.state import Setting
+
+SENDER_PREFIX = "sender/"
+"""The ledger itself writes these: a sender's number, and its name."""
+WITHDRAWAL_PREFIX = "withdrawal/"
+RETIREMENT_PREFIX = "retirement/"
+BROKER_PREFIX = "mqtt/"
+
+MAX_UNPLACED = 25_000
+"""A sender's default quota of names that have no place yet: a park of 20,000 arrays, with room to spare."""
+MAX_NAMED_ARRAYS = 10_000
+"""In one token's limit, or one retirement. With the longest names they still fit one record of the log."""
+
+ArrayName = Annotated[str, Meta(min_length=1, max_length=64)]
+ArrayNames = Annotated[list[ArrayName], Meta(min_length=1, max_length=MAX_NAMED_ARRAYS)]
+Quota = Annotated[int, Meta(ge=0, le=MAX_ARRAYS)]
+
+_EUI = re.compile(r"[0-9A-Fa-f]{16}")
+_Value = TypeVar("_Value")
+
+
+class Sender(NamedTuple):
+    """Whoever brings some reports. The default is nobody in particular, as in a test."""
+
+    name: str = ""
+    arrays: frozenset[str] | None = None
+    """The only arrays that it may report for, as `permitted` gives them. None for any."""
+    max_unplaced: int = MAX_UNPLACED
+
+
+class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
+    """An admin's word that the reports of one token or array, received in a span of time, do not count."""
+
+    id: str
+    token: str | None = None
+    """A token's id, or `mqtt/NAME`."""
+    array: str | None = None
+    since: float
+    until: float | None = None
+    """Without it, reports that are yet to come are withdrawn too."""
+    time: float
+    by: str
+    cancelled: bool = False
+    first_report: int
+    """The number of reports that the site had received before `since`."""
+
+
+class Retirement(msgspec.Struct, frozen=True):
+    """Arrays that were taken out of the forest. Each counts again once it reports after `time`."""
+
+    arrays: list[str]
+    time: float
+
+
+def permitted(arrays: Iterable[str]) -> frozenset[str]:
+    """Return the names that a limit allows. A radio's EUI is printed in capitals, but stored without."""
+    return frozenset(
+        form for name in arrays for form in (name, name.lower() if _EUI.fullmatch(name) else name)
+    )
+
+
+def read_all(settings: Mapping[str, Setting], prefix: str, kind: type[_Value]) -> list[_Value]:
+    """Return the values of the settings whose keys begin so, in order of key."""
+    values = (settings[key].value for key in sorted(key for key in settings if key.startswith(prefix)))
+    return [msgspec.msgpack.decode(value, type=kind) for value in values if value is not None]

@@ -1,0 +1,101 @@
+"""Withdrawals and senders on several nodes, in virtual time."""
+
+import msgspec
+import pytest
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.roles import calibrator_process
+from soundfix.cluster.roles.messages import Prepare
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import Report
+from soundfix.store.records import Beat, Reports, decode_entry, encode_entry, encode_record
+from soundfix.store.senders import Sender
+from tests.cluster.simulation import CalibratorWorker, Cluster
+from tests.cluster.test_simulated_faults import read_everything
+from tests.store.ledgers import START_S, report
+from tests.web.locating import calibration, heartbeats, shot, spot
+
+ROGUE, HONEST = Sender("rogue"), Sender("honest")
+
+
+def send(cluster, reports, sender):
+    node = cluster.nodes[0]
+    assert cluster.call(node, node.service.submit(msgspec.convert(reports, list[Report]), sender)) == {}
+
+
+@pytest.mark.parametrize("fault", ["takeover", "restart of all"])
+def test_a_withdrawal_is_finished_whatever_happens_to_its_leader(monkeypatch, tmp_path, fault):
+    def live_events(node):
+        reports, lines = cluster.call(node, read_everything(node.service))
+        newest = {line.location.event: line.location for line in lines}
+        return reports, sorted(round(e.x - spot()[0], -2) for e in newest.values() if e.status == "located")
+
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        send(cluster, heartbeats(), HONEST)
+        cluster.run(2)
+        for _ in range(12):
+            for east_m, sender in ((300, ROGUE), (-300, HONEST)):
+                send(cluster, shot(*spot(east_m), cluster.wall_s - 1.5), sender)
+                cluster.run(1)
+        leader = cluster.leader()
+        assert live_events(leader)[1] == [-300] * 12 + [300] * 12
+        cursor = leader.service.cursor
+        cluster.call(leader, leader.service.withdraw("rogue", None, 0.0, None, "Ada"))
+        cluster.until(lambda: leader.service.cursor > cursor)
+        assert leader.service.cursor < cursor + 12, "the fault comes too late to test anything"
+        struck = [leader] if fault == "takeover" else cluster.nodes
+        for node in struck:
+            node.kill()
+        cluster.run(1)
+        for node in struck:
+            node.start()
+        cluster.until(lambda: all(node.service.ready for node in cluster.nodes))
+        cluster.until(lambda: cluster.call(leader, leader.service.withdrawals())[0][1])
+        cluster.run(25)  # The new leader's backfill looks at the last reports again.
+        (reports, events), *others = map(live_events, cluster.nodes)
+        assert events == [-300] * 12
+        assert others == [(reports, events)] * 2
+        assert sum(each.get("withdrawn", False) for each in reports) == 12 * 8
+
+
+def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, tmp_path):
+    prepared, observed, tell = [], [], CalibratorWorker.send
+    monkeypatch.setattr(
+        CalibratorWorker,
+        "send",
+        lambda self, m: prepared.append(m) if isinstance(m, Prepare) else tell(self, m),
+    )
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S, num_nodes=1) as cluster:
+        cluster.start()
+        (node,) = cluster.nodes
+        for seq, sender in enumerate([HONEST, ROGUE, HONEST]):
+            cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], sender))
+        cluster.until(lambda: prepared)
+        cluster.call(node, node.service.withdraw("rogue", None, 0.0, None, "Ada"))
+        cluster.until(lambda: len(prepared) == 2)
+    assert prepared[1].options == CalibratorOptions()
+    host = calibrator_process.CalibratorHost(prepared[1])
+    monkeypatch.setattr(host._calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist()))
+    host._read_news()
+    assert observed == [0, 2]
+
+
+def test_no_sender_is_recorded_while_a_node_of_an_earlier_release_would_miss_it(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        node = cluster.nodes[0]
+        for seq, upgraded in enumerate([False, True]):
+            beat = Beat("n4", cluster.wall_s, None, [], {}, 1, knows_senders=upgraded)
+            cluster.land(encode_entry([encode_record(beat)]), 0.0)
+            cluster.run(0.1)
+            cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], HONEST))
+        reports, _ = cluster.call(node, read_everything(node.service))
+    assert [each.get("token") for each in reports] == [None, "honest"]
+
+
+def test_an_earlier_release_finds_the_fields_that_it_knows_where_they_were():
+    record = Reports(1.0, 2, ["a"], ["k"], b"", origin=7, ticket=8, senders=[("t", 1)], num_absent=3)
+    assert msgspec.msgpack.decode(encode_record(record))[:8] == [2, 1.0, 2, ["a"], ["k"], b"", 7, 8]
+    (old,) = decode_entry(encode_entry([msgspec.msgpack.encode([2, 1.0, 2, ["a"], ["k"], b"", 7, 8])]))
+    assert (old.origin, old.ticket, old.senders, old.num_absent) == (7, 8, [], 0)
