@@ -65,6 +65,60 @@ server that only counts them) with a lag of 7.3 ms at p99.
 The first player had its own failover (commit `acebe15`). It was dropped for `soundfix.client`, so that the live
 benchmark tests the code that users get.
 
+## Worlds in which a sound is not one bang, and the hardware is not kind
+
+**Problem.** Release 0.3.0 passed every scenario here, and failed in another simulator's rain, rifles, saws and hills.
+Nothing could be mended until this generator failed it in the same ways.
+
+Each new world is an *effect* that any scenario can take, with its own random stream, and not a scenario with its own code.
+That gives `mixed` and `--with` for nothing. The old scenarios keep their reports byte for byte (compared on all seven
+at 60 arrays; `tests/simulator/test_effects.py` pins a digest of `churn`), so earlier figures can still be compared.
+
+All sources go through one path. A *ray* is a point and time of emission with one listener, and detection, path bias, echoes
+and direction errors act on rays. A crack, a saw, a motorbike and thunder differ only in how they make their rays:
+
+- A bullet slows exponentially. Its shock leaves the point where it closes on the listener at the speed of sound, found by
+  bisection. A test checks that against the earliest arrival over 8,001 points of the path. A fixed Mach cone would have been
+  simpler, but then an estimator that assumes one would be flattered.
+- An engine's rays are drawn by time of emission, so the direction lags the source with no equation to solve.
+- A saw's rays all take one path, so its bias and its echo repeat, and a hundred reports from one array are worth far fewer.
+- Raindrops pass through the same dead time as sounds. Five reports a second therefore take 6 to 10 drops, and cost
+  20-50% of the true reports.
+
+A world is only useful if the old service fails it. This is 0.3.0 on seed 1001 at the default sizes, without ties:
+
+| World | Misses; median final semi-major; recall | What fails | In the other simulator |
+|---|---|---|---|
+| `rain` | 8.1%; 14 m; 84% in rain | 48% of the rain's events are ghosts | 13-59% |
+| `rifles` | 3.8%; 11 m; 99.97% | 20% of rifles' first ellipses miss; 18% are published twice | 15-37%; up to 25% |
+| `saws` | 1.7%; 11 m; 99.8% | 29% of saws' lines miss; 60% of runs are several incidents | 12-34% |
+| `sky` | 2.0%; 12 m; 99.7% | Thunder misses 88%, motorbikes 49% | 90-95%; 66-77% |
+| `dawn` | 1.4%; 10 m; 100% | Nothing. Seed 1 has 0.7% ghosts. | No figure |
+| `chorus` | 4.2%; 22 m; 97% | 1.8% ghosts. Cold start 464 s; 1,361 s and never on seeds 1 and 2. | 22 minutes |
+| `offpeak` | 6.2%; 42 m; 100% | Misses; 3.7% twins. Cold start 295 s. | Up to 12%; 4½ minutes |
+| `steps` | 1.2%; 9 m; 99.9% | 14% twins | 14-65% |
+| `leap` | 0.5%; 11 m; 46% | Nothing is located after it | The same |
+| `mountains` | 5.2%; 12 m; 99.9% | Misses; 5%, 6% and 37% on seeds 1-3 | 18-33% |
+| `slope` | 0.4%; 31 m; 99.97% | Nothing. With ties 2.4%, and 7%, 0.8% and 16% on seeds 1-3. | 4-8% |
+| `flat` | 1.1%; 12 m; 99.97% | Nothing. Seed 1 misses 7%. | 4-91% |
+| `boxed` | 4.1%; 10 m; 99.9% | Final revisions miss 5.9%. Seed 1 misses 19%. | 9-85% |
+| `islands` | 1.3%; 13 m; 99.8% | Nothing: it publishes two frames, rightly, as on seeds 1-3 | One torn frame, at 20,000 arrays |
+| `strangers` | No lines | Calibration never starts | The same |
+| `namesakes` | 0.4%; 12 m; 100% | A shared name stays `calibrated` | The same |
+| `mirrored` | 0.6%; 8 m; 100% | Nothing without ties. With them, seed 1 sets all eight aside. | The same |
+
+Two first versions were too kind, and were hardened on seeds 1-4:
+
+- `chorus` began with `dawn`'s birds over 15-30% of peak traffic, and calibrated in 145-202 s. It now has over twice the songs, and
+  8-20%. The ratio of songs to shared sounds seems to be what matters.
+- `slope` missed under 1.2% on both generators, also at 500 arrays, because the service widens its ellipses there to 16-60 m.
+  Arrays that lean 2-8° downhill, as trunks do, change nothing without ties. With ties they tilt the map.
+
+`islands` does not tear a frame at 150 arrays, and `mountains` and `flat` are milder than the other simulator's on most seeds. Their
+faults grow with the site, so pass them at `--arrays 800` too, and try `park --noise 1.5` for a tear. We have not run those.
+
+Fernmoor in heavy rain (`rain --arrays 800 --duration 200`, seed 1001) plays to a server that only counts with a lag of 6 ms at p99.
+
 ## What we got wrong
 
 - The outage in `churn` first covered 25% of the arrays. With four regions, such an area can straddle them and leave
