@@ -113,6 +113,22 @@ def test_reports_stored_while_no_core_ran_are_located_afterwards(world):
     assert all(run.located()[event].delayed for event in run.heard(62, 145) & run.located().keys())
 
 
+def test_reports_of_a_boot_that_the_calibrator_has_not_heard_of_stay_owed(world):
+    run = Run(world)
+    before = replace(
+        run.calibration, arrays=run.calibration.arrays.copy(), clocks=run.calibration.clocks.copy()
+    )
+    before.arrays["boot"] -= 1
+    before.clocks["boot"] -= 1
+    site = run.start(calibrated=False, lead=False)
+    site.adopt(1, before)
+    site.lead()
+    run.until(70)
+    site.adopt(2, run.calibration)
+    run.until(300)
+    assert run.recall(0, 60) > 0.98
+
+
 def test_the_backfill_does_not_flood_the_feed_however_often_the_core_steps(world, monkeypatch):
     run = Run(world)
     site = run.start(calibrated=False)

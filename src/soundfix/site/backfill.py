@@ -118,7 +118,9 @@ class Backfill:
         while first_id < stop_id:
             found = yield from self._elsewhere(gather_debts, spans, first_id, reach_id)
             if found:
-                (ids, site_time_s, first_id), _ = found
+                (ids, site_time_s, premature, first_id), _ = found
+                if len(premature):
+                    self._debtors.put_off(int(premature[0]), int(premature[-1]), self._now_s)
                 # A report from the future has a clock that is wrong, and waiting for it would never end.
                 possible = site_time_s < self._now_s + Locator.HORIZON_S
                 yield from self._sweep_group(ids[possible], site_time_s[possible])

@@ -7,7 +7,15 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import MIRROR, NO_ROW, Calibration, Reason, State, position_covariance_m2
+from soundfix.model.calibration import (
+    MIRROR,
+    NO_ROW,
+    UNKNOWN_HEADING_RAD,
+    Calibration,
+    Reason,
+    State,
+    position_covariance_m2,
+)
 from soundfix.model.location import Ellipse
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
@@ -110,6 +118,8 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
         line.lat, line.lon, north_deg = geolocate(frame, position_m[0], position_m[1])
         line.ellipse = Ellipse.from_covariance(xx, xy, yy, north_deg)
         line.orientation, line.mirrored = orientation, frame.mirrored or None
+    for array in epoch.placed[placements["heading_sigma_rad"] > UNKNOWN_HEADING_RAD / 2].tolist():
+        lines[array].orientation = None
 
 
 def _add_clocks(lines: list[ArrayLine], calibration: Calibration, site_time_s: float) -> None:

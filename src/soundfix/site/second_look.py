@@ -64,8 +64,12 @@ class Window(NamedTuple):
 
 def gather_debts(
     opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int
-) -> tuple[Ints, Floats, int]:
-    """Return the ids of the next group of owed reports, their rising site times, and the id to go on from."""
+) -> tuple[Ints, Floats, Ints, int]:
+    """Return the ids of the next group of owed reports, and their rising site times.
+
+    Then those among them of a boot that the calibrator has yet to hear of, and the id to go on from.
+    """
+    known_boots, premature = np.append(calibration.arrays["boot"], np.iinfo(np.int64).max), list[Ints]()
     history, clocks, ids, times_s = opener(), ClockIndex(calibration.clocks), list[Ints](), list[Floats]()
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
@@ -76,9 +80,11 @@ def gather_debts(
         )
         ids.append(reports["id"].copy())
         times_s.append(clocks.read(reports)[1])
+        newer = reports["boot"] > known_boots.take(reports["array"], mode="clip")
+        premature.append(ids[-1][newer & np.isnan(times_s[-1])])
     site_time_s = np.concatenate(times_s)
     order = np.argsort(site_time_s, kind="stable")
-    return np.concatenate(ids)[order], site_time_s[order], first_id
+    return np.concatenate(ids)[order], site_time_s[order], np.concatenate(premature), first_id
 
 
 def look_again(
