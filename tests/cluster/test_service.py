@@ -240,7 +240,7 @@ def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_c
     with pytest.raises(InputError, match="not a sound backup"):
         backups.restore(Path(__file__), tmp_path, None, replace=False)
     assert not (tmp_path / "n1").exists()
-    jumped = backups.restore(backup, tmp_path, None, replace=False)
+    jumped = backups.restore(backup, tmp_path, None, replace=False).state
     with new_cluster(num_nodes=1, base=RESTORED_POSITION) as cluster:
         cluster.start()
         (node,) = cluster.nodes

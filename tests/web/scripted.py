@@ -18,6 +18,7 @@ import uvloop
 from aiohttp import web
 from msgspec.structs import replace
 
+from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.roles.messages import Calibrated, Decided, Lead, Pulse, Warm
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
@@ -97,8 +98,9 @@ class _Child:
 class Node(Author):
     """Use it with `with`, or `async with node.serving()` on a loop of the caller's."""
 
-    def __init__(self, folder, basemap_path=None, **connectors):
+    def __init__(self, folder, basemap_path=None, log_base=0, **connectors):
         super().__init__()
+        self._log_base = log_base
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def children(self):
@@ -114,9 +116,9 @@ class Node(Author):
 
         options = ServiceOptions(first_tokens={hash_token(role): role for role in ROLES}, start_worker=start)
         async with contextlib.AsyncExitStack() as stack:
-            log = SqliteLog(self._folder / "log.db")
+            log = SqliteLog(self._folder / EMBEDDED_LOG_FILE, self._log_base)
             stack.push_async_callback(log.close)
-            self.service = Service("n1", log, self._folder / "archive.db", options)
+            self.service = Service("n1", log, self._folder / ARCHIVE_FILE, options)
             self.app = create_app(self.service, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))
             runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=1, handler_cancellation=True)

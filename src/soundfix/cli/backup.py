@@ -18,9 +18,10 @@ from soundfix.cluster.backups import back_up
 )
 @click.option("--name", help="The node to copy. By default the one on this machine that is furthest on.")
 def backup(file: Path, site_dir: Path, name: str | None) -> None:
-    """Copy a site's reports, locations, calibrations, ties, marks and token hashes to FILE.
+    """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
 
-    The site may be running. Keep FILE private: it shows where the arrays are.
+    The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
+    for the rangers' tools and the brokers.
     """
     state = back_up(site_dir, name, file)
     click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")

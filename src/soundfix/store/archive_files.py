@@ -5,10 +5,11 @@ import math
 import sqlite3
 from collections.abc import Iterable
 from pathlib import Path
+from typing import TypeVar
 
 from soundfix.store.archive import CHUNK_LINES, CHUNK_REPORTS, Archive, connect, naming_damage
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
-from soundfix.store.blocks import ArchiveDamaged, verify
+from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.state import Changes, Setting, State
 
@@ -26,6 +27,8 @@ _CURSORS_PER_S = 1_000_000
 _EPOCHS_PER_S = 10
 _REVISIONS_PER_S = 10
 _MIN_AGE_S = 3600.0  # allows for a clock that is behind
+
+_Value = TypeVar("_Value")
 
 
 def read_state(path: Path) -> State:
@@ -60,15 +63,30 @@ def _check_everything(archive: Archive, state: State) -> None:
             raise ArchiveDamaged(f"some {table} are missing")
 
 
-def export_archive(path: Path, copy_path: Path, *, whole: bool = False) -> int:
-    """Write a checked copy of the archive at one moment, and return its position. The node may be running."""
+def export_archive(path: Path, copy_path: Path, *, whole: bool = False, enclosure: object = None) -> int:
+    """Write a checked copy of the archive at one moment, and return its position. The node may be running.
+
+    An enclosure goes with the copy, for `read_enclosure`, and is no part of an archive restored from it.
+    """
     draft = _copy(path, copy_path)
     try:
+        if enclosure is not None:
+            with contextlib.closing(connect(draft)) as db:
+                db.execute("DROP TABLE IF EXISTS enclosure")
+                db.execute("CREATE TABLE enclosure AS SELECT ? AS block", [seal(enclosure)])
         position = check_archive(draft, whole=whole)
         install(draft, copy_path)
     finally:
         remove_archive(draft)
     return position
+
+
+def read_enclosure(path: Path, kind: type[_Value]) -> _Value | None:
+    """Return what `export_archive` enclosed, if anything."""
+    with contextlib.closing(Archive(path)) as archive:
+        if archive.select("SELECT 1 FROM sqlite_master WHERE name = 'enclosure'"):
+            return unseal(archive.select("SELECT block FROM enclosure")[0][0], kind)
+    return None
 
 
 def import_archive(copy_path: Path, path: Path) -> int:
@@ -86,6 +104,9 @@ def restore_archive(backup: Path, path: Path, now_s: float, kept: Iterable[Setti
     settings replace the backup's.
     """
     draft = _copy(backup, path)
+    with contextlib.closing(connect(draft)) as db:
+        # It holds secrets, and an archive is copied from node to node.
+        db.executescript("PRAGMA secure_delete = ON; DROP TABLE IF EXISTS enclosure;")
     state = jump_archive(draft, RESTORED_POSITION, now_s, kept)
     install(draft, path)
     return state

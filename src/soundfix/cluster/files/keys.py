@@ -30,8 +30,12 @@ _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _VALID_UNTIL = datetime.datetime(9999, 12, 31, tzinfo=datetime.UTC)
 
 
+def authority_of(keys: Path) -> Path:
+    return keys / f"{_AUTHORITY}.pem"
+
+
 def identity_of(keys: Path, name: str) -> Identity:
-    return Identity(keys / f"{_AUTHORITY}.pem", keys / f"{name}.pem", keys / f"{name}.key")
+    return Identity(authority_of(keys), keys / f"{name}.pem", keys / f"{name}.key")
 
 
 def tls_context(identity: Identity, purpose: ssl.Purpose) -> ssl.SSLContext:

@@ -63,6 +63,11 @@ def adopt_origin(node_dir: Path, origin: Origin) -> None:
     write_durably(node_dir / _ORIGIN_FILE, origin.encode())
 
 
+def where_set_aside(node_dir: Path, name: str) -> Path:
+    """Returns where `set_aside` puts a file."""
+    return node_dir / _ASIDE_FOLDER / name / name
+
+
 def set_aside(node_dir: Path, *names: str) -> None:
     """Moves files or folders, with their journals, out of use. Only the last copy of each name is kept."""
     aside = node_dir / _ASIDE_FOLDER

@@ -8,7 +8,7 @@ import re
 import tomllib
 from collections import Counter
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, field
@@ -267,6 +267,19 @@ listen = {_toml(listen)}
         for n in nodes
     )
     return head + "\n".join(tables)
+
+
+def render_table(table: dict[str, Any]) -> str:
+    """Returns a settings file that reads as this table."""
+    plain, sections = [], []
+    for name, content in table.items():
+        if isinstance(content, dict):
+            sections.append(f"\n[{name}]\n{render_table(content)}")
+        elif content and isinstance(content, list) and isinstance(content[0], dict):
+            sections += [f"\n[[{name}]]\n{render_table(each)}" for each in content]
+        else:
+            plain.append(f"{name} = {_toml(content)}\n")
+    return "".join(plain + sections)
 
 
 def join_address(host: str, port: int) -> str:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from soundfix.cluster.files.carried import RESTORED_FOLDER, put_back_waiting
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
 from soundfix.cluster.files.origin import write_durably
 from soundfix.cluster.files.settings import (
@@ -62,6 +63,7 @@ def prepare_site(site_dir: Path) -> tuple[Settings, ClusterFile]:
 
     First tokens are made if the file that held them is gone. Earlier ones stay valid until they are revoked.
     """
+    put_back_waiting(site_dir)
     settings = load_settings(site_dir / SETTINGS_FILE)
     certify(settings.keys, settings.nodes)
     withdrawn = site_dir / _WITHDRAWN_FILE
@@ -91,6 +93,8 @@ def write_machine_folders(site_dir: Path, settings: Settings) -> Sequence[Path]:
         keys.mkdir(mode=0o700, parents=True, exist_ok=True)
         identity = identity_of(settings.keys, node.name)
         shutil.copy(site_dir / SETTINGS_FILE, folder)
+        if (site_dir / RESTORED_FOLDER).exists():
+            shutil.copytree(site_dir / RESTORED_FOLDER, folder / RESTORED_FOLDER, dirs_exist_ok=True)
         for path in (
             identity.authority,
             identity.certificate,

@@ -1,0 +1,131 @@
+"""The settings that a backup carries: those of the site, with the files that they name.
+
+They say whom the site alerts, where its uplinks come from, and how it calibrates. Nodes, addresses, HTTPS
+and the log belong to the machines, which a restored site may not share, so those are left to it.
+"""
+
+import logging
+import shutil
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from soundfix.cluster.files.keys import authority_of
+from soundfix.cluster.files.origin import write_durably
+from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings, render_table
+
+RESTORED_FOLDER = "restored"
+"""In a site's folder: the files that restored settings name."""
+_WAITING_FILE = "settings.msgpack"
+_EARLIER_FILE = SETTINGS_FILE + ".before-restore"
+_CONNECTORS = ("alerts", "mqtt")
+
+_logger = logging.getLogger(__name__)
+
+
+class Carried(msgspec.Struct):
+    """Part of a settings file, whose paths all lead into RESTORED_FOLDER."""
+
+    table: dict[str, Any]
+    files: dict[str, bytes]
+    """By path."""
+    authority: bytes
+    """The certificate that tells the folder which they came from."""
+    https: bool
+
+    def names(self, connector: str) -> list[str]:
+        """Return the names of the `alerts` or of the `mqtt` brokers."""
+        return [each["name"] for each in self.table.get(connector, ())]
+
+
+def collect(site_dir: Path) -> Carried:
+    """Return what a backup of this site is to carry."""
+    settings, written = load_settings(site_dir / SETTINGS_FILE), _read_table(site_dir)
+    carried = Carried({}, {}, _authority(settings), settings.http.certificate is not None)
+
+    def carry(label: str, table: dict[str, Any], section: object) -> dict[str, Any]:
+        kept = dict(table)
+        for key in table:
+            if isinstance(path := getattr(section, key, None), Path):
+                kept[key] = f"{RESTORED_FOLDER}/{label}.{key}"
+                try:
+                    carried.files[kept[key]] = path.read_bytes()
+                except OSError as error:
+                    # The history matters more, so the backup goes on.
+                    _logger.warning("the backup lacks %s: %s", path, error.strerror)
+        return kept
+
+    basemap = {key: value for key, value in written.get("http", {}).items() if key == "basemap"}
+    carried.table = {
+        "http": carry("http", basemap, settings.http),
+        "calibration": written.get("calibration", {}),
+    }
+    for connector in _CONNECTORS:
+        pairs = zip(written.get(connector, ()), getattr(settings, connector), strict=True)
+        carried.table[connector] = [carry(f"{connector}.{each.name}", table, each) for table, each in pairs]
+    return carried
+
+
+def put_back(site_dir: Path, carried: Carried) -> list[str]:
+    """Give a site what its settings lack of those carried, and return what that was.
+
+    A folder that has no settings yet gets them when they are made. The folder that they came from has later
+    ones, in which a tool may have been removed on purpose, so those stay as they are.
+    """
+    path = site_dir / SETTINGS_FILE
+    if not path.exists():
+        (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_durably(site_dir / RESTORED_FOLDER / _WAITING_FILE, msgspec.msgpack.encode(carried))
+        return list(_add_missing({}, carried.table))
+    own = carried.authority and carried.authority == _authority(load_settings(path))
+    return [] if own else _add_to_file(site_dir, carried)
+
+
+def put_back_waiting(site_dir: Path) -> None:
+    """Finish a `put_back` that came before the site had settings."""
+    if (waiting := site_dir / RESTORED_FOLDER / _WAITING_FILE).exists():
+        _add_to_file(site_dir, msgspec.msgpack.decode(waiting.read_bytes(), type=Carried))
+        waiting.unlink()
+
+
+def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
+    table = _read_table(site_dir)
+    if added := list(_add_missing(table, carried.table)):
+        text = render_table(table)
+        (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, exist_ok=True)
+        before = (site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig")
+        for name, content in carried.files.items():
+            if name in text and name not in before:
+                write_durably(site_dir / RESTORED_FOLDER / Path(name).name, content)
+        shutil.copy(site_dir / SETTINGS_FILE, site_dir / _EARLIER_FILE)
+        head = (
+            f"# Written by `soundfix restore`. The file as it was, with its comments, is {_EARLIER_FILE}.\n"
+        )
+        write_durably(site_dir / SETTINGS_FILE, (head + text).encode())
+    return added
+
+
+def _add_missing(table: dict[str, Any], carried: dict[str, Any]) -> Iterator[str]:
+    """Add to `table` the keys and the connectors that it lacks, and yield their names."""
+    for section, content in carried.items():
+        if section in _CONNECTORS:
+            known = {each["name"] for each in table.get(section, ())}
+            for each in (each for each in content if each["name"] not in known):
+                table.setdefault(section, []).append(each)
+                yield f"{section} `{each['name']}`"
+        else:
+            for key in (key for key in content if key not in table.get(section, {})):
+                table.setdefault(section, {})[key] = content[key]
+                yield f"`{section}.{key}`"
+
+
+def _read_table(site_dir: Path) -> dict[str, Any]:
+    return tomllib.loads((site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig"))
+
+
+def _authority(settings: Settings) -> bytes:
+    path = authority_of(settings.keys)
+    return path.read_bytes() if path.exists() else b""
