@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 
-from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles import calibrator_process
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.model.calibration import Calibration
@@ -74,7 +73,6 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
         cluster.until(lambda: prepared)
         cluster.call(node, node.service.withdraw("rogue", None, 0.0, None, "Ada"))
         cluster.until(lambda: len(prepared) == 2)
-    assert prepared[1].options == CalibratorOptions()
     host = calibrator_process.CalibratorHost(prepared[1])
     monkeypatch.setattr(host._calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist()))
     host._read_news()

@@ -82,7 +82,8 @@ def calibration_lines(
     _add_placements(lines, Epoch(epoch, calibration))
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)
-    return lines
+    # A row with no boot only fills the place of a name that the calibrator was not told of.
+    return [line for line in lines if line.boot != NO_ROW]
 
 
 def _add_changes(lines: list[ArrayLine], changes: Table) -> None:

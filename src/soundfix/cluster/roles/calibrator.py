@@ -6,7 +6,7 @@ import logging
 from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
+from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.worker import CALIBRATOR, Crashes, StartWorker, Worker, WorkerEnded
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.metrics import Metrics
@@ -21,6 +21,8 @@ from soundfix.store.settings import TIES_KEY
 _STUCK_S = 1800.0
 # After this many crashes in a row the cause is taken to be a stored report.
 _CRASHES_TO_SKIP = 2
+# Fewer names that came to nothing do less harm than the loss of what a calibrator has in memory.
+_ABSENT_TO_RESTART = 50
 
 _logger = logging.getLogger(__name__)
 
@@ -56,10 +58,12 @@ class CalibratorRole:
                 async with self._start(CALIBRATOR) as worker:
                     await self._replica.archiver.flush()
                     reread = len(self._crashes) < _CRASHES_TO_SKIP
-                    path, withdrawals = str(self._replica.archiver.path), self._census.withdrawals
-                    worker.send(Prepare(path, self._options, self._processes, reread, withdrawals))
-                    # A calibrator cannot unlearn reports, so after a withdrawal another starts without them.
-                    while withdrawals == self._census.withdrawals:
+                    path, census = str(self._replica.archiver.path), self._census
+                    exclude = Exclude.of(census.withdrawals, absent := census.absent())
+                    worker.send(Prepare(path, self._options, self._processes, reread, exclude))
+                    # A calibrator cannot unlearn reports or names, so another starts without them.
+                    most_absent = absent.sum() + _ABSENT_TO_RESTART
+                    while census.withdrawals == exclude.withdrawals and census.absent().sum() < most_absent:
                         await self._run_round(worker, tenure)
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)

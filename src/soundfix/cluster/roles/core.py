@@ -10,8 +10,6 @@ import time
 from collections import deque
 from typing import NoReturn
 
-import numpy as np
-
 from soundfix.cluster.roles.messages import (
     Begin,
     Decided,
@@ -214,7 +212,7 @@ class CoreRole:
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
 
     def _exclusions(self) -> Exclude:
-        return Exclude(self._census.withdrawals, np.packbits(self._census.absent()).tobytes().rstrip(b"\0"))
+        return Exclude.of(self._census.withdrawals, self._census.absent())
 
     def _send_exclusions(self) -> None:
         if self._worker and (exclude := self._exclusions()) != self._exclude:

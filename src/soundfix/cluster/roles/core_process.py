@@ -126,8 +126,7 @@ class CoreHost:
             case Exclude():
                 self._hear()
                 self._history.withdrawals = message.withdrawals
-                absent = np.unpackbits(np.frombuffer(message.absent, np.uint8)).astype(np.bool_)
-                self._site.exclude(message.withdrawals, absent)
+                self._site.exclude(message.withdrawals, message.absent_mask())
             case Letter():
                 # A node of another release may write what this one cannot read. It then seems silent.
                 with contextlib.suppress(msgspec.DecodeError):

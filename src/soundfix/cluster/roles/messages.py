@@ -3,8 +3,10 @@
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.model.arrays import Mask
 from soundfix.site.withdrawals import Withdrawn
 
 _LENGTH_BYTES = 4
@@ -32,11 +34,20 @@ class Status(_Message):
 
 
 class Exclude(_Message):
-    """To the core: what does not count."""
+    """To a child: what does not count."""
 
     withdrawals: list[Withdrawn]
     absent: bytes
     """`numpy.packbits` of whether each array is absent."""
+
+    @classmethod
+    def of(cls, withdrawals: list[Withdrawn], absent: Mask) -> "Exclude":
+        """Return the message. It does not change when the roster gains an array that is present."""
+        return cls(withdrawals, np.packbits(absent).tobytes().rstrip(b"\0"))
+
+    def absent_mask(self) -> Mask:
+        """Return, by array, whether it is absent. Those beyond its end are not."""
+        return np.unpackbits(np.frombuffer(self.absent, np.uint8)).astype(np.bool_)
 
 
 class Begin(_Message):
@@ -104,7 +115,7 @@ class Prepare(_Message):
     processes: int | None
     reread: bool
     """Whether to read the recent reports again. One of them may be what crashed it."""
-    withdrawals: list[Withdrawn] = []
+    exclude: Exclude
 
 
 class Calibrate(_Message):
