@@ -10,9 +10,9 @@ import fcntl
 import termios
 from collections.abc import AsyncIterator
 
-STALL_S = 120.0
-"""A client that takes nothing for this long is dropped. Its own kernel asks for more in steps of up to
-400 kB, which take 100 s to read at 4 kB/s."""
+STALL_S = 180.0
+"""A client that takes nothing for this long is dropped. Its own buffers ask for more only once half a
+megabyte has been read from them, which takes 130 s at 4 kB/s."""
 _LOOKS = 8  # in each STALL_S
 
 
