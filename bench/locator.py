@@ -65,9 +65,9 @@ def with_air(world: World, calibration: Calibration, from_s: float, until_s: flo
     return replace(calibration, regions=regions)
 
 
-def stream(world: World, calibration: Calibration, options: LocatorOptions) -> tuple[list[Proposal], float]:
-    """Return every proposal, and the CPU seconds spent in the locator. It is given a second at a time."""
-    locator, proposals, cpu_s = Locator(calibration, options), [], 0.0
+def stream(world: World, calibration: Calibration, options: LocatorOptions) -> tuple[list[Proposal], Floats]:
+    """Return every proposal, and each report's share of the locator's CPU seconds, taken second by second."""
+    locator, proposals, cpu_s = Locator(calibration, options), [], np.zeros(len(world.reports))
     locator.step(world.reports[:0], -np.inf)
     seconds = np.floor(world.reports["received_s"])
     epoch_s = -np.inf
@@ -80,7 +80,7 @@ def stream(world: World, calibration: Calibration, options: LocatorOptions) -> t
             locator.set_reachable(~down, np.zeros(0, bool))
         began_s = time.process_time()
         proposals += locator.step(reports, reports["received_s"][-1])
-        cpu_s += time.process_time() - began_s
+        cpu_s[reports["id"]] = (time.process_time() - began_s) / len(reports)
     return proposals + locator.step(world.reports[:0], now_s + 30), cpu_s
 
 
@@ -173,7 +173,7 @@ def figures(world: World, judged: Judged) -> dict[str, float]:
     }
 
 
-def _variants(setting: str | None) -> Iterator[tuple[str, LocatorOptions]]:
+def variants(setting: str | None) -> Iterator[tuple[str, LocatorOptions]]:
     if setting is None:
         yield "", LocatorOptions()
         return
@@ -194,9 +194,9 @@ def main() -> None:
     for folder in arguments.worlds:
         world = load_world(folder)
         calibration = learned_calibration(world)
-        for label, options in _variants(arguments.set):
+        for label, options in variants(arguments.set):
             proposals, cpu_s = stream(world, calibration, options)
-            row = figures(world, judge(world, proposals)) | {"krep/s": len(world.reports) / cpu_s / 1000}
+            row = figures(world, judge(world, proposals)) | {"krep/s": 1 / cpu_s.mean() / 1000}
             if not headed:
                 headed = True
                 print(f"{'world':26}" + "".join(f"{name:>9}" for name in row))

@@ -24,6 +24,7 @@ def fitted(reports, calibration=SITE, gaussian=False):
     memory = with_room(empty_memory(streaming=False), 0, MAX_MEMBERS)
     for slot, row in enumerate(zip(reports, *ClockIndex(calibration.clocks).read(reports), strict=True)):
         read(scene, memory.heard[slot], *row)
+        memory.heard[slot]["reach"] = 1.0
         memory.heard[slot]["serial"] = memory.drafts[0]["members"][slot] = slot
     track = memory.drafts[0]
     track["count"] = len(reports)

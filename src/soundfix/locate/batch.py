@@ -41,6 +41,7 @@ MATCH = np.dtype(
         ("echo", "?"),  # it has no sound, and is likelier to be the echo of one than to be clutter
         ("echo_hz", "f4"),  # the rate of echoes expected at its moment
         ("lasting", "?"),  # it has no sound, and is likelier to be a run's than to be clutter
+        ("surge_hz", "f4"),  # how far the strays of its array's district were then over their usual rate
         ("site_time_s", "f8"),
         ("range_m", "f4"),  # this and the rest are zero where it has no sound
         ("log_odds", "f4"),  # that it belongs to its sound, judged by the sound's other reports
@@ -88,7 +89,7 @@ class Sounds:
                 kind,
                 time_s,
                 region,
-                Fix(x, y, z, tuple(covariance)),
+                Fix(x, y, z, tuple(covariance), float(sounds["log_odds"][track])),
             )
             for track, (stop, covariance, support, kind, time_s, region, (x, y, z)) in enumerate(
                 zip(stops, covariances, *columns, strict=True)
@@ -158,6 +159,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         heard, match = at(memory.heard, serial), matches[at(memory.reports, serial)["id"]]
         match["echo"] = heard["echo_hz"] > heard["clutter_hz"]
         match["lasting"] = heard["lasting_hz"] > heard["clutter_hz"]
+        match["surge_hz"] = heard["district_surge_hz"]
         match["echo_hz"] = heard["echo_hz"] / heard["stray_focus"]
     for index in range(len(serials)):
         track, sound = memory.tracks[serials[index]], sounds[index]

@@ -53,11 +53,12 @@ def _take_proposals(memory: Memory) -> list[Proposal]:
         xx,
         xy,
         yy,
+        odds,
         heir,
         sort,
         kin,
     ) in lines:
-        fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy))
+        fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy), odds)
         merged_into = None if heir == NOBODY else heir
         run = (Sort(sort), tuple(ids[stop : stop + kin])) if sort else ()
         proposals.append(

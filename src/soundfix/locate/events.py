@@ -153,6 +153,7 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
         event["source"][axis] = line["source"][axis]
     proposal = _add_proposal(memory, event)
     proposal["xx"], proposal["xy"], proposal["yy"] = covariance
+    proposal["log_odds"] = line["odds"]
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
         heard["event"], heard["line"] = number, event["line"]

@@ -8,7 +8,17 @@ import math
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
-from soundfix.locate.memory import AWAITED, NOBODY, RECENT, Memory, at, expected_between, heard_between
+from soundfix.locate.memory import (
+    AWAITED,
+    CARRIES,
+    NOBODY,
+    RECENT,
+    Memory,
+    at,
+    expected_between,
+    heard_between,
+    is_listening,
+)
 from soundfix.locate.radio import share_delivered
 from soundfix.locate.scene import REACH, Scene, find_near, label_odds
 from soundfix.model.arrays import Ints
@@ -21,8 +31,6 @@ _WITNESSES = 60
 _BUSY_WEIGHT = 0.03
 # The edges of a dead time are blurred by this many sigmas of an onset, since the arrival is a guess too.
 _BLUR_SIGMAS = 2.5
-# Silence is weighed for a sound that carries as usual, and for a faint one, which is this common.
-_FAINT_RANGE, _FAINT_SHARE = 0.6, 0.15
 # However near it is, an array may be down without anyone knowing yet.
 _MOST_DETECTION = 0.85
 # A sound is followed by this many more from the same spot, half of them within this time.
@@ -117,14 +125,17 @@ def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> 
     An image of a known sound agrees as well as a real sound does. Only its faintness, the many arrays that
     do not hear it, and the strays that came from there before tell the two apart.
     """
-    unheard, likeness = _silence(scene, memory, track), 1.0
+    unheard, likeness = weigh_silence(scene, memory, track), 1.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
         likeness *= (
             heard["stray_focus"] * heard["cue_chance"] / cue_density(scene.laws, heard, relative_range)
         )
-    images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30) / track["sounds_hz_per_m2"]
+    # Just after a known sound, how busy the district has lately been says little of the next.
+    stirred = (1 - _nearest(scene, memory, track)["activity"]) * _usual_hz_per_m2(scene, track)
+    images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30)
+    images /= track["sounds_hz_per_m2"] + stirred
     track["originality"] = unheard + _IMAGE_ODDS_PER_REPORT * track["count"] - math.log(images)
     track["support"] = agreed + unheard
     track["odds"] = against_both(track["support"], track["originality"])
@@ -137,11 +148,17 @@ def against_both(odds: float, other_odds: float) -> float:
 
 
 @kernel
+def _nearest(scene: Scene, memory: Memory, track: Record) -> Record:
+    """Return the listener of the track's nearest member."""
+    return memory.listeners[scene.placements[track["placement"]]["array"]]
+
+
+@kernel
 def neighbours(
     scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float
 ) -> tuple[Ints, range]:
     """Return the ring of sounds expected at the track's nearest member, and its places about this sound."""
-    listener = memory.listeners[scene.placements[track["placement"]]["array"]]
+    listener = _nearest(scene, memory, track)
     time_s = track["source"][3] + track["nearest_m"] / track["speed_mps"]
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
@@ -213,11 +230,16 @@ def _disc(distance_m2: float, variance_m2: float) -> float:
 
 
 @kernel
+def _usual_hz_per_m2(scene: Scene, track: Record) -> float:
+    """The rate was learned among the arrays. Far outside them no silence can count against a ghost."""
+    remoteness = 1 + (track["nearest_m"] / (_OUTSKIRTS_CELLS * scene.laws["cell_m"])) ** 4
+    return float(scene.laws["sounds_hz_per_km2"] * 1e-6 / min(remoteness, _MOST_REMOTENESS))
+
+
+@kernel
 def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how often sounds are made at the track's place: more often where one has just been made."""
-    rate = scene.laws["sounds_hz_per_km2"] * 1e-6
-    # The rate was learned among the arrays. Far outside them no silence can count against a ghost.
-    rate /= min(1 + (track["nearest_m"] / (_OUTSKIRTS_CELLS * scene.laws["cell_m"])) ** 4, _MOST_REMOTENESS)
+    rate = _usual_hz_per_m2(scene, track) * _nearest(scene, memory, track)["activity"]
     source, covariance = track["source"], track["covariance"]
     serials, places = neighbours(scene, memory, track, _KNOWN_FOR_S, _KNOWN_FOR_S)
     for place in places:
@@ -251,9 +273,20 @@ def _vouches(memory: Memory, other: Record, track: Record) -> bool:
 
 
 @kernel
-def _silence(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return the log of the chance that no other witness on the desk has delivered a report by now."""
-    usual, faint = 1.0, 1.0
+def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return the log of the chance that no other witness on the desk has delivered a report by now.
+
+    It is averaged over how far the sound may have carried. The chance of each carry is left on the desk.
+    """
+    laws, chances, carry = scene.laws, memory.desk["carry_chances"], _nearest(scene, memory, track)["carry"]
+    for c in range(len(CARRIES)):
+        chances[c] = carry[c]
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
+        in_gain = detection(laws, relative_range / heard["reach"])
+        for c in range(len(CARRIES)):
+            chances[c] *= detection(laws, relative_range / CARRIES[c]) / in_gain
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         range_m, arrival_s = arrival(track, post)
@@ -261,15 +294,18 @@ def _silence(scene: Scene, memory: Memory, track: Record) -> float:
         if due < _LEAST_DUE:
             continue
         listener = memory.listeners[post["array"]]
-        if not listener["reachable"] or not listener["usable"] or listener["unread"]:
-            continue
-        if place_of_array(memory, track, post["array"]) < track["count"]:
+        if not is_listening(listener) or place_of_array(memory, track, post["array"]) < track["count"]:
             continue
         due *= _awake(listener, arrival_s, track["onset_var"])
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
-        usual *= 1 - due * min(detection(scene.laws, relative_range), _MOST_DETECTION)
-        faint *= 1 - due * min(detection(scene.laws, relative_range / _FAINT_RANGE), _MOST_DETECTION)
-    return math.log((1 - _FAINT_SHARE) * usual + _FAINT_SHARE * faint * _heard_if_faint(scene, memory, track))
+        for c in range(len(CARRIES)):
+            chances[c] *= 1 - due * min(detection(laws, relative_range / CARRIES[c]), _MOST_DETECTION)
+    total = 1e-300
+    for c in range(len(CARRIES)):
+        total += chances[c]
+    for c in range(len(CARRIES)):
+        chances[c] /= total
+    return math.log(total)
 
 
 @kernel
@@ -285,14 +321,3 @@ def _awake(listener: Record, arrival_s: float, onset_var: float) -> float:
         deaf = (math.erf(lead_s / blur_s) - math.erf((lead_s - dead_s) / blur_s)) / 2
         awake *= 1 - (1 - _BUSY_WEIGHT) * deaf
     return awake
-
-
-@kernel
-def _heard_if_faint(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return the chance that the members heard a faint sound, over the chance for a usual one."""
-    ratio = 1.0
-    for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
-        ratio *= detection(scene.laws, relative_range / _FAINT_RANGE) / detection(scene.laws, relative_range)
-    return ratio

@@ -3,9 +3,10 @@
 import math
 
 from soundfix.locate.beams import lasting_hz
+from soundfix.locate.clutter import surge_share, weigh_chance
 from soundfix.locate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import arrival, bearing_odds, cue_density, note_direction
+from soundfix.locate.measure import arrival, bearing_odds, note_direction
 from soundfix.locate.memory import (
     AWAITED,
     HORIZON_S,
@@ -35,8 +36,6 @@ _FIRST_DEAD_S, _MOST_DEAD_S, _DEAD_CREEP = 0.1, 0.4, 1.002
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
 _UNSEEN_SHARE = 0.55
 _REPEAT_WINDOW_S = 8.0
-# In half ranges: the first arrays to hear a sound are near it.
-_FORERUNNER_RANGE = 0.3
 # Near enough to turn an array's error of position into one of time.
 _USUAL_SPEED_MPS = 340.0
 # A track may have moved since it said when to expect it, so one that seems a little later is asked too.
@@ -77,6 +76,8 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     count_strays(memory, listener, time_s)
     heard["stray_focus"] = stray_focus(listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
+    heard["stray"] = 0.0
+    weigh_chance(scene, memory, heard)
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
     heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
@@ -135,12 +136,7 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         report["reliability"] if heard["aimed"] else math.nan,
         report["level_db"],
     )
-    stray_hz, forerunner_hz = placement["clutter_hz"] * heard["stray_focus"], laws["forerunner_hz"]
-    heard["clutter_hz"] = stray_hz + forerunner_hz
-    heard["cue_chance"] = (
-        stray_hz * cue_density(laws, heard, math.nan)
-        + forerunner_hz * cue_density(laws, heard, _FORERUNNER_RANGE)
-    ) / heard["clutter_hz"]
+    heard["usual_hz"] = placement["clutter_hz"] * heard["stray_focus"]
     note_direction(laws, heard, report, placement)
 
 
@@ -152,7 +148,9 @@ def _expected_echoes_hz(scene: Scene, memory: Memory, heard: Record) -> float:
         track = at(memory.tracks, listener["expected"][place % AWAITED])
         if track["serial"] == listener["expected"][place % AWAITED]:
             range_m, arrival_s = arrival(track, heard)
-            rate_hz += echo_hz(scene.laws, range_m / track["half_range_m"], time_s - arrival_s)
+            rate_hz += echo_hz(
+                scene.laws, range_m / (track["half_range_m"] * heard["reach"]), time_s - arrival_s
+            )
     return rate_hz
 
 
@@ -169,5 +167,7 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
             variance = heard["bearing_var"] + other["bearing_var"]
             q = 2 * (1 - east * other_east - north * other_north) / variance
             focus = bearing_odds(q, variance)
+        # What a surge repeats is in its own rate.
+        focus *= 1 - other["stray"] * surge_share(other)
         rate_hz += repeat_hz(heard["time_s"] - listener["heard_s"][place % RECENT]) * focus
     return _UNSEEN_SHARE * rate_hz

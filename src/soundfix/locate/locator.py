@@ -91,7 +91,7 @@ class Locator:
         """Do the rest. The setting must come from a locator whose calibration was this one's."""
         self._scene, self._frames, self._clocks = setting.scene, setting.frames, setting.clocks
         num_arrays = len(setting.usable)
-        room = int(np.clip(_REPORTS_PER_ARRAY * num_arrays * self._share, *_REPORT_ROOM))
+        room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts) * self._share, *_REPORT_ROOM))
         degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
         self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
         memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
@@ -122,6 +122,7 @@ class Locator:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""
         listeners = self._memory.listeners
         listeners["reachable"] = _padded(reachable, len(listeners), True)
+        listeners["listening_s"][~(listeners["reachable"] & listeners["usable"])] = np.inf
         self._memory.degraded[:] = _padded(degraded, len(self._memory.degraded), False)
         self._degraded_numbers = self._scene.regions["number"][self._memory.degraded]
 

@@ -109,7 +109,7 @@ def arrival(track: Record, place: Record) -> tuple[float, float]:
 def compare(laws: Record, track: Record, heard: Record) -> Comparison:
     path = _path(track, heard)
     range_m, (x, y, z) = path.range_m, time_by_sound(path)
-    relative_range = range_m / track["half_range_m"]
+    relative_range = range_m / (track["half_range_m"] * heard["reach"])
     air_var = (track["speed_var"] + track["wind_var"]) * path.slowness**4
     time_var = (
         track["onset_var"] * by_range(laws["onset_by_range"], relative_range) ** 2
@@ -243,7 +243,8 @@ def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
         means, sigmas = laws["cue_mean"][cue], laws["cue_sigma"][cue]
         mean, sigma = means[-1], sigmas[-1]
         if not math.isnan(relative_range):
-            mean, sigma = by_range(means, relative_range), by_range(sigmas, relative_range)
+            seeming = relative_range * heard["cue_stretch"][cue]
+            mean, sigma = by_range(means, seeming), by_range(sigmas, seeming)
         # Heavy tails, because a loud or a faint sound moves all its reports' cues together.
         density /= sigma * (1 + ((heard["cues"][cue] - mean) / sigma) ** 2 / 5) ** 3
     return density
@@ -278,7 +279,7 @@ def direction_odds(laws: Record, heard: Record, seen: Comparison) -> float:
 def log_odds(laws: Record, track: Record, heard: Record, seen: Comparison) -> float:
     """Return the log odds that the report is the track's direct sound, against any other cause."""
     relative_range = seen.range_m / (track["half_range_m"] * heard["range_scale"])
-    direct_hz = detection(laws, relative_range) * time_density(laws, seen.time)
+    direct_hz = detection(laws, relative_range / heard["reach"]) * time_density(laws, seen.time)
     direct_hz *= label_odds(laws, track["family"], heard["family"])
     other_hz = heard["clutter_hz"] + heard["echo_hz"]
     other_hz *= heard["cue_chance"] / cue_density(laws, heard, relative_range)

@@ -36,8 +36,11 @@ LINE, RIVALS_LINE, DEAL, BEST_DEAL = 2, 3, 4, 6
 """Places among the drafts. A deal takes two."""
 DELAY_BINS = 640
 BEARING_BINS = 64
-REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded")
-"""The causes for which a report is turned away. Each is counted."""
+ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS = 17, 11, 24
+CARRIES = (1.0, 0.78, 0.6, 0.46, 0.35)
+"""How far a sound may carry, as a share of the usual for its kind. It may be faint, or masked by rain."""
+REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded", "unsearched")
+"""The causes for which a report is turned away, or for the last one starts no search. Each is counted."""
 
 # A report, read with its clock and placement. Here and in TRACK and LISTENER, what every search reads
 # comes first, to share cache lines.
@@ -71,14 +74,25 @@ HEARD = np.dtype(
         ("height_var", "f4"),
         ("clock_var", "f4"),
         ("range_scale", "f4"),
-        ("clutter_hz", "f4"),
+        ("reach", "f4"),  # the share of its usual range that its array had: see activity.py
+        ("stray", "f4"),  # its weight in its array's counts: see clutter.py
+        ("clutter_hz", "f4"),  # the rate of chance reports like it, from the fields that follow `cue_chance`
         ("echo_hz", "f4"),  # the rate of echoes of known sounds at this moment
         ("repeat_hz", "f4"),  # the rate of unknown sounds from where its last reports pointed
         ("lasting_hz", "f4"),  # the same for the known runs: see beams.py
         ("stray_focus", "f4"),  # a factor on the array's clutter and echoes, for its bearing
         ("direction_chance", "f4"),  # the density of a chance report's direction, per square radian
         ("cues", "f4", 2),  # reliability and level, which both fall with range; NaN if absent
+        ("cue_stretch", "f4", 2),  # a factor on its range for each, since rain can make a near sound seem far
         ("cue_chance", "f4"),  # their density for a chance report
+        ("usual_hz", "f4"),  # its array's usual strays, for its bearing
+        ("lull", "f4"),  # this and the next two were its array's
+        ("surge_hz", "f4"),
+        ("district_surge_hz", "f4"),
+        ("surge_focus", "f4"),  # a factor on the surge for its label and direction: see marks.py
+        ("surge_cue", "f4"),
+        ("perch_focus", "f4"),  # the part of its direction's factor that comes from its array's perches
+        ("surge_causes", "f4", 3),
         ("placement", "i4"),
         ("region", "i4"),
         ("kind", "i4"),
@@ -111,6 +125,7 @@ TRACK = np.dtype(
         ("fitted_at", "f8", 2),  # where it was last linearised
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
+        ("song", "f8"),  # the chance that it is a bird's: see singers.py
         ("nearest_m", "f8"),
         ("ground_m", "f8"),
         ("ground_var", "f8"),
@@ -171,6 +186,10 @@ LISTENER = np.dtype(
         ("reachable", "?"),
         ("usable", "?"),
         ("unread", "?"),  # no clock covered its last report
+        ("surging", "?"),  # whether its district's strays are mostly a surge
+        ("counts", "f4", 3),  # of its strays, as they stood at the next: see clutter.py
+        ("counted_s", "f8"),
+        ("listening_s", "f8"),  # since when they have been counted; infinite until then
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
         ("clock_sigma_s", "f8"),
@@ -179,6 +198,20 @@ LISTENER = np.dtype(
         ("beam_hz", "f4", BEAMS),
         ("num_heard", "i8"),
         ("num_expected", "i8"),
+        ("pooled_s", "f8"),  # when the next four were set
+        ("lull", "f4"),  # a factor on its usual clutter
+        ("surge_hz", "f4"),
+        ("district_surge_hz", "f4"),
+        ("district_hz", "f4"),  # all the strays of the average array near it
+        ("spent", "f8"),  # on searches, and not yet earned back by the next: see budget.py
+        ("spent_s", "f8"),
+        ("activity_s", "f8"),  # when the next three were set: see activity.py
+        ("activity", "f4"),  # a factor on the usual rate of sounds
+        ("reach", "f4"),
+        ("carry", "f4", len(CARRIES)),  # the chance of each
+        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
+        ("sounds", "f4", 2),
+        ("carried", "f4", (2, len(CARRIES))),
         ("settled_s", "f8"),  # its reports up to this time are counted in the next two
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
@@ -208,6 +241,7 @@ PROPOSED = np.dtype(
         ("xx", "f8"),
         ("xy", "f8"),
         ("yy", "f8"),
+        ("log_odds", "f8"),
         ("merged_into", "i8"),
         ("sort", "i8"),
         ("num_kin", "i8"),  # they follow its reports
@@ -216,6 +250,20 @@ PROPOSED = np.dtype(
 
 DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
 """`track` is a serial, or an orphaned event's number with its sign turned."""
+
+# The tallies of a surge's reports: see marks.py.
+MARKS = np.dtype(
+    [
+        ("total", "f8"),
+        ("blind", "f8"),
+        ("labels", "f8", FAMILIES),
+        ("elevated", "f8"),  # those with an elevation
+        ("elevations", "f8", ELEVATION_BINS),
+        ("causes", "f8", 3),
+        ("cued", "f8", 4),  # by which cues they have
+        ("cues", "f8", (RELIABILITY_BINS + 1, LEVEL_BINS + 1)),
+    ]
+)
 
 # Counters, and working space for the kernels.
 DESK = np.dtype(
@@ -241,11 +289,24 @@ DESK = np.dtype(
         ("num_delays", "i8"),
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
+        ("marks", MARKS),
+        (
+            "masking",
+            "f8",
+            (2, 2),
+        ),  # for each cue, the sums that say how it follows the reach: see activity.py
+        ("songs", "f8", 2),  # the recent tracks of a surge that were not songs, and those that were
+        ("num_joined", "i8"),
+        ("num_joined_blind", "i8"),
+        ("work", "i8"),  # of the search in hand, and of all before it
+        ("total_work", "i8"),
+        ("pooled", "f8", (4, 3)),
+        ("carry_chances", "f8", len(CARRIES)),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
-        ("partner_distance_m", "f8", MAX_PARTNERS),
+        ("partner_ranks", "f8", MAX_PARTNERS),
         ("pool", "i8", 2 * MAX_MEMBERS),  # reports being dealt to two sources, and the side of each
         ("sides", "i8", 2 * MAX_MEMBERS),
         ("losers", "i8", MAX_MEMBERS),
@@ -266,6 +327,7 @@ RADIO_LAW = ("delay_counts", "delivered", "num_delays", "median_delay_s", "usual
 PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
 _OUTBOX = 8 * PROPOSALS_PER_STEP
 _REPORTS_PER_TRACK = 4
+_LONG_AGO_S = -1e12  # before any report's time, and finite so that it can be faded from
 # Few arrays tell more than three runs apart, and a run takes a dozen arrays.
 _ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
 
@@ -339,6 +401,9 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
 def _new_listeners(count: int) -> Table:
     listeners = np.zeros(count, LISTENER)
     listeners["reachable"], listeners["settled_s"] = True, -np.inf
+    listeners["listening_s"] = np.inf
+    for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s"):
+        listeners[name] = _LONG_AGO_S
     return listeners
 
 
@@ -353,6 +418,12 @@ def _widen(ring: Table, last_serial: int, size: int) -> Table:
 def at(ring: Table, serial: int) -> Record:
     """Return the serial's slot, which holds another serial if this one is gone."""
     return ring[serial & (len(ring) - 1)]
+
+
+@kernel
+def is_listening(listener: Record) -> bool:
+    """Return whether the array's reports would come and be used, so that their absence says something."""
+    return bool(listener["reachable"] and listener["usable"] and not listener["unread"])
 
 
 @kernel

@@ -10,6 +10,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import WILD_DIRECTION_SHARE, bearing_odds, cue_density, detection
 from soundfix.locate.memory import NOBODY, Memory, at
 from soundfix.locate.scene import Scene, label_odds
+from soundfix.locate.starts import cross_rays, distance_m, mismatch
 
 Triple = tuple[Record, Record, Record]
 
@@ -17,6 +18,10 @@ Triple = tuple[Record, Record, Record]
 _ROUGH_M = 3.0
 # Keeps the step finite when the reports leave a direction free.
 _DAMPING_M = 300.0
+# Two rays' crossing is about this far out, so it is never taken to be nearer to either array.
+_NEAR_M = 30.0
+# Rays that meet at a smaller sine than this overlap for as far as a sound carries.
+_LEAST_PARALLAX = 0.3
 # A run's rate is not scaled by cues, as chance is. They seldom speak against a report by more than this.
 _USUAL_CUES = 2.0
 
@@ -50,11 +55,12 @@ def weigh_start(
     )
     east_m, north_m, area_m2, misfit = _step(sights, var_m2)
     merit = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family] * area_m2
+    merit *= memory.listeners[triple[0]["array"]]["activity"]
     merit *= speed_mps**2 / (math.tau * math.sqrt(3) * var_m2) / (1 + misfit / 4) ** 3
     for k in range(3):
         heard, sight = triple[k], sights[k]
         relative_range = sight.range_m / (laws["half_range_m"][family] * heard["range_scale"])
-        merit *= detection(laws, relative_range) / (heard["clutter_hz"] + heard["echo_hz"])
+        merit *= detection(laws, relative_range / heard["reach"]) / (heard["clutter_hz"] + heard["echo_hz"])
         merit *= cue_density(laws, heard, relative_range) / heard["cue_chance"]
         merit *= label_odds(laws, family, heard["family"])
         # Nearer arrays would have spoken first.
@@ -64,6 +70,29 @@ def weigh_start(
             q = (sight.across_m + sight.y * east_m - sight.x * north_m) ** 2 / sight.across_var
             merit *= WILD_DIRECTION_SHARE + bearing_odds(q, sight.across_var / sight.range_m**2)
     return merit * math.exp(-_worth(memory, triple)), x_m + east_m, y_m + north_m
+
+
+@kernel
+def weigh_pair(laws: Record, new: Record, other: Record, var_m2: float, speed_mps: float) -> float:
+    """Return, up to a factor that is the new report's own, the odds that the other is of its sound."""
+    half_range_m = laws["half_range_m"][new["family"]]
+    odds = label_odds(laws, new["family"], other["family"]) / (other["clutter_hz"] + other["echo_hz"])
+    apart_m = distance_m(new, other)
+    if not (new["aimed"] and other["aimed"]):
+        # Its time may fall anywhere in the sound's flight between the two, and its source anywhere near.
+        odds *= speed_mps / (2 * apart_m + _ROUGH_M) * math.pi * half_range_m**2
+        return float(odds * detection(laws, apart_m / (half_range_m * other["reach"])))
+    x_m, y_m = cross_rays(new, other, other, half_range_m / 2)
+    parallax = new["east"] * other["north"] - new["north"] * other["east"]
+    area_m2 = math.tau / math.sqrt(parallax**2 + _LEAST_PARALLAX**2)
+    for heard in (new, other):
+        range_m = math.sqrt((x_m - heard["x_m"]) ** 2 + (y_m - heard["y_m"]) ** 2) + _NEAR_M
+        relative_range = range_m / (half_range_m * heard["range_scale"])
+        odds *= detection(laws, relative_range / heard["reach"])
+        odds *= cue_density(laws, heard, relative_range) / heard["cue_chance"]
+        area_m2 *= range_m
+    q, sigma_m = mismatch(new, other, var_m2, speed_mps)
+    return float(odds * area_m2 * speed_mps / (math.sqrt(math.tau) * sigma_m * (1 + q / 4) ** 2))
 
 
 @kernel

@@ -37,6 +37,10 @@ class LocatorOptions:
     """The same for the last reports of a sound, however few they are."""
     onset_doubt: float = 0.003
     """With this chance that a run made a bang's reports, its ellipse must hold on their directions alone."""
+    search_work_hz: float = 20_000.0
+    """What each array may spend on searches in a surge, a second. It is about 0.3 ms: see `budget.py`."""
+    crowded_hz: float = 1.0
+    """Where the average array makes more strays than this, only directions that agree start a sound."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

@@ -1,5 +1,6 @@
 """What a locator hands to the arbiter."""
 
+import math
 from enum import IntEnum
 
 import msgspec
@@ -21,6 +22,8 @@ class Fix(msgspec.Struct, frozen=True, gc=False):
     z_m: float
     covariance_m2: tuple[float, float, float]
     """Horizontal xx, xy and yy, whole: the truth lies inside its 95% ellipse at least 95% of the time."""
+    log_odds: float = math.inf
+    """On a real sound, against chance."""
 
 
 class Proposal(msgspec.Struct, frozen=True, gc=False):

@@ -67,7 +67,9 @@ LAWS = np.dtype(
         *((name, "f8", len(RANGE_KNOTS)) for name in _BY_RANGE),
         *((name, "f8", FAMILIES) for name in _BY_FAMILY),
         *((name, "f8", (2, len(RANGE_KNOTS) + 1)) for name in _BY_CUE),
+        ("learned", "?"),
         ("family", "i4", MAX_KINDS),
+        ("label_share", "f8", FAMILIES),  # of chance reports
         ("label_odds", "f8", (2, FAMILIES)),  # of each label, wrong and then right, against a chance report's
         ("label_worth", "f8"),  # how much likelier a label is from its own family than from another
         ("time_peak", "f8"),  # the density of the unit Student-t law at zero
@@ -85,7 +87,8 @@ POST = np.dtype(
         ("z_m", "f8"),
         ("from_s", "f8"),
         ("until_s", "f8"),
-        ("range_scale", "f8"),
+        ("range_scale", "f4"),
+        ("clutter_hz", "f4"),
         ("array", "i4"),
         ("frame", "i4"),
     ]
@@ -158,7 +161,7 @@ def steady_arrays(old: Scene, new: Scene, num_arrays: int) -> Mask:
 def _make_posts(placements: Table, regions: Table) -> Table:
     posts = np.zeros(len(placements), POST)
     posts["x_m"], posts["y_m"], posts["z_m"] = placements["position_m"].T
-    for name in ("from_s", "until_s", "range_scale", "array"):
+    for name in ("from_s", "until_s", "range_scale", "clutter_hz", "array"):
         posts[name] = placements[name]
     posts["frame"] = regions["frame"][placements["region"]]
     return posts
@@ -178,6 +181,7 @@ def _tabulate_laws(noise: Noise) -> Record:
     laws = np.zeros(1, LAWS)[0]
     for name in (*_DOFS, *_SCALARS, *_BY_RELIABILITY, *_BY_RANGE, *_BY_CUE):
         laws[name] = getattr(noise, name)
+    laws["learned"] = noise.evidence > 0
     by_share = np.argsort(-noise.kind_share, kind="stable")
     kinds = np.sort(by_share[by_share != HEARTBEAT_KIND][:FAMILIES])
     laws["family"] = FAMILIES - 1
@@ -188,6 +192,7 @@ def _tabulate_laws(noise: Noise) -> Record:
     wrong = noise.wrong_label_share
     right, mistaken = 1 - wrong, wrong / _OTHER_LABELS
     by_chance = np.maximum(right * share + mistaken * (1 - share), _LEAST_LABEL_SHARE)
+    laws["label_share"] = by_chance
     laws["label_odds"], laws["label_worth"] = np.outer([mistaken, right], 1 / by_chance), right / mistaken
     dof = laws["time_dof"]
     laws["time_peak"] = math.exp(math.lgamma((dof + 1) / 2) - math.lgamma(dof / 2)) / math.sqrt(dof * math.pi)

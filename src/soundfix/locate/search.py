@@ -6,6 +6,7 @@ other reports that they explain, and are judged by their odds less what they wou
 
 import math
 
+from soundfix.locate.budget import DRAFT_WORK, START_WORK, TRIPLE_WORK, can_afford, pay
 from soundfix.locate.drafts import WIDEST_WINDOW_S, YOUNG, absorb_twin, develop, holds, is_readable
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import (
@@ -17,7 +18,7 @@ from soundfix.locate.memory import (
     at,
     heard_between,
 )
-from soundfix.locate.merit import weigh_start
+from soundfix.locate.merit import Triple, weigh_pair, weigh_start
 from soundfix.locate.scene import REACH, Scene, find_near
 from soundfix.locate.starts import (
     can_share_sound,
@@ -33,7 +34,9 @@ from soundfix.locate.starts import (
 _NEIGHBOURS = 40
 # Only this many of the nearest partners are tried on the chance that one direction of the three is wild.
 _NEAR_PARTNERS = 10
-# They come from within this share of the distance to the farthest of the neighbours.
+# In a crowd of strays only this many of the likeliest are tried, since the triples grow with their square.
+_CROWD_PARTNERS = 12
+# The near ones come from within this share of the distance to the farthest of the neighbours.
 _CLOSE_SHARE = 0.6
 # In half ranges: the first two arrays to report a sound are mostly this near it.
 _PAIR_REACH = 0.8
@@ -49,28 +52,36 @@ _BACKING, _BACKING_WIDTH = 20, 8
 def search(scene: Scene, memory: Memory, new: Record) -> bool:
     """Return whether a sound was found. It is then the second draft."""
     desk, trial, best = memory.desk, memory.drafts[0], memory.drafts[1]
-    num_partners = _find_partners(scene, memory, new)
-    _choose_starts(scene, memory, new, num_partners)
+    if not can_afford(scene, memory, new):
+        return False
+    crowded = memory.listeners[new["array"]]["district_hz"] > scene.options["crowded_hz"]
+    num_partners = _find_partners(scene, memory, new, crowded)
+    _choose_starts(scene, memory, new, num_partners, crowded)
     best_surplus, best["count"] = 0.0, 0
     for k in range(MAX_STARTS):
         first, second = desk["start_partners"][k, 0], desk["start_partners"][k, 1]
-        if not desk["start_merit"][k] > max(_LEAST_MERIT_SHARE * desk["start_merit"][0], _LEAST_MERIT):
+        if not desk["start_merit"][k] > max(
+            _LEAST_MERIT_SHARE * desk["start_merit"][0],
+            _LEAST_MERIT,
+        ):
             break
         if holds(best, first) and holds(best, second):
             continue
-        _begin(trial, new, first, second)
+        _begin(desk, trial, new, first, second)
         surplus = develop(scene, memory, trial, desk["start_at"][k, 0], desk["start_at"][k, 1])
         if surplus > best_surplus:
             best_surplus, memory.drafts[1] = surplus, trial
-    if not best["count"] and desk["streaming"] and _is_single(new):
+    if not best["count"] and desk["streaming"] and _is_single(new) and not crowded:
         _search_pairs(scene, memory, new, num_partners)
     if best["count"]:
         absorb_twin(scene, memory)
+    pay(memory, new, best["count"] > 0 and best["odds"] >= scene.options["publish_odds"])
     return bool(best["count"] > 0)
 
 
 @kernel
-def _begin(draft: Record, new: Record, first: int, second: int) -> None:
+def _begin(desk: Record, draft: Record, new: Record, first: int, second: int) -> None:
+    desk["work"] += DRAFT_WORK
     draft["frame"], draft["count"] = new["frame"], 2 if second == NOBODY else 3
     draft["members"][0], draft["members"][1], draft["members"][2] = new["serial"], first, second
 
@@ -83,7 +94,7 @@ def _is_open(scene: Scene, memory: Memory, heard: Record) -> bool:
 
 
 @kernel
-def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
+def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> int:
     """Put on the desk the open reports of near arrays that could be of the same sound.
 
     One whose direction disagrees with the report's is kept only if it is close, and no track holds either.
@@ -94,7 +105,9 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
     slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
     limit_m, count = REACH * laws["typical_half_range_m"], 0
     num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
-    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if new["track"] == NOBODY else 0.0
+    most = _CROWD_PARTNERS if crowded else MAX_PARTNERS - 1
+    lenient = new["track"] == NOBODY and not crowded
+    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if lenient else 0.0
     veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
     for index in range(num_near):
         post = scene.posts[desk["near"][index]]
@@ -107,6 +120,7 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
         lead_m = apart_m if close else min(ahead_m + veer * apart_m, apart_m)
         from_s, until_s = point[3] - lead_m / speed_mps - spare_s, point[3] + apart_m / speed_mps + spare_s
         for place in heard_between(listener, from_s, until_s):
+            desk["work"] += 1
             serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
             if not is_readable(other, serial, new["frame"]) or not _is_open(scene, memory, other):
@@ -115,7 +129,8 @@ def _find_partners(scene: Scene, memory: Memory, new: Record) -> int:
             agrees = _may_agree(new, other, var_m2, speed_mps)
             wanted = agrees or (close and other["track"] == NOBODY)
             if wanted and can_share_sound(new, other, var_m2, speed_mps):
-                count = _add_partner(desk, count, serial, apart_m, agrees)
+                rank = -weigh_pair(laws, new, other, var_m2, speed_mps) if crowded else apart_m
+                count = min(_add_partner(desk, count, serial, rank, agrees), most)
     return count
 
 
@@ -134,22 +149,22 @@ def _may_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
 
 
 @kernel
-def _add_partner(desk: Record, count: int, serial: int, apart_m: float, agrees: bool) -> int:
-    """Add a partner in order of distance. If there is no room, the farthest is dropped."""
-    partners, distances, agreements = desk["partners"], desk["partner_distance_m"], desk["partner_agrees"]
-    if not agrees and count >= _NEAR_PARTNERS and distances[_NEAR_PARTNERS - 1] < apart_m:
+def _add_partner(desk: Record, count: int, serial: int, rank: float, agrees: bool) -> int:
+    """Add a partner in order of rising rank, and return their new number."""
+    partners, ranks, agreements = desk["partners"], desk["partner_ranks"], desk["partner_agrees"]
+    if not agrees and count >= _NEAR_PARTNERS and ranks[_NEAR_PARTNERS - 1] < rank:
         return count
     place = count
-    while place > 0 and distances[place - 1] > apart_m:
-        partners[place], distances[place] = partners[place - 1], distances[place - 1]
+    while place > 0 and ranks[place - 1] > rank:
+        partners[place], ranks[place] = partners[place - 1], ranks[place - 1]
         agreements[place] = agreements[place - 1]
         place -= 1
-    partners[place], distances[place], agreements[place] = serial, apart_m, agrees
-    return min(count + 1, MAX_PARTNERS - 1)
+    partners[place], ranks[place], agreements[place] = serial, rank, agrees
+    return count + 1
 
 
 @kernel
-def _choose_starts(scene: Scene, memory: Memory, new: Record, num_partners: int) -> None:
+def _choose_starts(scene: Scene, memory: Memory, new: Record, num_partners: int, crowded: bool) -> None:
     """Try the report with two partners at a time, and keep the most promising starts on the desk."""
     desk, agrees = memory.desk, memory.desk["partner_agrees"]
     for k in range(MAX_STARTS):
@@ -159,22 +174,28 @@ def _choose_starts(scene: Scene, memory: Memory, new: Record, num_partners: int)
         for k in range(j if near or agrees[j] else 0):
             if near or agrees[k]:
                 first, second = at(memory.heard, desk["partners"][j]), at(memory.heard, desk["partners"][k])
-                _try_triple(scene, memory, new, first, second, int(agrees[j]) + int(agrees[k]), num_partners)
+                agreeing = int(agrees[j]) + int(agrees[k])
+                _try_triple(scene, memory, (new, first, second), agreeing, num_partners, crowded)
 
 
 @kernel
 def _try_triple(
-    scene: Scene, memory: Memory, new: Record, first: Record, second: Record, agreeing: int, num_partners: int
+    scene: Scene, memory: Memory, triple: Triple, agreeing: int, num_partners: int, crowded: bool
 ) -> None:
     """Start where the rays cross if they mostly agree, and where the times fit unless all three do."""
+    new, first, second = triple
+    memory.desk["work"] += TRIPLE_WORK
     laws, speed_mps = scene.laws, scene.regions[new["region"]]["speed_mps"]
     var_m2 = timing_var_m2(first, second, laws["widest_onset_sigma_s"], speed_mps)
     if first["array"] == second["array"] or not can_share_sound(first, second, var_m2, speed_mps):
         return
     if agreeing != 1:
         agreeing += int(_may_agree(first, second, var_m2, speed_mps))
+    if crowded and agreeing < 3:
+        return
+    memory.desk["work"] += START_WORK
     aimed = int(new["aimed"]) + int(first["aimed"]) + int(second["aimed"])
-    triple, reach_m = (new, first, second), REACH * laws["typical_half_range_m"]
+    reach_m = REACH * laws["typical_half_range_m"]
     if agreeing >= 2 and aimed >= 2:
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
         if count_astray(triple, x_m, y_m, var_m2, reach_m) < 2:
@@ -239,7 +260,7 @@ def _search_pairs(scene: Scene, memory: Memory, new: Record, num_partners: int) 
         x_m, y_m = cross_rays(new, other, other, half_range_m / 2)
         if not degraded and count_astray((new, other, other), x_m, y_m, 0.0, _PAIR_REACH * half_range_m):
             continue
-        _begin(trial, new, other["serial"], NOBODY)
+        _begin(desk, trial, new, other["serial"], NOBODY)
         born = develop(scene, memory, trial, x_m, y_m) > 0
         if born and (not best["count"] or trial["odds"] > best["odds"]):
             memory.drafts[1] = trial

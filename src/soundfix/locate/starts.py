@@ -36,8 +36,29 @@ def can_share_sound(a: Record, b: Record, var_m2: float, speed_mps: float) -> bo
 def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
     """Return whether two aimed reports can point at one sound.
 
-    With bearings u and v and the baseline w from a to b, one sound gives c (t_a - t_b)(1 + u·v) = w·(u + v),
-    and the rays close in on the side of the baseline that they point to.
+    The rays must close in on the side of the baseline that they point to, and the times must suit them.
+    """
+    ux, uy, vx, vy = a["east"], a["north"], b["east"], b["north"]
+    parallax = ux * vy - uy * vx
+    side = (b["x_m"] - a["x_m"]) * (uy + vy) - (b["y_m"] - a["y_m"]) * (ux + vx)
+    if parallax * side < 0 and parallax**2 > _GATE_SIGMAS**2 * (a["bearing_var"] + b["bearing_var"]):
+        return False
+    error_m, error_var, _ = _disagreement(a, b, var_m2, speed_mps)
+    return bool(error_m**2 <= _GATE_SIGMAS**2 * error_var)
+
+
+@kernel
+def mismatch(a: Record, b: Record, var_m2: float, speed_mps: float) -> tuple[float, float]:
+    """Return the squared sigmas by which two aimed reports' times miss their rays, and a sigma in metres."""
+    error_m, error_var, opening = _disagreement(a, b, var_m2, speed_mps)
+    return error_m**2 / error_var, min(math.sqrt(error_var) / (opening + 1e-6), distance_m(a, b) / 2 + 1.0)
+
+
+@kernel
+def _disagreement(a: Record, b: Record, var_m2: float, speed_mps: float) -> tuple[float, float, float]:
+    """Return the error of this equation, its variance, and the factor 1 + u·v.
+
+    With bearings u and v and the baseline w from a to b, one sound gives c (t_a - t_b)(1 + u·v) = w·(u + v).
     """
     ux, uy, vx, vy = a["east"], a["north"], b["east"], b["north"]
     wx, wy = b["x_m"] - a["x_m"], b["y_m"] - a["y_m"]
@@ -48,9 +69,7 @@ def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> b
     error_var = u_var * (lead_m * parallax + side_u) ** 2 + v_var * (lead_m * parallax - side_v) ** 2
     # The last term is the second order, which is all that is left for a sound in line with the arrays.
     error_var += var_m2 * opening**2 + baseline_m2 * ((u_var + v_var) ** 2 + 0.02**2)
-    if error_m**2 > _GATE_SIGMAS**2 * error_var:
-        return False
-    return bool(parallax * (side_u + side_v) >= 0 or parallax**2 <= _GATE_SIGMAS**2 * (u_var + v_var))
+    return error_m, error_var, opening
 
 
 @kernel

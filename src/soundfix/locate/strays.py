@@ -33,7 +33,7 @@ def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
         heard = at(memory.heard, serial)
         if heard["serial"] != serial or heard["track"] != NOBODY or not (heard["aimed"] and heard["usable"]):
             continue
-        if heard["lasting_hz"] > heard["clutter_hz"]:
+        if heard["lasting_hz"] > heard["clutter_hz"] or heard["district_surge_hz"] > heard["usual_hz"]:
             continue
         for index in range(BEARING_BINS):
             strays[index] *= 1 - _FADE

@@ -3,11 +3,13 @@
 import math
 
 from soundfix.locate.beams import next_sweep_s
+from soundfix.locate.clutter import clear_strays, note_stray, sum_clutter
 from soundfix.locate.drafts import gain_by_joining, window_s
 from soundfix.locate.events import expire
 from soundfix.locate.evidence import place_of_array
 from soundfix.locate.intake import admit, read
 from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.marks import note_member
 from soundfix.locate.measure import arrival
 from soundfix.locate.memory import (
     AWAITED,
@@ -77,7 +79,13 @@ def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
     serial, gain = _best_track(scene, memory, heard)
     track = at(memory.tracks, serial)
     changed = serial != NOBODY and join(scene, memory, track, heard, gain)
+    if serial == NOBODY:
+        note_stray(scene, memory, heard)
+    else:
+        note_member(memory.desk, heard)
     if gain < scene.options["firm_odds"] and heard["usable"] and search(scene, memory, heard):
+        if memory.drafts[1]["odds"] >= scene.options["publish_odds"]:
+            clear_strays(memory, memory.drafts[1])
         adopt(scene, memory, memory.drafts[1])
     if changed and track["serial"] == serial:
         follow_up(scene, memory, track, heard)
@@ -118,6 +126,7 @@ def _read_again(scene: Scene, memory: Memory, slots: Ints, clock_rows: Ints, tim
             set_aside(memory, heard)
         else:
             read(scene, heard, memory.reports[slots[index]], clock_rows[index], times_s[index])
+            sum_clutter(scene.laws, heard)
     for slot in slots:
         heard = memory.heard[slot]
         if heard["track"] != NOBODY:

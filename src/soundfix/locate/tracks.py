@@ -6,6 +6,8 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 
 import math
 
+from soundfix.locate.activity import note_sound
+from soundfix.locate.clutter import clear_strays
 from soundfix.locate.drafts import YOUNG, absorb_twin, best_report
 from soundfix.locate.events import abandon, inheritance, orphan
 from soundfix.locate.evidence import (
@@ -17,6 +19,7 @@ from soundfix.locate.evidence import (
     pass_verdict,
     place_of_array,
     shared_members,
+    weigh_silence,
 )
 from soundfix.locate.fuse import fit, fold_in, has_strayed, remove_member, start_among, weigh_members
 from soundfix.locate.kernel import Record, kernel
@@ -37,6 +40,7 @@ from soundfix.locate.memory import (
 from soundfix.locate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revision, publish, would_list
 from soundfix.locate.scene import Scene
+from soundfix.locate.singers import note_song
 
 # Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
 _FIRST_CHECK_S = 0.12
@@ -100,7 +104,7 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
             heard = at(memory.heard, serial)
             if heard["serial"] == serial and heard["track"] != track["serial"]:
                 heard["echo_hz"] += heard["stray_focus"] * echo_hz(
-                    scene.laws, relative_range, heard["time_s"] - due_s
+                    scene.laws, relative_range / heard["reach"], heard["time_s"] - due_s
                 )
 
 
@@ -213,6 +217,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
+            _learn_from(scene, memory, track)
             publish(scene, memory, track, False)
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
@@ -226,6 +231,16 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     memory.drafts[1] = track
     if absorb_twin(scene, memory):
         adopt(scene, memory, memory.drafts[1])
+
+
+@kernel
+def _learn_from(scene: Scene, memory: Memory, track: Record) -> None:
+    """Let a track that has stood to its end tell how often sounds are made there, and how far they carry."""
+    clear_strays(memory, track)
+    find_witnesses(scene, memory, track)
+    weigh_silence(scene, memory, track)
+    note_sound(scene, memory, track)
+    note_song(memory, track)
 
 
 @kernel

@@ -22,6 +22,7 @@ from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import widened
 from soundfix.site.chair import Chair
+from soundfix.site.deafness import Deafness
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels
@@ -83,6 +84,7 @@ class Site:
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
         self._reachability = Reachability(_guidance(head.checkpoint).unreachable)
+        self._deafness: Deafness | None = None
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
         self._checkpoint: bytes | None = None
@@ -168,12 +170,13 @@ class Site:
             self._epoch,
         )
         self._leader.withdraw(self._withdrawals, self.next_report_id)
+        self._deafness = Deafness(self._history.head().regions)
         self._chair = Chair(self._parts.name, term, self._parts, self._leader, self._epochs)
         self._chores_s = -math.inf
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = self._chair = self._speaker.call = self._checkpoint = None
+        self._leader = self._chair = self._deafness = self._speaker.call = self._checkpoint = None
         self._published = Published(self._history)
 
     def decide(self, now_s: float) -> Batch | None:
@@ -221,6 +224,8 @@ class Site:
 
     def _hear(self, reports: Table) -> None:
         self._reachability.hear(reports)
+        if self._deafness:
+            self._deafness.hear(reports)
 
     def _progress(self) -> Progress:
         parts = self._parts
@@ -236,7 +241,7 @@ class Site:
 
     def _speak(self, proposals: list[Proposal], now_s: float) -> None:
         """Pass on what this core's locators propose. The leader's then publishes what all have."""
-        self._reachability.witness(proposals, self._epoch)
+        self._note_sounds(proposals, self._epoch)
         progress, chair, speaker = self._progress(), self._chair, self._speaker
         whole = [new for new in proposals if new.time_s >= progress.whole_from_s[part_of(new.track)]]
         if chair is None:
@@ -256,7 +261,12 @@ class Site:
     def _witness(self, answers: list[Answer]) -> None:
         for answer in answers:
             if solved := self._epochs.get(answer.progress.epoch):
-                self._reachability.witness(answer.proposals, solved)
+                self._note_sounds(answer.proposals, solved)
+
+    def _note_sounds(self, proposals: list[Proposal], solved: Epoch) -> None:
+        self._reachability.witness(proposals, solved)
+        if self._deafness:
+            self._deafness.witness(proposals, solved)
 
     def _do_chores(self, now_s: float) -> None:
         self._chores_s = now_s
@@ -267,6 +277,8 @@ class Site:
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
         present = ~widened(self._absent[: len(reachable)], len(reachable))
         states = self._regions.states(reachable, now_s, present)
+        if self._deafness:
+            states = self._deafness.mark(states, self._heard_s, self._epoch)
         cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
         if self._leader:
             self._parts.rebalance(self._heard_s)

@@ -11,6 +11,7 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import NUM_SYMPTOMS, Chart
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
@@ -36,7 +37,8 @@ def watch(settled: Hearing, trusted: Hearing, followed: Table, late: Table, char
     surprise = np.column_stack([followed["surprise"], np.where(aimed, upward, 0.0) * upward_root])
     roots = np.column_stack([np.sqrt(followed["precision"]), upward_root])
 
-    outcome = np.where((settled.matches["sound"] == NO_ROW) & ~settled.matches["lasting"], _STRAY, _UNSURE)
+    excused = settled.matches["lasting"] | swamped(settled, chart)
+    outcome = np.where((settled.matches["sound"] == NO_ROW) & ~excused, _STRAY, _UNSURE)
     fits = np.abs(surprise).max(axis=1, initial=0) < _MAX_SURPRISE
     outcome[np.searchsorted(settled.reports["id"], trusted.reports["id"])] = np.where(fits, _MATCHED, _STRAY)
     present = settled.matches["clock"] == chart.arrays["clock"][settled.reports["array"]]

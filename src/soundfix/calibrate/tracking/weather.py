@@ -1,0 +1,44 @@
+"""Keeps rain and birdsong out of what the calibration takes to be usual.
+
+The locator follows a surge of false reports by itself, as a departure from the learned laws. If the laws
+followed it too they would be wrong for long after it ended, since they are slow to learn and slow to forget.
+"""
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.model.arrays import Mask
+from soundfix.model.calibration import NO_ROW
+
+# An array was in a surge if this share of its reports were.
+_SURGING_SHARE = 0.1
+# At the usual density of arrays a sound has this many reports for each of its forerunners.
+_REPORTS_PER_FORERUNNER = 10.0
+
+
+def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
+    """Return the reports of the arrays that had no surge, less the sounds that they share with the rest.
+
+    Strays that rise with the traffic are no surge here. One that counts outnumbers the matched reports.
+    """
+    matches, arrays, count = lesson.matches, lesson.reports["array"], len(chart.arrays)
+    timed = matches["clock"] != NO_ROW
+    if not matches["surge_hz"].any():
+        return lesson
+    array_s = max(float(np.ptp(matches["site_time_s"][timed])), 1.0) * len(np.unique(arrays[timed]))
+    matched_hz = np.count_nonzero(matches["sound"] != NO_ROW) / array_s
+    surging = matches["surge_hz"] > max(matched_hz, chart.calibration.noise.clutter_hz)
+    wet = (np.bincount(arrays, surging, count) > _SURGING_SHARE * np.bincount(arrays, minlength=count))[
+        arrays
+    ]
+    shared = np.zeros(len(lesson.sounds) + 1, bool)
+    shared[matches["sound"][wet]] = True
+    shared[NO_ROW] = False
+    return lesson.part(~wet & ~shared[matches["sound"]])
+
+
+def swamped(hearing: Hearing, chart: Chart) -> Mask:
+    """Return the reports made among more strays than a wrong map could cause by matching no sound."""
+    sounds_hz = _REPORTS_PER_FORERUNNER * chart.calibration.noise.forerunner_hz
+    return np.asarray(hearing.matches["surge_hz"] > sounds_hz)
