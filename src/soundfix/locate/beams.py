@@ -15,6 +15,8 @@ USUAL_HZ = 0.3
 """A detector reports a sound that goes on every few seconds."""
 SWEEP_S = 0.25
 """Runs are attended to at whole multiples of this."""
+# A fainter beam changes no report's odds.
+_LEAST_HZ = 1e-3
 # Until a site has shown its own share of runs among its sounds, this many are imagined among this many.
 _IMAGINED_RUNS, _IMAGINED_SOUNDS = 0.3, 300.0
 # Even in a forest that is nearly always silent, a run begins in 10 km² about this often.
@@ -78,7 +80,7 @@ def lasting_hz(scene: Scene, memory: Memory, heard: Record, but: int) -> float:
         run = at(memory.runs, serial)
         if run["serial"] != serial:
             listener["beam_runs"][beam] = NOBODY
-        elif run["frame"] == heard["frame"]:
+        elif run["frame"] == heard["frame"] and listener["beam_hz"][beam] > _LEAST_HZ:
             echoes = laws["echo_share"] * heard["stray_focus"] * run["label_odds"][heard["family"]]
             rate_hz += listener["beam_hz"][beam] * (likeness(laws, run, heard) + echoes)
     return rate_hz

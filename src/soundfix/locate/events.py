@@ -12,6 +12,10 @@ from soundfix.locate.memory import NOBODY, Memory, at, push_deadline
 from soundfix.locate.proposal import Sort
 from soundfix.locate.scene import Scene
 
+# A run's event goes to a bang that has its reports only at these log odds, since the run may have just taken
+# it from that very track.
+_ODDS_OVER_RUN = 8.0
+
 
 @kernel
 def event_of(memory: Memory, heard: Record) -> int:
@@ -47,7 +51,8 @@ def inheritance(memory: Memory, track: Record) -> int:
     """Return the number of an event, not its own, most of whose reports the track has; or NOBODY."""
     for k in range(track["count"]):
         number = event_of(memory, at(memory.heard, track["members"][k]))
-        if number != track["number"] and _has_most_of(memory, track, number):
+        may_take = at(memory.events, number)["track"] >= NOBODY or track["odds"] > _ODDS_OVER_RUN
+        if number != track["number"] and may_take and _has_most_of(memory, track, number):
             return number
     return NOBODY
 
@@ -74,22 +79,27 @@ def orphan_among(memory: Memory, track: Record) -> int:
 @kernel
 def name(memory: Memory, track: Record, number: int) -> None:
     """Give an unnamed track an event, which its bearer loses; or a new one for NOBODY."""
+    track["number"] = _take_event(memory, number)
+    at(memory.events, track["number"])["track"] = track["serial"]
+
+
+@kernel
+def name_run(memory: Memory, run: Record, number: int) -> int:
+    """Give a run an event, which its bearer loses, or a new one for NOBODY. Return its number."""
+    number = _take_event(memory, number)
+    at(memory.events, number)["track"] = -run["serial"]
+    return number
+
+
+@kernel
+def _take_event(memory: Memory, number: int) -> int:
     if number == NOBODY:
         number = memory.desk["last_number"] = memory.desk["last_number"] + 1
         at(memory.events, number)["born_s"] = memory.desk["now_s"]
     else:
         _unname_bearer(memory, number)
-    event = at(memory.events, number)
-    event["number"], event["track"], track["number"] = number, track["serial"], number
-
-
-@kernel
-def name_run(memory: Memory, run: Record) -> int:
-    """Return the number of a new event of a run. No track bears it, but it is no orphan."""
-    number = memory.desk["last_number"] = memory.desk["last_number"] + 1
-    event = at(memory.events, number)
-    event["number"], event["track"], event["born_s"] = number, -run["serial"], memory.desk["now_s"]
-    return int(number)
+    at(memory.events, number)["number"] = number
+    return number
 
 
 @kernel
@@ -167,14 +177,18 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
 
 
 @kernel
-def set_kin(memory: Memory, earlier: Record, sort: int) -> None:
-    """Make the newest proposal a run's, whose reports before those that it lists are a draft's members."""
+def mark_as_run(memory: Memory, sort: int) -> None:
+    """Make the newest proposal a run's."""
+    memory.proposed[memory.desk["num_proposed"] - 1]["sort"] = sort
+
+
+@kernel
+def add_kin(memory: Memory, report_id: int) -> None:
+    """Tell the arbiter that the newest proposal's source also made this earlier report."""
     desk = memory.desk
-    proposal = memory.proposed[desk["num_proposed"] - 1]
-    proposal["sort"], proposal["num_kin"] = sort, earlier["count"]
-    for k in range(earlier["count"]):
-        memory.proposed_ids[proposal["stop"] + k] = at(memory.reports, earlier["members"][k])["id"]
-    desk["num_proposed_ids"] += earlier["count"]
+    memory.proposed[desk["num_proposed"] - 1]["num_kin"] += 1
+    memory.proposed_ids[desk["num_proposed_ids"]] = report_id
+    desk["num_proposed_ids"] += 1
 
 
 @kernel
@@ -186,5 +200,6 @@ def _add_proposal(memory: Memory, event: Record) -> Record:
     proposal["first"] = proposal["stop"] = desk["num_proposed_ids"]
     proposal["kind"], proposal["region"], proposal["time_s"] = event["kind"], event["region"], source[3]
     proposal["x_m"], proposal["y_m"], proposal["z_m"] = source[0], source[1], source[2]
-    proposal["xx"], proposal["merged_into"], proposal["sort"] = math.nan, NOBODY, Sort.BANG.value
+    proposal["xx"], proposal["merged_into"] = math.nan, NOBODY
+    proposal["sort"], proposal["num_kin"] = Sort.BANG.value, 0
     return proposal

@@ -30,6 +30,7 @@ AWAITED = 256
 """The same for the tracks that are due at it, which are several times as many as it reports."""
 BEAMS = 8
 """The runs that one array can be expected to hear at once."""
+MAX_KIN = 8
 MAX_PARTNERS = 48
 MAX_STARTS = 4
 LINE, RIVALS_LINE, DEAL, BEST_DEAL = 2, 3, 4, 6
@@ -157,6 +158,10 @@ RUN = extended(
     ("heard_s", "f8"),  # when it was last surely sounding
     ("due_s", "f8"),  # when it is next followed
     ("listed_s", "f8"),  # its reports up to this time have had their line
+    ("anchor", "f8", 3),  # x and y when it was last seen to have moved, and their variance
+    ("moved_s", "f8"),  # that time, or -inf
+    ("kin_ids", "i8", MAX_KIN),  # some of the reports that its last line listed
+    ("num_kin", "i4"),
     ("confirmed", "?"),  # it has lasted, so no chance or single sound made it
 )
 

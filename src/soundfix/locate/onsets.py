@@ -22,6 +22,16 @@ _TAILS, _MOTION_M = 2.0, 8.0
 
 
 @kernel
+def is_in_beams(memory: Memory, track: Record) -> bool:
+    """Return whether known runs could have given most of a track's members, but for their times."""
+    explained = 0.0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        explained += heard["lasting_hz"] / (heard["lasting_hz"] + heard["clutter_hz"] + heard["echo_hz"])
+    return bool(2 * explained > track["count"])
+
+
+@kernel
 def allow_for_run(
     scene: Scene, memory: Memory, line: Record, covariance: tuple[float, float, float]
 ) -> tuple[float, float, float]:
@@ -30,7 +40,7 @@ def allow_for_run(
         return covariance
     laws = scene.laws
     xx, xy, yy, x_sum, y_sum = 1 / _DAMPING_M**2, 0.0, 1 / _DAMPING_M**2, 0.0, 0.0
-    unfound, explained = 0.0, 0.0
+    unfound = 0.0
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
         seen = compare(laws, line, heard)
@@ -42,13 +52,12 @@ def allow_for_run(
             y_sum + precision * y * seen.azimuth.residual,
         )
         unfound += log_odds(laws, line, heard, seen) + math.log(USUAL_HZ / time_density(laws, seen.time))
-        explained += heard["lasting_hz"] / (heard["lasting_hz"] + heard["clutter_hz"] + heard["echo_hz"])
     determinant = xx * yy - xy * xy
     x_m, y_m = (yy * x_sum - xy * y_sum) / determinant, (xx * y_sum - xy * x_sum) / determinant
     runs = runs_hz_per_m2(scene, memory.desk, line["family"]) * _UNFOUND_S * math.tau / math.sqrt(determinant)
     unfound += math.log(runs) + (x_m * x_sum + y_m * y_sum) / 2
     # Where a known run explains most of the members, it is what the track's odds were taken against.
-    doubt = math.exp(unfound - line["support"]) + (2 * explained > line["count"]) * math.exp(-line["support"])
+    doubt = math.exp(unfound - line["support"]) + is_in_beams(memory, line) * math.exp(-line["support"])
     share = min(doubt / scene.options["onset_doubt"], 1.0) ** 2
     return (
         covariance[0] + share * (_TAILS * yy / determinant + x_m * x_m + _MOTION_M**2),

@@ -23,7 +23,7 @@ from soundfix.locate.evidence import count_aimed
 from soundfix.locate.fuse import fit, remove_member, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
-from soundfix.locate.onsets import allow_for_run
+from soundfix.locate.onsets import allow_for_run, is_in_beams
 from soundfix.locate.scene import Scene
 
 PAIR_WAIT_S = 0.9
@@ -34,6 +34,8 @@ _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
 # A first line waits for an orphan this near, as in a camp, where such twins would be common. Elsewhere they
 # are rare, and the wait would be among the longest.
 _PATIENCE_M = 200.0
+# A run offers thousands of chances for onsets to agree, so a bang beside one needs these log odds more.
+_BESIDE_RUN_ODDS = 3.0
 
 
 @kernel
@@ -124,6 +126,8 @@ def _follow_reports(scene: Scene, memory: Memory, track: Record) -> None:
 def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a track has evidence enough for a new event."""
     if track["odds"] < scene.options["publish_odds"]:
+        return False
+    if track["odds"] < scene.options["publish_odds"] + _BESIDE_RUN_ODDS and is_in_beams(memory, track):
         return False
     if track["count"] == 2:
         return bool(memory.desk["now_s"] >= track["born_s"] + PAIR_WAIT_S)

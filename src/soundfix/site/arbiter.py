@@ -12,7 +12,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
-from soundfix.locate.proposal import Proposal
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.location import Ellipse
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Revision
@@ -135,7 +135,9 @@ def _is_news(proposal: Proposal, event: Revision) -> bool:
 def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
     """Whether it corrects the time, or more reports give a much smaller ellipse or a position outside it."""
     old, fix = event.location, proposal.fix
-    if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
+    # A run has no one moment, so two views of it may differ in time.
+    mistimed = proposal.sort == Sort.BANG and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S
+    if fix and mistimed and old.solved_epoch != solved.number:
         return len(proposal.report_ids) >= len(event.report_ids)
     if fix is None or len(proposal.report_ids) <= len(event.report_ids):
         return False

@@ -154,10 +154,12 @@ def learn_sort(work: Record, run: Record, news: float) -> None:
 def _prepare(scene: Scene, memory: Memory, work: Record, run: Record) -> None:
     _settle(scene, memory, run)
     for k in range(run["count"]):
-        array, repeats = at(memory.heard, run["members"][k])["array"], 0
-        for other in range(run["count"]):
-            repeats += at(memory.heard, run["members"][other])["array"] == array
-        work["member_repeats"][k] = repeats
+        heard, repeats, later_s = at(memory.heard, run["members"][k]), 0, 0.0
+        for place in range(run["count"]):
+            other = at(memory.heard, run["members"][place])
+            if other["array"] == heard["array"]:
+                repeats, later_s = repeats + 1, later_s + other["time_s"] - heard["time_s"]
+        work["member_repeats"][k], work["member_mean_s"][k] = repeats, later_s / repeats
 
 
 @kernel
@@ -184,16 +186,22 @@ def _linearise(scene: Scene, memory: Memory, work: Record, run: Record) -> None:
         weight = run["gains"][k] * robust_weights(scene.laws, foreseen(run, seen))[1]
         repeats = 1 + _REPEATING_SHARE * (work["member_repeats"][k] - 1)
         swerve = (swerve_var(run, since_s) + work["extent_var"]) / seen.range_m**2 + _STEADY_TONE_RAD**2
-        _accumulate(work, seen.azimuth, since_s, weight / (repeats * (seen.azimuth.variance + swerve)))
-        _accumulate(work, seen.elevation, since_s, weight / (repeats * (seen.elevation.variance + swerve)))
+        mean_s, precision = since_s + work["member_mean_s"][k], weight / (seen.azimuth.variance + swerve)
+        _accumulate(work, seen.azimuth, 1.0, mean_s, precision / repeats)
+        _accumulate(
+            work, seen.elevation, 1.0, mean_s, weight / (repeats * (seen.elevation.variance + swerve))
+        )
+        # The error of a path drops out of how one array's bearing changes, which shows only the velocity.
+        _accumulate(work, seen.azimuth, 0.0, since_s - mean_s, precision)
         misfit += weight / repeats * seen.azimuth.residual**2 / (seen.azimuth.variance + swerve)
         weights += run["gains"][k] / repeats
     work["misfit"] = misfit / weights
 
 
 @kernel
-def _accumulate(work: Record, row: Row, since_s: float, precision: float) -> None:
-    slopes = (row.slopes[0], row.slopes[1], row.slopes[2], row.slopes[0] * since_s, row.slopes[1] * since_s)
+def _accumulate(work: Record, row: Row, by_position: float, since_s: float, precision: float) -> None:
+    x, y, z, _ = row.slopes
+    slopes = (x * by_position, y * by_position, z * by_position, x * since_s, y * since_s)
     for i in range(STATE):
         work["gradient"][i] += precision * slopes[i] * row.residual
         for j in range(STATE):

@@ -7,10 +7,10 @@ and in the backfill, so that all make the same events of a run, and the arbiter 
 import math
 
 from soundfix.locate.ellipse import map_covariance
-from soundfix.locate.events import event_of, name_run, revise, set_kin
+from soundfix.locate.events import add_kin, event_of, mark_as_run, name_run, revise
 from soundfix.locate.fuse import remove_member
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.memory import MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.fit import count_arrays, fit_as, move_to
 from soundfix.locate.runs.listen import NEVER, listen
@@ -22,8 +22,12 @@ from soundfix.model.arrays import Table
 STILL_SLOT_S, SLOT_S = 8.0, 4.0
 # By this long after a slot, the radio has brought most of its reports and the bangs have taken theirs.
 SLOT_WAIT_S = 0.5
-# Log chances. A run is taken for still only above the first, and gets no line if aloft above the second.
-_SURELY_STILL, _PERHAPS_ALOFT = math.log(0.97), math.log(0.2)
+# Log chances of being still: above the first a run is taken for still, and below the second for moving.
+_SURELY_STILL, _SURELY_MOVING = math.log(0.97), math.log(0.2)
+# With this log chance of being aloft, a run is no place on the ground and gets no line.
+_PERHAPS_ALOFT = math.log(0.2)
+# A run is not still until it has stayed put this long since it was found, and this long since it last moved.
+_FIRST_STAY_S, _STAY_S = 10.0, 30.0
 # The log odds that a slot's own reports must give a run that is known already.
 _SLOT_ODDS = 6.0
 # A report is listed if it is at least this likely to be the run's.
@@ -39,7 +43,15 @@ _LEAST_ARRAYS = 3
 
 @kernel
 def is_still(run: Record) -> bool:
-    return bool(run["sort_odds"][STILL] > _SURELY_STILL)
+    """Return whether a run has shown that it stays put. A slow vehicle seems to for some seconds."""
+    stayed = run["state_s"] > max(run["born_s"] + _FIRST_STAY_S, run["moved_s"] + _STAY_S)
+    return bool(stayed and run["sort_odds"][STILL] > _SURELY_STILL)
+
+
+@kernel
+def is_moving(run: Record) -> bool:
+    """Return whether a run has shown that it moves. One may be neither still nor moving yet."""
+    return bool(run["sort_odds"][STILL] < _SURELY_MOVING or run["state_s"] < run["moved_s"] + _STAY_S)
 
 
 @kernel
@@ -74,16 +86,22 @@ def propose(
         line["source"][axis] = line["state"][axis]
     # It is still sounding, so its time is that of the newest sound that the line rests on.
     line["source"][3] = last_s
-    number = name_run(memory, run)
+    mistaken, first = work["mistaken"], run["number"] == NOBODY
+    number = name_run(memory, run, mistaken[0] if first and work["num_mistaken"] else NOBODY)
     revise(memory, number, line, _covariance(scene, work, line, (last_s - first_s) / 2))
-    run["number"] = number if run["number"] == NOBODY else run["number"]
-    line["began_s"] = -math.inf
-    listen(scene, memory, work, line, (span_s[0] - STILL_SLOT_S, span_s[0]), NEVER)
-    set_kin(
-        memory,
-        line,
-        Sort.LASTING.value if run["sort_odds"][STILL] > run["sort_odds"][MOVING] else Sort.MOVING.value,
-    )
+    mark_as_run(memory, Sort.MOVING.value if is_moving(run) else Sort.LASTING.value)
+    for k in range(run["num_kin"]):
+        add_kin(memory, run["kin_ids"][k])
+    run["num_kin"] = min(line["count"], MAX_KIN)
+    for k in range(run["num_kin"]):
+        run["kin_ids"][k] = at(memory.reports, line["members"][k * line["count"] // run["num_kin"]])["id"]
+    if first:
+        run["number"] = number
+        # Another core, or this one in a frame that has since been replaced, may have been following it.
+        line["began_s"] = -math.inf
+        listen(scene, memory, work, line, (span_s[0] - STILL_SLOT_S, span_s[0]), NEVER)
+        for k in range(min(line["count"], MAX_MEMBERS - MAX_KIN)):
+            add_kin(memory, at(memory.reports, line["members"][k])["id"])
     return True
 
 
@@ -92,10 +110,8 @@ def _choose_listed(memory: Memory, work: Record, line: Record, longest_s: float)
     """Keep the members that are sure, free and recent. Return when their first and last sounds were made."""
     made_s, first_s, last_s = work["member_made_s"], math.inf, -math.inf
     for k in range(line["count"]):
-        if (
-            line["gains"][k] < _LISTED_SHARE
-            or event_of(memory, at(memory.heard, line["members"][k])) != NOBODY
-        ):
+        heard = at(memory.heard, line["members"][k])
+        if line["gains"][k] < _LISTED_SHARE or not _is_free(memory, work, heard):
             made_s[k] = -math.inf
         last_s = max(last_s, made_s[k])
     for k in range(line["count"] - 1, -1, -1):
@@ -104,6 +120,15 @@ def _choose_listed(memory: Memory, work: Record, line: Record, longest_s: float)
         else:
             remove_member(line, k)
     return first_s, last_s
+
+
+@kernel
+def _is_free(memory: Memory, work: Record, heard: Record) -> bool:
+    """Return whether no bang has a report, unless it is the mistaken one whose event the line takes."""
+    number = event_of(memory, heard)
+    if number != NOBODY:
+        return bool(work["num_mistaken"] and number == work["mistaken"][0])
+    return bool(heard["track"] == NOBODY or at(memory.tracks, heard["track"])["odds"] < 0)
 
 
 @kernel

@@ -8,6 +8,7 @@ hear the run and do not count against it.
 import math
 
 from soundfix.locate.beams import USUAL_HZ, lasting_hz, likeness, set_beam
+from soundfix.locate.drafts import YOUNG, is_readable
 from soundfix.locate.evidence import LAST_HEARD
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import cue_density, detection
@@ -27,7 +28,9 @@ _LOUDNESS = ((0.4, 0.02), (0.65, 0.2), (1.0, 0.65), (1.6, 0.1), (2.5, 0.03))
 # runs of its own. They lie nearer the horizon than it says, and their rates are only estimates.
 _CHANCE_MARGIN = 2.0
 # A report points elsewhere if its cosine is below this. So few of those show no rise in the rate of chance.
-_ELSEWHERE, _USUAL_STRAYS = 0.9, 2
+_ELSEWHERE, _USUAL_STRAYS = 0.88, 2
+# A report that a bang claims more strongly than this adds nothing to a run's odds.
+_MOST_CLAIM = 100.0
 # The level of a run need not follow the law of the bangs, so its cues count for at most this either way.
 _MOST_CUE_ODDS = 3.0
 # A report that is less likely than this to be the run's is not fitted.
@@ -45,8 +48,7 @@ NEVER = (math.inf, math.inf)
 @kernel
 def is_loose(heard: Record, serial: int, frame: int) -> bool:
     """Return whether a report has a direction, and belongs to no bang."""
-    free = heard["track"] == NOBODY and heard["usable"]
-    return bool(free and heard["serial"] == serial and heard["aimed"] and heard["frame"] == frame)
+    return bool(heard["track"] == NOBODY and heard["aimed"]) and is_readable(heard, serial, frame)
 
 
 @kernel
@@ -108,10 +110,17 @@ def _ask(
     odds, count, streams, taken = (1 + usual_hz * listened_s / _RATE_SHAPE) ** -_RATE_SHAPE, 0.0, 0.0, 0
     places = heard_between(listener, span_s[0], span_s[1])
     least_hz = _storm_hz(memory, run, listener, places, span_s[1] - span_s[0])
+    # A source overhead has hardly any bearing.
+    known, speed_mps = run["state_covariance"], math.hypot(run["state"][3], run["state"][4])
+    leeway_m = 2 * math.sqrt(known[0, 0] + known[1, 1] + known[2, 2]) + abs(run["state"][2] - run["ground_m"])
+    leeway_m += speed_mps * (abs(run["state_s"] - span_s[0]) + range_m / run["speed_mps"]) / 2
     for place in range(places.stop - 1, places.start - 1, -1):
         serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
-        if not is_loose(heard, serial, run["frame"]):
+        if not (is_readable(heard, serial, run["frame"]) and heard["aimed"]):
+            continue
+        claim = math.inf if _points_away(run, heard, leeway_m) else _claim_on(memory, heard)
+        if claim > _MOST_CLAIM:
             continue
         like = likeness(laws, run, heard)
         if deaf_s[0] <= run["source"][3] <= deaf_s[1]:
@@ -121,7 +130,7 @@ def _ask(
             cues = cue_density(laws, heard, relative_range) / heard["cue_chance"]
             other_hz /= min(max(cues, 1 / _MOST_CUE_ODDS), _MOST_CUE_ODDS)
             other_hz += lasting_hz(scene, memory, heard, run["serial"])
-        gain = (_RATE_SHAPE + count) / exposure_s * like / other_hz
+        gain = (_RATE_SHAPE + count) / exposure_s * like / (other_hz * claim)
         share = gain / (1 + gain)
         odds, count = odds * (1 + gain), count + share
         streams += share * min(min(max(heard["clutter_hz"], least_hz) / USUAL_HZ, _MOST_STREAMS) / like, 1.0)
@@ -145,11 +154,28 @@ def _storm_hz(memory: Memory, run: Record, listener: Record, places: range, span
         serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
         if is_loose(heard, serial, run["frame"]) and heard["lasting_hz"] < heard["clutter_hz"]:
-            x_m, y_m = run["state"][0] - heard["x_m"], run["state"][1] - heard["y_m"]
-            count += x_m * heard["east"] + y_m * heard["north"] < _ELSEWHERE * math.sqrt(
-                x_m * x_m + y_m * y_m
-            )
+            count += _points_away(run, heard, 0.0)
     return _CHANCE_MARGIN * max(count - _USUAL_STRAYS, 0) / max(span_s, 1.0)
+
+
+@kernel
+def _points_away(run: Record, heard: Record, leeway_m: float) -> bool:
+    """Return whether a report points well away from every place within this distance of a run."""
+    x_m, y_m = run["state"][0] - heard["x_m"], run["state"][1] - heard["y_m"]
+    ahead_m = x_m * heard["east"] + y_m * heard["north"]
+    return bool(ahead_m + leeway_m < _ELSEWHERE * math.sqrt(x_m * x_m + y_m * y_m))
+
+
+@kernel
+def _claim_on(memory: Memory, heard: Record) -> float:
+    """Return how many times likelier a bang's claim makes it that a report is not a run's.
+
+    A track of a few reports may itself be made of a run's. Its members share its odds.
+    """
+    if heard["track"] == NOBODY:
+        return 1.0
+    track = at(memory.tracks, heard["track"])
+    return math.inf if track["count"] > YOUNG else 1 + math.exp(track["support"] / track["count"])
 
 
 @kernel
@@ -210,23 +236,3 @@ def aim_beams(scene: Scene, memory: Memory, work: Record, run: Record, belief: f
         hearing = max(hearing * odds / (1 + hearing * (odds - 1)), _LEAST_BEAM_SHARE * hearing)
         listener = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]
         set_beam(listener, run["serial"], belief * hearing * work["rate_hz"][index])
-
-
-@kernel
-def explain_past(scene: Scene, memory: Memory, run: Record, from_s: float) -> None:
-    """Let a new run explain what the witnesses on the desk have already reported, and debit bangs for it."""
-    for index in range(memory.desk["num_near"]):
-        listener = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]
-        for place in heard_between(listener, from_s, math.inf):
-            serial = listener["heard"][place % RECENT]
-            heard = at(memory.heard, serial)
-            if heard["serial"] != serial or heard["frame"] != run["frame"]:
-                continue
-            more_hz = lasting_hz(scene, memory, heard, NOBODY) - heard["lasting_hz"]
-            if heard["track"] != NOBODY:
-                track = at(memory.tracks, heard["track"])
-                lost = math.log1p(more_hz / (chance_hz(heard) + heard["repeat_hz"] + heard["lasting_hz"]))
-                heard["gain"] -= lost
-                track["odds"] -= lost
-                track["support"] -= lost
-            heard["lasting_hz"] += more_hz

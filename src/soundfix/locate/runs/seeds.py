@@ -25,6 +25,8 @@ _LEAST_VOTES, _MOST_VOTES = 500.0, 100.0
 _MEETING, _PARALLEL = 2.5, 0.15
 # Three arrays are the fewest that locate, and chance often gives one report from each.
 _LEAST_RAYS = 3
+# Each array within this many half ranges that gives no vote costs these log odds for each second.
+_SURE_RANGE, _SILENCE_HZ = 0.85, 0.1
 # An array with more strays than this in the long span is in rain or a chorus, and its reports are poor seeds.
 _MOST_STRAYS = 5
 # A report is a repeat if it points within this many sigmas of an earlier one.
@@ -73,20 +75,27 @@ def guess_range_m(
         return 0.0
     step_m = _FIRST_STEP * half_range_m
     for step in range(STEPS):
-        work["step_m"][step], votes[step], own[step] = step_m, 1.0, 0.0
+        work["step_m"][step], votes[step], own[step], work["voters"][step] = step_m, 1.0, 0.0, 0
         step_m *= _GROWTH
     for k in range(count):
         other = at(memory.heard, rays[k])
         _vote(laws, work, seed, other)
         if k + 1 == count or at(memory.heard, rays[k + 1])["array"] != other["array"]:
             for step in range(STEPS):
+                work["voters"][step] += own[step] > 1
                 votes[step], own[step] = votes[step] * min(max(own[step], 1.0), _MOST_VOTES), 0.0
     best = 0
     for step in range(STEPS):
         if votes[step] > votes[best]:
             best = step
     draft["members"][0], draft["count"] = seed["serial"], 1
-    return float(work["step_m"][best]) if votes[best] > _LEAST_VOTES else 0.0
+    range_m, silent = work["step_m"][best], -1 - work["voters"][best]
+    x_m, y_m = seed["x_m"] + range_m * seed["east"], seed["y_m"] + range_m * seed["north"]
+    for index in range(num_near):
+        post = scene.posts[desk["near"][index]]
+        silent += (post["x_m"] - x_m) ** 2 + (post["y_m"] - y_m) ** 2 < (_SURE_RANGE * half_range_m) ** 2
+    hushed = math.exp(-_SILENCE_HZ * span_s * max(silent, 0))
+    return float(range_m) if votes[best] * hushed > _LEAST_VOTES else 0.0
 
 
 @kernel

@@ -8,10 +8,14 @@ from soundfix.locate.scene import MAX_NEAR
 
 STILL, MOVING, ALOFT = range(3)
 """The sorts of run, as places in its `sort_odds`."""
+ON_TRIAL = -np.inf
+"""The `heard_s` of a run that has not yet been found."""
+LAG_S = 1.5
+"""The newest reports are of sounds made about this long ago, so that is the moment of a run's state."""
 STATE = 5
 STEPS = 24
 """The places along a seed's ray at which a run is sought."""
-_MOST_RAYS = 128
+_MOST_RAYS, _MOST_MISTAKEN = 128, 16
 
 _WORK = np.dtype(
     [
@@ -25,6 +29,9 @@ _WORK = np.dtype(
         ("member_range_m", "f8", MAX_MEMBERS),
         ("member_made_s", "f8", MAX_MEMBERS),
         ("member_repeats", "f8", MAX_MEMBERS),  # the members from the same array, itself included
+        ("member_mean_s", "f8", MAX_MEMBERS),  # the mean of their times, less its own
+        ("mistaken", "i8", _MOST_MISTAKEN),  # the events of bangs that a new run explains better
+        ("num_mistaken", "i8"),
         # The rest are by post on the desk.
         ("range", "f8", MAX_NEAR),  # in half ranges of the run's family
         ("odds", "f8", MAX_NEAR),  # on its reports if it hears the run, against not hearing it
@@ -32,6 +39,7 @@ _WORK = np.dtype(
         ("rays", "i8", _MOST_RAYS),
         ("step_m", "f8", STEPS),
         ("votes", "f8", STEPS),
+        ("voters", "i8", STEPS),
         ("arrays_votes", "f8", STEPS),
     ],
     align=True,

@@ -1,0 +1,146 @@
+"""The life of a run that has been found: followed while it sounds, awaited while it rests, and ended."""
+
+import math
+
+from soundfix.locate.beams import SWEEP_S
+from soundfix.locate.events import retract
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.runs.fit import fit, learn_sort, move_to
+from soundfix.locate.runs.labels import learn_labels
+from soundfix.locate.runs.lines import (
+    SLOT_WAIT_S,
+    STILL_SLOT_S,
+    is_aloft,
+    is_moving,
+    is_still,
+    propose,
+    slot_end_s,
+)
+from soundfix.locate.runs.listen import NEVER, aim_beams, learn_rate, listen
+from soundfix.locate.runs.rivals import LOST_S, explain_past, has_twin, is_lost, retract_mistaken, succeed
+from soundfix.locate.runs.workspace import LAG_S, STILL
+from soundfix.locate.scene import Scene
+from soundfix.model.arrays import Table
+
+# A run is sounding while its newest reports give it the first log odds. It is confirmed when they give it
+# the second, once it is as old as the last.
+_SOUNDING_ODDS, _CONFIRMED_ODDS, _CONFIRMED_S = 4.0, 10.0, 3.0
+# A saw rests between cuts, and a vehicle passes behind a ridge. Either is awaited this long.
+_REST_S = 30.0
+# How often a still run is followed, and any other.
+_STILL_GAP_S, _GAP_S = 2.0, 1.0
+# A run that may be moving is fitted to the reports of this span, in which it keeps roughly straight.
+_MOVING_SPAN_S = 6.0
+# A run has moved when it is this far from its anchor, and this many sigmas more. A sawyer keeps to one tree.
+_MOVED_M, _MOVED_SIGMAS = 20.0, 2.5
+# It is then no likelier than this to be still.
+_STILL_IF_MOVED = math.log(0.05)
+
+
+@kernel
+def find(
+    scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record, span_s: tuple[float, float]
+) -> None:
+    """End a run's trial, and propose it from the reports of this span. Its witnesses are on the desk."""
+    now_s = run["born_s"] = run["heard_s"] = memory.desk["now_s"]
+    run["moved_s"], run["anchor"][2] = -math.inf, math.inf
+    _watch_anchor(run)
+    succeed(scene, memory, run)
+    explain_past(scene, memory, work, run, now_s - STILL_SLOT_S)
+    if propose(scene, memory, work, drafts, run, span_s):
+        run["listed_s"] = now_s
+    retract_mistaken(memory, work, run)
+
+
+@kernel
+def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record) -> None:
+    now_s, last_s = memory.desk["now_s"], run["state_s"]
+    if now_s - run["heard_s"] > (_REST_S if run["confirmed"] else LOST_S) or is_lost(memory, run):
+        _end(memory, run)
+        return
+    move_to(run, now_s - LAG_S)
+    span_s = STILL_SLOT_S if is_still(run) else _MOVING_SPAN_S
+    run["odds"] = listen(scene, memory, work, run, (now_s - span_s, now_s), NEVER)
+    if run["odds"] > _SOUNDING_ODDS and run["count"] >= 3:
+        news = min((run["state_s"] - last_s) / min(span_s, now_s - LAG_S - run["began_s"] + 1), 1.0)
+        learn_labels(scene.laws, memory, run, news, 1.0)
+        fit(scene, memory, work, run, news)
+        learn_sort(work, run, news)
+        learn_rate(scene, memory, work, run)
+        _watch_anchor(run)
+        run["heard_s"] = now_s
+        if has_twin(scene, memory, run):
+            _end(memory, run)
+            return
+    gap_s = _STILL_GAP_S if is_still(run) else _GAP_S
+    if run["confirmed"] and is_moving(run) and now_s + gap_s > run["heard_s"] + LOST_S:
+        # It stays in the beams, silent, for a successor to find.
+        aim_beams(scene, memory, work, run, 0.0)
+        run["due_s"], run["heard_s"] = now_s + _REST_S, min(run["heard_s"], now_s - LOST_S)
+        return
+    aim_beams(scene, memory, work, run, 1.0)
+    if not run["confirmed"]:
+        explain_past(scene, memory, work, run, now_s - STILL_SLOT_S)
+        _confirm(memory, run)
+    if run["number"] != NOBODY:
+        retract_mistaken(memory, work, run)
+    _propose_slot(scene, memory, work, drafts, run, span_s)
+    retract_mistaken(memory, work, run)
+    run["due_s"] = min(
+        now_s + gap_s,
+        max(slot_end_s(run) + SLOT_WAIT_S, now_s + SWEEP_S) if run["number"] != NOBODY else math.inf,
+    )
+
+
+@kernel
+def _watch_anchor(run: Record) -> None:
+    """Notice a motion that is too slow to show within one span."""
+    state, anchor = run["state"], run["anchor"]
+    variance = run["state_covariance"][0, 0] + run["state_covariance"][1, 1]
+    moved_m = math.hypot(state[0] - anchor[0], state[1] - anchor[1])
+    moved = moved_m > _MOVED_M + _MOVED_SIGMAS * math.sqrt(variance + anchor[2])
+    if moved:
+        run["moved_s"], run["sort_odds"][STILL] = (
+            run["state_s"],
+            min(run["sort_odds"][STILL], _STILL_IF_MOVED),
+        )
+    if moved or variance < anchor[2] / 3:
+        anchor[0], anchor[1], anchor[2] = state[0], state[1], variance
+
+
+@kernel
+def _confirm(memory: Memory, run: Record) -> None:
+    if run["odds"] > _CONFIRMED_ODDS and memory.desk["now_s"] >= run["born_s"] + _CONFIRMED_S:
+        if is_aloft(run):
+            _take_back(memory, run)
+        run["confirmed"] = True
+        memory.desk["runs_seen"][run["family"]] += 1
+
+
+@kernel
+def _propose_slot(
+    scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record, span_s: float
+) -> None:
+    now_s, end_s = memory.desk["now_s"], slot_end_s(run)
+    if run["number"] == NOBODY:
+        if propose(scene, memory, work, drafts, run, (now_s - span_s, now_s)):
+            run["listed_s"] = now_s
+    elif now_s >= end_s + SLOT_WAIT_S:
+        propose(scene, memory, work, drafts, run, (max(run["listed_s"], end_s - STILL_SLOT_S), end_s))
+        run["listed_s"] = end_s
+
+
+@kernel
+def _end(memory: Memory, run: Record) -> None:
+    if not run["confirmed"]:
+        _take_back(memory, run)
+    run["serial"] = NOBODY
+
+
+@kernel
+def _take_back(memory: Memory, run: Record) -> None:
+    """Retract a run's first event, unless a bang has taken it over."""
+    event = at(memory.events, run["number"])
+    if event["number"] == run["number"] and event["track"] == -run["serial"] and event["line"] != NOBODY:
+        retract(memory, run["number"], NOBODY)

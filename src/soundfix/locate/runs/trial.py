@@ -1,0 +1,138 @@
+"""A run on trial: guessed from a seed, and judged at each sweep until it is found or dropped.
+
+Its beams are in force meanwhile, as far as it is believed. It is weighed against chance, and against its
+reports being one bang's or one echo's, which point to one place just as well.
+"""
+
+import math
+
+from soundfix.locate.beams import SWEEP_S, USUAL_HZ, runs_hz_per_m2
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.runs.fit import begin, count_arrays, fit, learn_sort, move_to
+from soundfix.locate.runs.follow import find
+from soundfix.locate.runs.labels import begin_labels, learn_labels
+from soundfix.locate.runs.listen import NEVER, aim_beams, listen
+from soundfix.locate.runs.rivals import has_twin
+from soundfix.locate.runs.seeds import BRIEF_S, LONG_S, guess_range_m, guess_sigma_m, span_for
+from soundfix.locate.runs.workspace import LAG_S, ON_TRIAL
+from soundfix.locate.scene import Scene
+from soundfix.model.arrays import Table
+
+# Log odds against chance. A run is tried from the first, and found at the second.
+_TRIED_ODDS, _FOUND_ODDS = -2.0, 4.0
+# A second round of gathering and fitting seldom adds more than this to them.
+_HOPE = 3.0
+# The moments at which a run that is heard from the start of a long span may have begun, and one that is not.
+_OLD_S, _NEW_S = 10.0, 1.0
+# Sounds made within this span, as far as directions can place them, may be one bang or its image.
+# Together they are worth one array's log odds.
+_ONSET_S, _ONSET_ODDS = 0.3, 3.5
+
+
+@kernel
+def try_seed(scene: Scene, memory: Memory, work: Record, drafts: Table, seed: Record) -> None:
+    desk, draft, span_s = memory.desk, drafts[0], span_for(memory, seed)
+    range_m = guess_range_m(scene, memory, work, draft, seed, span_s) if span_s else 0.0
+    if not range_m:
+        return
+    draft["serial"], draft["number"], draft["confirmed"], draft["num_kin"] = NOBODY, NOBODY, False, 0
+    draft["frame"], draft["family"] = seed["frame"], seed["family"]
+    draft["loudness"], draft["rate_hz"], draft["state_s"] = 1.0, USUAL_HZ, desk["now_s"] - LAG_S
+    draft["born_s"], draft["heard_s"], draft["listed_s"] = desk["now_s"], ON_TRIAL, desk["now_s"] - span_s
+    x_m, y_m = seed["x_m"] + range_m * seed["east"], seed["y_m"] + range_m * seed["north"]
+    begin_labels(scene.laws, draft, seed)
+    begin(scene, memory, draft, x_m, y_m, guess_sigma_m(seed, range_m))
+    # The seed's own elevation is the best guess at the height, if it is well off the ground.
+    rise_m = range_m * seed["toward_z"] / math.sqrt(1.001 - seed["toward_z"] ** 2)
+    draft["state_covariance"][2, 2] += max(seed["z_m"] + rise_m - draft["ground_m"], 0.0) ** 2
+    odds = _judge(scene, memory, work, draft)
+    if not odds > _TRIED_ODDS or has_twin(scene, memory, draft):
+        return
+    for _ in range(len(memory.runs)):
+        serial = desk["last_run"] = desk["last_run"] + 1
+        if at(memory.runs, serial)["serial"] == NOBODY:
+            draft["serial"] = serial
+            memory.runs[serial & (len(memory.runs) - 1)] = draft
+            _go_on(scene, memory, work, drafts, at(memory.runs, serial), odds)
+            return
+    desk["overloaded"] += 1
+
+
+@kernel
+def try_again(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record) -> None:
+    now_s = memory.desk["now_s"]
+    move_to(run, now_s - LAG_S)
+    odds = _judge(scene, memory, work, run)
+    if odds > _TRIED_ODDS and now_s < run["born_s"] + LONG_S and not has_twin(scene, memory, run):
+        _go_on(scene, memory, work, drafts, run, odds)
+    else:
+        run["serial"] = NOBODY
+
+
+@kernel
+def _go_on(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record, odds: float) -> None:
+    """Act on the odds of a run that has just been judged."""
+    now_s = memory.desk["now_s"]
+    span_s = (max(run["listed_s"], now_s - LONG_S), now_s)
+    run["odds"], run["due_s"] = odds, now_s + SWEEP_S
+    listen(scene, memory, work, run, span_s, NEVER)
+    aim_beams(scene, memory, work, run, 1 / (1 + math.exp(-odds)))
+    if odds > _FOUND_ODDS:
+        learn_sort(work, run, 1.0)
+        find(scene, memory, work, drafts, run, span_s)
+
+
+@kernel
+def _judge(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
+    """Fit a run that is on trial to all its reports, and return its log odds against chance and bangs."""
+    now_s = memory.desk["now_s"]
+    span_s = (max(run["listed_s"], now_s - LONG_S), now_s)
+    run["began_s"] = -math.inf
+    odds, prior = listen(scene, memory, work, run, span_s, NEVER), 0.0
+    for rounds_left in (1, 0):
+        if run["count"] < 3:
+            return -math.inf
+        learn_labels(scene.laws, memory, run, 1.0, 0.0)
+        log_area = fit(scene, memory, work, run, 1.0)
+        if count_arrays(work, run) < 3:
+            return -math.inf
+        run["began_s"] = _first_made_s(work, run) - _ONSET_S
+        odds = listen(scene, memory, work, run, span_s, NEVER)
+        prior = log_area + _log_prior(scene, memory, run)
+        if not odds + prior > _TRIED_ODDS - _HOPE * rounds_left:
+            return -math.inf
+    onset_s, shared = _commonest_onset(work, run)
+    if shared:
+        odds = min(
+            odds, listen(scene, memory, work, run, span_s, (onset_s, onset_s + _ONSET_S)) + _ONSET_ODDS
+        )
+    return odds + prior
+
+
+@kernel
+def _log_prior(scene: Scene, memory: Memory, run: Record) -> float:
+    """Return the log of how many runs of its age there are in a square metre."""
+    old = run["began_s"] < run["listed_s"] and memory.desk["now_s"] - run["listed_s"] > 2 * BRIEF_S
+    return math.log(runs_hz_per_m2(scene, memory.desk, run["family"]) * (_OLD_S if old else _NEW_S))
+
+
+@kernel
+def _first_made_s(work: Record, run: Record) -> float:
+    first_s = math.inf
+    for k in range(run["count"]):
+        first_s = min(first_s, work["member_made_s"][k])
+    return first_s
+
+
+@kernel
+def _commonest_onset(work: Record, run: Record) -> tuple[float, bool]:
+    """Return the start of the span in which most members' sounds were made, and whether there are several."""
+    made_s, onset_s, most = work["member_made_s"], 0.0, 0
+    for k in range(run["count"]):
+        count = 0
+        for other in range(run["count"]):
+            count += made_s[k] <= made_s[other] <= made_s[k] + _ONSET_S - 0.02
+        if count > most:
+            onset_s, most = made_s[k] - 0.01, count
+    return onset_s, most > 1
