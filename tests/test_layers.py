@@ -35,7 +35,7 @@ CORE = LAYERS[LAYERS.index("site") :]
 PURE = {
     "array", "bisect", "codecs", "collections", "contextlib", "copy", "dataclasses", "enum", "functools",
     "heapq", "itertools", "math", "operator", "pickle", "re", "statistics", "struct", "typing",
-    "cachetools", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
+    "unicodedata", "cachetools", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
 }  # fmt: skip
 # The core may be handed an executor, but never makes one.
 INTERFACES = [["concurrent", "futures", "Executor"], ["concurrent", "futures", "Future"]]

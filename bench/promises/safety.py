@@ -249,12 +249,20 @@ def no_read_is_older_than_an_earlier_answer(record: Record) -> Breaches:
                 yield f"{who}: {lookup.subject} is left out"
 
 
+def _as_published(answer: dict) -> dict:
+    """History gives a position by the newest ties, and must keep the feed's own beside it."""
+    if "as_published" not in answer:
+        return answer
+    kept = {name: value for name, value in answer.items() if name not in ("as_published", "lat", "lon")}
+    return kept | answer["as_published"]
+
+
 def what_was_read_never_changes(record: Record) -> Breaches:
     by_cursor, crc_by_epoch = {line["cursor"]: line for line in record.lines}, {}
     for lookup in (lookup for lookup in record.lookups if lookup.status == 200):
         answer = lookup.answer
         if lookup.call == "event" and int(answer["cursor"]) <= record.run.last_cursor:
-            if answer != by_cursor.get(answer["cursor"]):
+            if _as_published(answer) != by_cursor.get(answer["cursor"]):
                 yield f"{lookup.node} gave a line {answer['cursor']} that is not the feed's"
         elif lookup.call == "calibration" and answer["epoch"]:
             first_crc = crc_by_epoch.setdefault(answer["epoch"], answer["crc"])

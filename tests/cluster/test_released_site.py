@@ -65,6 +65,6 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
         return [line for line in parsed(site.call(node, "/v1/calibration", "admin")) if "x" in line]
 
     assert len(placed()) == 24 and all("lat" in line for line in placed())
-    site.call(node, "/v1/ties", "admin", b"array,lat,lon,accuracy_m\n", "PUT")
+    site.call(node, "/v1/ties?empty=true", "admin", b"array,lat,lon,accuracy_m\n", "PUT")
     eventually(lambda: not any("lat" in line for line in placed()))
     assert len(placed()) == 24

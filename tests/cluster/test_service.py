@@ -27,6 +27,7 @@ from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive
 from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.marks import Mark
 from soundfix.store.records import LEADER, Feed, decode_entry
 from soundfix.store.settings import hash_token
 from tests.cluster.simulation import Cluster
@@ -57,12 +58,31 @@ def test_a_read_on_any_node_shows_what_another_has_acknowledged(cluster):
     one, two, _ = cluster.nodes
     two.paused = True
     cluster.call(one, one.service.submit([report()]))
-    cluster.call(one, one.service.set_ties([Tie("a1", 54.3, -2.4, 8.0)]))
-    cluster.call(one, one.service.set_mark("i1", "confirmed", "two men"))
+    cluster.call(one, one.service.ties.replace([Tie("a1", 54.3, -2.4, 8.0)]))
+    cluster.call(one, one.service.marks.add(Mark("i1", "confirmed", "two men", "", 0.0)))
     two.paused = False
-    assert cluster.call(two, two.service.ties()) == [Tie("a1", 54.3, -2.4, 8.0)]
-    assert cluster.call(two, two.service.marks())["i1"].note == "two men"
+    assert cluster.call(two, two.service.ties.in_force()).ties == [Tie("a1", 54.3, -2.4, 8.0)]
+    assert cluster.call(two, two.service.marks.of(["i1"]))[0][0].note == "two men"
     assert len(stored_reports(cluster, two)) == 1
+
+
+def test_marks_and_ties_written_at_once_through_different_nodes_are_all_kept(cluster):
+    async def write(node):
+        mark = node.service.marks.add(Mark("i1", "seen", "", node.service.name, 0.0))
+        await asyncio.gather(mark, node.service.ties.replace([Tie(node.service.name, 54.3, -2.4, 8.0)]))
+
+    names = sorted(node.service.name for node in cluster.nodes)
+    tasks = [node.loop.create_task(write(node)) for node in cluster.nodes]
+    cluster.until(lambda: all(task.done() for task in tasks))
+    answers = [
+        (cluster.call(node, node.service.marks.of(["i1"])), cluster.call(node, node.service.ties.history()))
+        for node in cluster.nodes
+    ]
+    assert answers[0] == answers[1] == answers[2]
+    (marks,), sets = answers[0]
+    assert (
+        sorted(mark.by for mark in marks) == sorted(tie.array for each in sets for tie in each.ties) == names
+    )
 
 
 def test_a_node_that_is_cut_off_refuses_and_ends_its_streams(cluster):

@@ -49,7 +49,8 @@ def test_geojson_keeps_an_untied_event_without_a_geometry():
 
 
 def test_gpx_has_a_waypoint_for_each_place_on_earth():
-    incident = flatten(summarise([Author().line(time=5.0)]), INCIDENT_COLUMNS, verdict="seen", note=AWKWARD)
+    incident = flatten(summarise([Author().line(time=5.0)]), INCIDENT_COLUMNS)
+    incident |= {"verdict": "seen", "note": AWKWARD}
     text = write("gpx", [event(), event(tied=False), incident])
     shot, marked = gpxpy.parse(text).waypoints
     assert (shot.latitude, shot.longitude, shot.time.timestamp()) == (54.005, -1.995, 1799150000.25)

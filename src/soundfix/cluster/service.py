@@ -22,6 +22,7 @@ from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.feed import FeedTail, Listener
+from soundfix.cluster.serving.field_notes import Marks, Ties
 from soundfix.cluster.serving.intake import Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
@@ -32,18 +33,20 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
-from soundfix.site.incidents import Incident
+from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_events, find_incidents, read_incident
+from soundfix.store.archive_events import find_events, find_incidents, list_incidents, read_incident, restate
 from soundfix.store.archive_writer import create_archive
+from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
-from soundfix.store.queries import Line, Page, Query
+from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.senders import Sender
 from soundfix.store.settings import Role
@@ -97,6 +100,7 @@ class Service(SendersDesk):
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
+        self.marks, self.ties = Marks(replica), Ties(replica, presence.now_s)
         self._intake = Intake(replica, presence, census, metrics, self._core.lag)
         calibrator = CalibratorRole(
             replica,
@@ -151,6 +155,11 @@ class Service(SendersDesk):
         return self._state.cursor
 
     @property
+    def epoch(self) -> int:
+        """The calibration in force."""
+        return self._state.epoch
+
+    @property
     def regions(self) -> list[RegionState]:
         """As last given to listeners."""
         return self._state.regions
@@ -162,6 +171,11 @@ class Service(SendersDesk):
     def health(self) -> list[NodeHealth]:
         """Return every node that has been heard lately."""
         return self._presence.peers.health(time.monotonic())
+
+    def last_heard(self) -> tuple[Floats, list[int]]:
+        """Return when each array last reported, and those that the leader last found unreachable."""
+        unreachable = Checkpoint.decode(self._state.checkpoint).unreachable
+        return self._replica.ledger.last_heard["received_s"], unreachable
 
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
@@ -199,26 +213,40 @@ class Service(SendersDesk):
         return await self._feed.lines_after(cursor, limit)
 
     async def event(self, event: str) -> Line | None:
-        """Return an event's newest revision."""
+        """Return an event's newest revision, by the epoch in force. So is all the history below."""
         await self.barrier()
-        return await self._feed.newest(event) if is_id(event, "e") else None
+        line = await self._feed.newest(event) if is_id(event, "e") else None
+        if line is None or line.location.solved_epoch in (None, self.epoch):
+            return line
+        await self._archiver.flush()
+        return await self._archiver.read(restate, line)
 
     async def events(self, query: Query) -> Page[Line]:
         """Return the newest revisions of the matching events."""
         await self._until_archived()
         return await self._archiver.search(find_events, query, self.regions)
 
-    async def incident(self, incident: str) -> Incident | None:
+    async def incident(self, incident: str) -> StoredIncident | None:
         """Return an incident as it stands, or None if it has no events."""
         await self._until_archived()
         if not is_id(incident, "i"):
             return None
         return await self._archiver.read(read_incident, number_of(incident))
 
-    async def incidents(self, query: Query) -> Page[Incident]:
+    async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""
         await self._until_archived()
         return await self._archiver.search(find_incidents, query, self.regions)
+
+    async def incident_ids(self, query: Query, after_cursor: int) -> list[str]:
+        """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""
+        await self._until_archived()
+        return await self._archiver.search(list_incidents, query, after_cursor)
+
+    async def restated_since(self, epoch: int) -> tuple[int, bool]:
+        """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
+        await self._until_archived()
+        return await self._archiver.read(moved_since, epoch)
 
     async def reports(self, since_s: float | None, until_s: float | None) -> AsyncIterator[bytes]:
         """Yield chunks of JSON Lines: the reports with since_s <= received < until_s."""

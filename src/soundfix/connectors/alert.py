@@ -18,7 +18,7 @@ class Alert:
     news: Literal["opened", "updated", "retracted", "test"]
     incident: Incident
     revision: int
-    """The end of the feed when the incident was read. Of two alerts, the higher is the newer."""
+    """The feed's end plus the epoch, when the incident was read. Of two alerts, the higher is the newer."""
 
     @property
     def title(self) -> str:

@@ -18,6 +18,7 @@ from soundfix.cluster.service import Service
 from soundfix.connectors.alert import Alert, Tool, Undelivered
 from soundfix.connectors.outbox import Outbox, Place
 from soundfix.site.incidents import Incident
+from soundfix.store.queries import Query
 
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
@@ -25,6 +26,8 @@ _PAGE_LINES = 500
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
+# Long enough for ties that are walked the day after a night's shots. Anything older is no news to a patrol.
+_CORRECTED_FOR_S = 86_400.0
 
 _logger = logging.getLogger(__name__)
 
@@ -67,9 +70,14 @@ class Courier:
     async def _carry(self) -> NoReturn:
         stored = await self._load()
         outbox = Outbox(stored, self._service.cursor, self._kinds)
-        stored_s, has_sent = time.monotonic(), False
+        stored_s, has_sent, epoch = time.monotonic(), False, stored.epoch
         while True:
             busy = await self._read(outbox)
+            if epoch != self._service.epoch:
+                epoch = self._service.epoch
+                if await self._correct(outbox):
+                    # Were the ties undone during a takeover, a successor could not tell what is owed.
+                    await self._store(stored := outbox.place())
             if time.monotonic() >= self._rest_until_s and (
                 due := outbox.due(self._service.now_s(), _AT_ONCE)
             ):
@@ -86,7 +94,8 @@ class Courier:
         """A tool that is new starts from now: it must not be sent the site's whole history."""
         if value := await self._service.get_value(self._key):
             return msgspec.msgpack.decode(value, type=Place)
-        await self._store(place := Place(self._service.cursor))
+        cursor = self._service.cursor
+        await self._store(place := Place(cursor, epoch=self._service.epoch, first_cursor=cursor))
         return place
 
     async def _store(self, place: Place) -> None:
@@ -98,8 +107,17 @@ class Courier:
         outbox.read(lines, self._service.now_s())
         return len(lines) == _PAGE_LINES
 
-    async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
+    async def _correct(self, outbox: Outbox) -> bool:
+        """Return whether new ties or a merge have moved earlier incidents, which the feed does not say."""
         service = self._service
+        epoch, restated = await service.restated_since(outbox.epoch)
+        if restated:
+            recent = Query(since_s=service.now_s() - _CORRECTED_FOR_S, kinds=tuple(self._kinds))
+            outbox.correct(await service.incident_ids(recent, outbox.first_cursor), epoch)
+        return restated
+
+    async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
+        service, epoch = self._service, self._service.epoch
         alerts = []
         for name in names:
             # An incident has no events left if each has been found to be of another kind.
@@ -113,7 +131,7 @@ class Courier:
             if self._tool.needs_ties and incident.status == "located" and incident.lat is None:
                 self._note("untied", "its map has no ties yet, so an incident has no latitude and longitude")
                 outbox.drop(name)
-            elif alert := outbox.draft(incident, service.cursor, service.now_s()):
+            elif alert := outbox.draft(incident, service.cursor + epoch, service.now_s()):
                 alerts.append(alert)
         async with asyncio.TaskGroup() as tasks:
             sendings = [tasks.create_task(self._send(outbox, alert)) for alert in alerts]

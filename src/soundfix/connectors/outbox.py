@@ -5,6 +5,7 @@ comes, so an hour of a saw, or of an outage, costs one entry. Invariant: every l
 reached the tool, been found not worth telling, or has its incident in `Place.owed`.
 """
 
+import dataclasses
 import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
@@ -16,10 +17,12 @@ from soundfix.connectors.alert import Alert
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.site.incidents import Incident
-from soundfix.store.queries import Line
+from soundfix.store.queries import Line, StoredIncident
 
 MAX_OWED = 4000
 """At 15 bytes each they fit one stored value. Past it the feed is not read until some are sent."""
+# Corrections are taken on a few at a time, so that there is always room for what is live.
+_MAX_OWED_WITH_CORRECTIONS = 200
 GIVE_UP_S = 3 * 86_400.0
 # The waits before an incident's first, second, third and later updates. A shot's position settles within
 # seconds, whereas a saw's hundredth rev is no news.
@@ -39,6 +42,10 @@ class Place(msgspec.Struct, frozen=True):
     owed: dict[str, bool] = {}
     """For each incident, whether the tool is still to be told that it exists."""
     version: int = 1
+    epoch: int = 0
+    """What the tool has been told, or is owed, is right by this epoch. With 0 it is right by none."""
+    first_cursor: int = 0
+    """Where the feed ended when the tool was added. It is never sent what is older."""
 
 
 @dataclass(slots=True)
@@ -63,7 +70,9 @@ class Outbox:
 
     def __init__(self, place: Place, feed_end: int, kinds: Collection[str]) -> None:
         """An earlier leader may have sent anything up to `feed_end`."""
-        self.cursor = place.cursor
+        self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
+        self._corrections: list[str] = []
+        """Incidents that are still to be looked at again, oldest first."""
         self._inherited_end = feed_end
         self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
@@ -79,7 +88,13 @@ class Outbox:
 
     def place(self) -> Place:
         """Return what a successor needs."""
-        return Place(self.cursor, {name: debt.opening for name, debt in self._debts.items()})
+        owed = {name: debt.opening for name, debt in self._debts.items()}
+        epoch = 0 if self._corrections else self.epoch
+        return Place(self.cursor, owed, epoch=epoch, first_cursor=self.first_cursor)
+
+    def correct(self, names: list[str], epoch: int) -> None:
+        """A new epoch may have moved these incidents, or given them a latitude. They are oldest first."""
+        self._corrections, self.epoch = names, epoch
 
     def read(self, lines: Iterable[Line], now_s: float) -> None:
         """Take the next lines of the feed."""
@@ -94,10 +109,12 @@ class Outbox:
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now: openings first, and the newest first, ahead of any backlog."""
+        while self._corrections and len(self._debts) < _MAX_OWED_WITH_CORRECTIONS:
+            self._owe_correction(self._corrections.pop(), now_s)
         names = [name for name, debt in self._debts.items() if debt.due_s <= now_s]
         return sorted(names, key=lambda name: (not self._debts[name].opening, -number_of(name)))[:limit]
 
-    def draft(self, incident: Incident, feed_end: int, now_s: float) -> Alert | None:
+    def draft(self, incident: Incident, revision: int, now_s: float) -> Alert | None:
         """Return the alert for an incident that is due. With None, nothing is to be sent now."""
         name = incident.incident
         debt, told = self._debts[name], self._told.get(name)
@@ -105,16 +122,16 @@ class Outbox:
             if debt.opening and not debt.doubtful:
                 self._told[name] = _Told(None)
             elif not (told and told.incident and told.incident.status == "retracted"):
-                return Alert("retracted", incident, feed_end)
+                return Alert("retracted", incident, revision)
         elif debt.opening:
-            return Alert("opened", incident, feed_end)
+            return Alert("opened", incident, revision)
         elif not (told and told.incident and told.incident.status == "located"):
-            return Alert("updated", incident, feed_end)
+            return Alert("updated", incident, revision)
         elif now_s < told.next_update_s:
             debt.due_s = told.next_update_s
             return None
         elif _differs(told.incident, incident):
-            return Alert("updated", incident, feed_end)
+            return Alert("updated", incident, revision)
         del self._debts[name]
         return None
 
@@ -122,7 +139,9 @@ class Outbox:
         """The tool has the alert."""
         name = alert.incident.incident
         debt, told = self._debts.pop(name), self._told.get(name) or _Told(None)
-        if alert.news == "opened" and debt.doubtful and int(alert.incident.cursor) != number_of(name):
+        restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
+        changed = restated or int(alert.incident.cursor) != number_of(name)
+        if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
             self._debts[name] = _Debt(False, now_s, False)
         else:
@@ -143,6 +162,17 @@ class Outbox:
     def drop(self, name: str) -> None:
         """The tool will not get this incident unless it changes again."""
         del self._debts[name]
+
+    def _owe_correction(self, name: str, now_s: float) -> None:
+        if number_of(name) > self.cursor:
+            return  # Its opening is still to be read, and will be right.
+        if told := self._told.get(name):
+            if told.incident is None:
+                return
+            # A ranger may be walking to the wrong place, so this does not wait its turn.
+            self._told[name] = dataclasses.replace(told, next_update_s=now_s)
+        debt = self._debts.setdefault(name, _Debt(False, now_s, False))
+        debt.due_s = debt.due_s if debt.num_failures else now_s
 
     def _owe(self, name: str, cursor: int, shrank: bool, now_s: float) -> None:
         told = self._told.get(name)

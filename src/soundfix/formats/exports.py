@@ -20,7 +20,7 @@ from soundfix.formats.times import format_time
 from soundfix.model.arrays import Floats, Mask
 
 Row = Mapping[str, Any]
-"""An event or an incident, flat: its values by column, None where unknown, times in Unix seconds."""
+"""An event or an incident: its values by column, None where unknown, times in Unix seconds."""
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 EVENT_COLUMNS = (
@@ -34,6 +34,7 @@ EVENT_COLUMNS = (
     "revision",
     "epoch",
     "heard_by",
+    "as_published",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -45,6 +46,8 @@ INCIDENT_COLUMNS = (
     "delayed",
     "verdict",
     "note",
+    "marks",
+    "as_published",
 )
 _TIMES = ("time", "first_time", "last_time")
 
@@ -67,15 +70,29 @@ class Format:
     tail: str = ""
 
 
-def flatten(record: msgspec.Struct, columns: Sequence[str], **more: str | None) -> Row:
+def flatten(record: msgspec.Struct, columns: Sequence[str]) -> Row:
     """Return a location or an incident as a row of these columns."""
     values = msgspec.to_builtins(record)
-    values |= (values.get("ellipse") or {}) | more
+    values = values.get("mark", {}) | values.get("ellipse", {}) | values
+    values["marks"] = " | ".join(map(_mark_text, values.get("marks", ()))) or None
     return {column: values.get(column, False if column == "delayed" else None) for column in columns}
+
+
+def _mark_text(mark: Mapping[str, Any]) -> str:
+    by, note = mark["by"] and f" by {mark['by']}", mark["note"] and f": {mark['note']}"
+    return f"{mark['verdict']}{by} at {format_time(mark['time'])}{note}"
 
 
 def _readable(row: Row) -> dict[str, Any]:
     return {**row, **{name: format_time(row[name]) for name in _TIMES if row.get(name) is not None}}
+
+
+def _csv_cells(row: Row) -> dict[str, Any]:
+    """A spreadsheet has no nested values, so the original place gets columns of its own."""
+    cells = _readable(row)
+    original = cells.pop("as_published", None) or {}
+    original = original | original.get("ellipse", {})
+    return cells | {f"as_published_{name}": original.get(name) for name in _PLACE}
 
 
 def _csv_line(values: Sequence[Any]) -> str:
@@ -148,6 +165,11 @@ def _gpx_waypoint(row: Row) -> str:
     if row["lat"] is None:
         return f"<!-- {name} is left out: it has no latitude and longitude -->\n"
     remarks = [f"95% within {math.ceil(row['semi_major_m'])} m", row.get("verdict"), row.get("note")]
+    if row.get("marks"):
+        remarks.append(f"marks: {row['marks']}")
+    if original := row.get("as_published"):
+        where = "at {lat}, {lon}".format(**original) if "lat" in original else "with no latitude"
+        remarks.append(f"first published {where}")
     tags = {
         "time": format_time(row["time"] if "time" in row else row["last_time"]),
         "name": f"{row['kind']} {name}",
@@ -178,7 +200,7 @@ FORMATS = {
     # Without the byte-order mark, Excel reads UTF-8 as its local code page.
     "csv": Format(
         "text/csv",
-        head=lambda columns: "\ufeff" + _csv_line(columns),
-        item=lambda row: _csv_line(list(_readable(row).values())),
+        head=lambda columns: "\ufeff" + _csv_line(list(_csv_cells(dict.fromkeys(columns)))),
+        item=lambda row: _csv_line(list(_csv_cells(row).values())),
     ),
 }

@@ -2,6 +2,7 @@
 
 import functools
 import re
+import unicodedata
 
 HEARTBEAT = "heartbeat"
 
@@ -17,12 +18,18 @@ _OWN_KINDS = {
 @functools.lru_cache(1024)
 def kind_of(label: str) -> str:
     """Return the service's own word for a label such as "Gunshot, gunfire". Any other is left as it is."""
-    for synonym in re.split("[,;/(]|_and_", label.casefold()):
+    for synonym in re.split("[,;/(]|_and_", _folded(label)):
         if kind := _OWN_KINDS.get(re.sub(r"[\W_]", "", synonym)):
             return kind
     return label
 
 
+@functools.lru_cache(1024)
 def kind_key(label: str | None) -> str:
     """Return what two labels have in common if a filter for one should match the other."""
-    return kind_of(label or "").strip().casefold()
+    return _folded(kind_of(label or "")).strip()
+
+
+def _folded(label: str) -> str:
+    """Full-width letters, and accents that are typed apart from their letters, make no other word."""
+    return unicodedata.normalize("NFKC", label).casefold()

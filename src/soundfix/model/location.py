@@ -39,6 +39,24 @@ class Ellipse(msgspec.Struct, frozen=True, gc=False):
         return minor + along * east * east, along * east * north, minor + along * north * north
 
 
+class Position(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=False):
+    """A position and its ellipse, in a location's fields."""
+
+    frame: str
+    region: str
+    x: float
+    y: float
+    z: float
+    lat: float | None = None
+    lon: float | None = None
+    ellipse: Ellipse
+
+    @classmethod
+    def of(cls, located: msgspec.Struct) -> "Position":
+        """Return that of an event or an incident."""
+        return cls(**{name: getattr(located, name) for name in cls.__struct_fields__})
+
+
 class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=False):
     """One revision of one event, with the API's field names. Absent fields are None."""
 
@@ -49,6 +67,8 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     status: Status
     delayed: bool | None = None
     kind: str | None = None
+    sort: Literal["lasting", "moving"] | None = None
+    """Absent for a bang. Otherwise the source goes on sounding, and was located on directions alone."""
     incident: str | None = None
     time: float | None = None
     published: float
@@ -60,6 +80,8 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
+    as_published: Position | None = None
+    """In history only: what the feed gave, if later ties or a later map put the sound otherwise."""
     heard_by: int | None = None
     """The number of its reports."""
     reports: list[tuple[str, int, int]] | None = None

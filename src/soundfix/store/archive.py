@@ -18,11 +18,12 @@ from cachetools import LRUCache
 
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.kinds import kind_key
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
 from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
-from soundfix.store.epochs import StoredEpoch, Tables, unpack_calibration, unpack_tables
+from soundfix.store.epochs import TABLES, StoredEpoch, Tables, unpack_calibration, unpack_tables
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
@@ -73,9 +74,10 @@ class Archive:
 
     def __init__(self, path: Path) -> None:
         self._db = connect(path)
+        self._db.create_function("kind_key", 1, kind_key, deterministic=True)
         self._reports: LRUCache[int, Table] = LRUCache(_CACHED_CHUNKS)
         self._lines: LRUCache[int, dict[int, Entry]] = LRUCache(_CACHED_CHUNKS)
-        self._unpacked: tuple[int, Tables] = (0, {})
+        self._unpacked: dict[tuple[str, ...], tuple[int, Tables]] = {}
         self._last_epoch = _NO_EPOCH
         try:
             self._check_format()
@@ -232,23 +234,21 @@ class Archive:
             self._last_epoch = StoredEpoch(number, rows[0][0], self.calibration(number))
         return self._last_epoch
 
-    def calibration(self, epoch: int) -> Calibration:
-        """Return a stored calibration. Reading them in order unpacks one block each."""
+    def calibration(self, epoch: int, tables: tuple[str, ...] = TABLES) -> Calibration:
+        """Return a stored calibration with only these tables. Reading in order unpacks one block each."""
         if epoch == 0:
             return Calibration()
         sql = "SELECT epoch FROM epochs WHERE epoch <= ? AND key_frame ORDER BY epoch DESC LIMIT 1"
         key_frames = self.select(sql, epoch)
         first = key_frames[0][0] if key_frames else epoch
-        unpacked, tables = self._unpacked
-        first, tables = (unpacked + 1, tables) if first <= unpacked < epoch else (first, {})
+        unpacked, base = self._unpacked.get(tables, (0, {}))
+        first, base = (unpacked + 1, base) if first <= unpacked < epoch else (first, {})
         sql = "SELECT block FROM epochs WHERE epoch BETWEEN ? AND ? ORDER BY epoch"
-        blocks = self.select(sql, first, epoch)
+        blocks = [block for (block,) in self.select(sql, first, epoch)]
         if not key_frames or len(blocks) != epoch - first + 1:
             raise ArchiveDamaged(f"epoch {epoch} is missing")
-        for (block,) in blocks:
-            tables = unpack_tables(block, tables)
-        self._unpacked = epoch, tables
-        return unpack_calibration(blocks[-1][0], tables)
+        self._unpacked[tables] = epoch, unpack_tables(blocks, base, tables)
+        return unpack_calibration(blocks[-1], self._unpacked[tables][1])
 
 
 def extend_roster(roster: Roster, arrays: Iterable[str], kinds: Iterable[str]) -> None:

@@ -5,6 +5,7 @@ byte planes (the first byte of every row, then the second, and so on), each comp
 that constant bytes cost nothing. It names its own fields, so fields can be added without a new version.
 """
 
+import functools
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -19,6 +20,7 @@ _LEVEL = 3  # Zstandard's default
 # With fewer rows than this, a plane is too short to pay for an entropy table of its own.
 _MIN_PLANE_ROWS = 256
 _LENGTH_BYTES = 4
+_LAYOUTS_KEPT = 64
 
 _Value = TypeVar("_Value")
 
@@ -65,12 +67,39 @@ def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = No
 
 def unpack_table(block: bytes, base: Table | None = None) -> Table:
     """Return the table with the fields that it was stored with. See `recast`."""
+    return unpack_run([block], base)
+
+
+def unpack_run(blocks: Sequence[bytes], base: Table | None = None) -> Table:
+    """Return the last of some tables, each packed on the one before. Only that one is put back into rows."""
+    layout, planes = _planes_of(blocks[0])
+    kept = planes.shape[1]
+    for done, block in enumerate(blocks[1:], 1):
+        next_layout, next_planes = _planes_of(block)
+        if next_layout != layout or layout.rising:
+            return unpack_run(blocks[done:], _rows_of(layout, planes, None if base is None else base[:kept]))
+        shared = min(planes.shape[1], next_planes.shape[1])
+        planes, kept = planes[:, :shared] ^ next_planes[:, :shared], min(kept, shared)
+        if shared < next_planes.shape[1]:
+            planes = np.hstack([planes, next_planes[:, shared:]])
+    return _rows_of(layout, planes, None if base is None else base[:kept])
+
+
+def _planes_of(block: bytes) -> tuple[_Layout, Table]:
     data = memoryview(_expand(block))
     body = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES], "little")
-    layout = msgspec.msgpack.decode(data[_LENGTH_BYTES:body], type=_Layout)
-    dtype = np.dtype(layout.fields)
-    planes = np.frombuffer(data[body:], np.uint8).reshape(dtype.itemsize, -1)
-    rows: Table = planes.T.copy().reshape(-1).view(dtype)
+    layout, row_bytes = _read_layout(bytes(data[_LENGTH_BYTES:body]))
+    return layout, np.frombuffer(data[body:], np.uint8).reshape(row_bytes, -1)
+
+
+@functools.lru_cache(_LAYOUTS_KEPT)
+def _read_layout(header: bytes) -> tuple[_Layout, int]:
+    layout = msgspec.msgpack.decode(header, type=_Layout)
+    return layout, np.dtype(layout.fields).itemsize
+
+
+def _rows_of(layout: _Layout, planes: Table, base: Table | None) -> Table:
+    rows: Table = planes.T.copy().reshape(-1).view(np.dtype(layout.fields))
     _toggle(rows, base)
     for name in layout.rising:
         bits = rows[name].view(np.uint64)

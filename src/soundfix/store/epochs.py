@@ -1,6 +1,7 @@
 """Calibrations as they are stored: each a difference from the one before, with a key frame now and then."""
 
 import dataclasses
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,14 +11,14 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.tables import recast
-from soundfix.store.blocks import pack_table, seal, unpack_table, unseal
+from soundfix.store.blocks import pack_table, seal, unpack_run, unseal
 
 # Reading an old epoch unpacks at most this many.
 KEY_FRAME_EVERY = 32
 
 _EMPTY = Calibration()
 _FIELDS = [field.name for field in dataclasses.fields(Calibration)]
-_TABLES = [name for name in _FIELDS if isinstance(getattr(_EMPTY, name), np.ndarray)]
+TABLES = tuple(name for name in _FIELDS if isinstance(getattr(_EMPTY, name), np.ndarray))
 
 Tables = dict[str, Table]
 
@@ -41,26 +42,29 @@ class _Stored(msgspec.Struct):
 
 def pack_calibration(calibration: Calibration, base: Calibration | None) -> bytes:
     """Return the calibration as a difference from `base`, or as a key frame."""
-    tables = {
-        name: pack_table(getattr(calibration, name), base=getattr(base, name, None)) for name in _TABLES
-    }
-    rest = {name: getattr(calibration, name) for name in _FIELDS if name not in _TABLES}
+    tables = {name: pack_table(getattr(calibration, name), base=getattr(base, name, None)) for name in TABLES}
+    rest = {name: getattr(calibration, name) for name in _FIELDS if name not in TABLES}
     encoded = msgspec.msgpack.encode(rest, enc_hook=lambda numbers: numbers.tolist())
     # Once stored, a calibration that cannot be read back would keep every node from starting.
     _decode_rest(encoded)
     return seal(_Stored(tables, encoded))
 
 
-def unpack_tables(block: bytes, base: Tables) -> Tables:
-    """Return an epoch's tables as stored, given those of its base: none for a key frame."""
-    stored = unseal(block, _Stored)
-    return {name: unpack_table(data, base.get(name)) for name, data in stored.tables.items()}
+def unpack_tables(blocks: Sequence[bytes], base: Tables, wanted: Container[str] = TABLES) -> Tables:
+    """Return the tables of the last of consecutive epochs, given those before the first, if it has a base."""
+    stored = [unseal(block, _Stored).tables for block in blocks]
+    tables = {}
+    for name in filter(wanted.__contains__, stored[-1]):
+        # An epoch that an earlier release wrote may lack a table, which the next then holds whole.
+        start = max((row + 1 for row, each in enumerate(stored) if name not in each), default=0)
+        tables[name] = unpack_run([each[name] for each in stored[start:]], None if start else base.get(name))
+    return tables
 
 
 def unpack_calibration(block: bytes, tables: Tables) -> Calibration:
     """Return the whole calibration, given its `unpack_tables`."""
     rest = _decode_rest(unseal(block, _Stored).rest)
     known: dict[str, Any] = {
-        name: recast(tables[name], getattr(_EMPTY, name).dtype) for name in _TABLES if name in tables
+        name: recast(tables[name], getattr(_EMPTY, name).dtype) for name in TABLES if name in tables
     }
     return dataclasses.replace(rest, **known)

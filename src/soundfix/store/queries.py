@@ -6,7 +6,8 @@ from typing import Generic, TypeVar
 import msgspec
 
 from soundfix.model.errors import InputError
-from soundfix.model.location import Location, RegionState
+from soundfix.model.location import Location, Position, RegionState
+from soundfix.site.incidents import Incident
 from soundfix.store.records import REPORTS_FIELD, cut_at_reports, decode_location
 
 MAX_PAGE = 1000
@@ -52,6 +53,15 @@ class Line(msgspec.Struct, frozen=True, gc=False):
         return self.json if role == "admin" else self.viewer_json
 
 
+class StoredIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
+    """An incident as history gives it."""
+
+    as_published: Position | None = None
+    """Where its lines on the feed put it, if a later calibration has restated any of them."""
+    last_event: str | None = None
+    """Of its located events, the one that was the last to be published for the first time."""
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Query:
     """Selects events by their newest revision. Retracted events are left out."""
@@ -60,7 +70,8 @@ class Query:
     until_s: float | None = None
     """since_s <= time < until_s."""
     kinds: tuple[str, ...] = ()
-    """Any of these; every kind if empty."""
+    """Any of these, by `kind_key`; every kind if empty."""
+    except_kinds: tuple[str, ...] = ()
     bbox: Box | None = None
     """West, south, east and north: in metres with `frame`, else in degrees (west > east spans 180°)."""
     frame: str | None = None
@@ -83,6 +94,12 @@ def halves(box: Box) -> list[Box]:
     """Cut a box at the 180th meridian, if it spans it."""
     west, south, east, north = box
     return [box] if west <= east else [(west, south, 180.0, north), (-180.0, south, east, north)]
+
+
+def holds(box: Box, x: float, y: float) -> bool:
+    """Return whether a point is in a box."""
+    west, south, east, north = box
+    return south <= y <= north and (west <= x <= east if west <= east else x >= west or x <= east)
 
 
 def overlap(one: Box, other: Box) -> bool:

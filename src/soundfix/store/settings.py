@@ -1,4 +1,4 @@
-"""The small things that people store beside the history: tokens, marks, ties and named values.
+"""The small things that people store beside the history: tokens, ties and named values.
 
 Each is one setting of the ledger, in MessagePack, under a key from here.
 """
@@ -13,11 +13,9 @@ from soundfix.model.tie import Tie
 from soundfix.store.senders import MAX_UNPLACED, Sender
 
 Role = Literal["device", "viewer", "admin"]
-Verdict = Literal["seen", "confirmed", "false"]
 
 TIES_KEY = "ties"
 TOKEN_PREFIX = "token/"
-MARK_PREFIX = "mark/"
 VALUE_PREFIX = "value/"
 
 SECRET_PREFIX = "sf_"
@@ -40,16 +38,6 @@ class Token(msgspec.Struct, frozen=True):
     def sender(self) -> Sender:
         """It, as one who brings reports."""
         return Sender(self.id, self.arrays, self.max_unplaced)
-
-
-class Mark(msgspec.Struct, frozen=True):
-    """A ranger's word on an incident."""
-
-    incident: str
-    verdict: Verdict
-    note: str
-    by: str
-    time: float
 
 
 def new_secret() -> str:

@@ -1,4 +1,4 @@
-"""What only an admin may do: everything that shows or sets an array's place, and raw reports."""
+"""What only an admin may do: see the arrays' places, and raw reports."""
 
 import asyncio
 from dataclasses import dataclass, field
@@ -7,24 +7,14 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from soundfix.formats.ties import parse_ties
 from soundfix.model.report import Roster
-from soundfix.model.tie import Tie
 from soundfix.site.calibration_lines import calibration_lines
 from soundfix.store.epochs import StoredEpoch
 from soundfix.web import params
-from soundfix.web.calls import SERVICE, Calls, read_body, read_json, reply
+from soundfix.web.calls import SERVICE, Calls, read_json, reply
 from soundfix.web.downloads import download
 
 _JSON_LINES = "application/x-ndjson"
-
-
-class Ties(msgspec.Struct):
-    """The ties in force."""
-
-    ties: list[Tie]
-    unheard: list[str]
-    """Their arrays that have never reported. A name here may be misspelt."""
 
 
 class Overlay(msgspec.Struct, forbid_unknown_fields=True):
@@ -72,25 +62,6 @@ async def get_calibration(request: web.Request) -> web.Response:
 def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
     lines = calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster)
     return msgspec.json.Encoder().encode_lines(lines)
-
-
-@calls.add("GET /v1/ties", "admin", gives=Ties)
-async def get_ties(request: web.Request) -> web.Response:
-    """List the ties."""
-    service = request.app[SERVICE]
-    return reply(_ties(await service.ties(), service.roster))
-
-
-@calls.add("PUT /v1/ties", "admin", takes="text/csv", gives=Ties)
-async def put_ties(request: web.Request) -> web.Response:
-    """Replace the ties with those of a CSV file."""
-    service, ties = request.app[SERVICE], parse_ties(await read_body(request))
-    await service.set_ties(ties)
-    return reply(_ties(ties, service.roster))
-
-
-def _ties(ties: list[Tie], roster: Roster) -> Ties:
-    return Ties(ties, sorted({tie.array for tie in ties if tie.array not in roster.arrays.index}))
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

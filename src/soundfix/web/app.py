@@ -2,6 +2,7 @@
 
 import functools
 import logging
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,7 +12,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from soundfix.cluster.files.settings import AlertSettings, MqttSettings
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Connectors
-from soundfix.web import admin, basemap, feed, health, history, ingest, radios, senders
+from soundfix.web import admin, basemap, condition, feed, health, history, ingest, radios, senders, ties
 from soundfix.web.calls import SERVICE, refusals, reply
 from soundfix.web.openapi import openapi
 from soundfix.web.siblings import ORIGINS, add_siblings
@@ -22,6 +23,8 @@ CALLS = (
     *feed.calls,
     *history.calls,
     *admin.calls,
+    *ties.calls,
+    *condition.calls,
     *senders.calls,
     *health.calls,
     *basemap.calls,
@@ -47,6 +50,7 @@ def create_app(
     app[SERVICE] = service
     app[ingest.BODIES] = ingest.Bodies(service.registry)
     app[admin.SHELF] = admin.Shelf()
+    app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
     connectors = Connectors(service, brokers, tools)
     app[radios.UPLINKS] = connectors.uplinks
@@ -57,6 +61,7 @@ def create_app(
     app.router.add_get("/", _get_page)
     app.router.add_static("/static", _STATIC)
     app.cleanup_ctx.append(feed.run_hub)
+    app.cleanup_ctx.append(condition.keep_sampling)
     app.cleanup_ctx.append(lambda _: connectors.running())
     app.on_shutdown.append(feed.end_streams)
     app.on_response_prepare.append(_add_headers)

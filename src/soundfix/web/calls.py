@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from soundfix.cluster.errors import RETRY_AFTER_S, CursorGone, Overloaded, Unavailable
+from soundfix.cluster.errors import RETRY_AFTER_S, Conflict, CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.store.settings import Role, Token
@@ -192,6 +192,8 @@ async def refusals(
         return await handler(request)
     except InputError as error:
         return _refuse(400, str(error))
+    except Conflict as error:
+        return _refuse(409, str(error))
     except CursorGone as error:
         return _refuse(410, str(error))
     except (Overloaded, Unavailable) as error:

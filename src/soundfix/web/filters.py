@@ -12,8 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
-from soundfix.store.queries import Box, Line, halves, overlap
+from soundfix.store.queries import Box, Line, halves, holds, overlap
 
 _MIN_CELL = 1e-4  # degrees or metres; only keeps a box with no area from making cells of no size
 _RUNS_KEPT = 256  # 20 s of the largest site's feed, in 6 MB
@@ -23,6 +24,7 @@ class FeedFilter(NamedTuple):
     """What one client wants. The box is in metres if there is a frame, else in degrees."""
 
     kinds: frozenset[str] = frozenset()
+    """Each is a `kind_key`."""
     box: Box | None = None
     frame: str | None = None
 
@@ -93,7 +95,7 @@ class FilterIndex:
         passed = set()
         for revision in (*line.earlier, line.location):
             for wanted in self._covering(revision):
-                if not wanted.kinds or revision.kind in wanted.kinds:
+                if not wanted.kinds or kind_key(revision.kind) in wanted.kinds:
                     passed.add(wanted)
         return passed
 
@@ -106,7 +108,7 @@ class FilterIndex:
             east, north = (revision.x, revision.y) if frame else (revision.lon, revision.lat)
             if east is not None and north is not None and frame in (None, revision.frame):
                 for wanted in cells.get((east // size, north // size), ()):
-                    if wanted.box and _holds(wanted.box, east, north):
+                    if wanted.box and holds(wanted.box, east, north):
                         yield wanted
 
 
@@ -144,8 +146,3 @@ def _cells(wanted: FeedFilter) -> Iterator[tuple[tuple[str | None, float], tuple
         for column in {west // size, east // size}:
             for row in {south // size, north // size}:
                 yield (wanted.frame, size), (column, row)
-
-
-def _holds(box: Box, x: float, y: float) -> bool:
-    west, south, east, north = box
-    return south <= y <= north and (west <= x <= east if west <= east else x >= west or x <= east)

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -11,9 +11,8 @@ from soundfix.cluster.service import Service
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
-from soundfix.site.incidents import Incident
-from soundfix.store.queries import Page, Query
-from soundfix.store.settings import Mark, Verdict
+from soundfix.store.marks import Mark, Verdict, standing_mark
+from soundfix.store.queries import Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
@@ -23,15 +22,19 @@ _EXPORT_PAGE = 50
 _HISTORY = {
     **params.SPAN,
     **params.FILTER,
+    "except_kind": "Leave out these kinds, separated by commas.",
     **params.PAGING,
     "format": "`json` (the default) for one page; `geojson`, `gpx` or `csv` for a file of every page.",
 }
 
 
-class MarkedIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
-    """An incident, with a ranger's word on it if there is one."""
+class MarkedIncident(StoredIncident, frozen=True, omit_defaults=True, kw_only=True):
+    """An incident, with the rangers' words on it."""
 
     mark: Mark | None = None
+    """The newest of `marks` that covers all its sounds."""
+    marks: list[Mark]
+    """All of them, oldest first."""
 
 
 class Events(msgspec.Struct):
@@ -55,16 +58,26 @@ class Regions(msgspec.Struct):
 
 
 class Marks(msgspec.Struct):
-    """The newest mark of each marked incident."""
+    """Those of each incident are oldest first."""
 
     marks: list[Mark]
 
 
 class NewMark(msgspec.Struct, forbid_unknown_fields=True):
-    """A ranger's word on an incident. It replaces any earlier one."""
+    """A ranger's word on an incident. It is added to the earlier ones."""
 
     verdict: Verdict
     note: Annotated[str, msgspec.Meta(max_length=500)] = ""
+    cursor: Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")] | None = None
+    """The incident's `cursor` as the ranger saw it, if that may be behind. Later sounds are not covered."""
+
+
+class Restated(msgspec.Struct):
+    """Whether history has changed without a line on the feed."""
+
+    epoch: int
+    """In force."""
+    restated: bool
 
 
 calls = Calls()
@@ -72,7 +85,7 @@ calls = Calls()
 
 @calls.add("GET /v1/events/{id}", "viewer", gives=Location)
 async def get_event(request: web.Request) -> web.Response:
-    """Get an event's newest revision."""
+    """Get an event's newest revision, placed by the best ties now known."""
     line = await request.app[SERVICE].event(request.match_info["id"])
     if line is None:
         raise web.HTTPNotFound(text="there is no such event")
@@ -108,17 +121,24 @@ async def get_incidents(request: web.Request) -> web.StreamResponse:
 @calls.add("PUT /v1/incidents/{id}/mark", "viewer", takes=NewMark, gives=Mark)
 async def put_mark(request: web.Request) -> web.Response:
     """Mark an incident seen, confirmed or false. The mark is signed with the token's label."""
-    mark, token = await read_json(request, NewMark), request[TOKEN]
-    incident = await _incident(request)
-    return reply(await request.app[SERVICE].set_mark(incident.incident, mark.verdict, mark.note, token.label))
+    service, wish = request.app[SERVICE], await read_json(request, NewMark)
+    incident, by = await _incident(request), request[TOKEN].label
+    cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
+    mark = Mark(incident.incident, wish.verdict, wish.note, by, round(service.now_s(), 3), str(cursor))
+    return reply(await service.marks.add(mark))
 
 
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})
 async def get_marks(request: web.Request) -> web.Response:
     """List marks."""
-    since_s = params.span_of(request)[0] or 0.0
-    marks = await request.app[SERVICE].marks()
-    return reply(Marks([mark for mark in marks.values() if mark.time >= since_s]))
+    return reply(Marks(await request.app[SERVICE].marks.since(params.span_of(request)[0] or 0.0)))
+
+
+@calls.add("GET /v1/restated", "viewer", gives=Restated, query={"epoch": "That of the caller's copy."})
+async def get_restated(request: web.Request) -> web.Response:
+    """Ask whether new ties or a new map have moved earlier positions since an epoch."""
+    epoch = params.count_of(request, "epoch") or 0
+    return reply(Restated(*await request.app[SERVICE].restated_since(epoch)))
 
 
 @calls.add("GET /v1/regions", "viewer", gives=Regions)
@@ -129,18 +149,18 @@ async def get_regions(request: web.Request) -> web.Response:
     return reply(Regions(service.regions))
 
 
-async def _incident(request: web.Request) -> Incident:
-    incident: Incident | None = await request.app[SERVICE].incident(request.match_info["id"])
+async def _incident(request: web.Request) -> StoredIncident:
+    incident = await request.app[SERVICE].incident(request.match_info["id"])
     if incident is None:
         raise web.HTTPNotFound(text="there is no such incident")
     return incident
 
 
-async def _marked(service: Service, incidents: Sequence[Incident]) -> list[MarkedIncident]:
-    marks = await service.marks([incident.incident for incident in incidents])
+async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list[MarkedIncident]:
+    marks = await service.marks.of([incident.incident for incident in incidents])
     return [
-        MarkedIncident(**msgspec.structs.asdict(incident), mark=marks.get(incident.incident))
-        for incident in incidents
+        MarkedIncident(**msgspec.structs.asdict(incident), mark=standing_mark(own, incident), marks=own)
+        for incident, own in zip(incidents, marks, strict=True)
     ]
 
 
@@ -154,11 +174,8 @@ async def _event_rows(service: Service, query: Query) -> Page[Row]:
 
 async def _incident_rows(service: Service, query: Query) -> Page[Row]:
     page = await service.incidents(query)
-    rows = []
-    for incident in await _marked(service, page.items):
-        words: dict[str, Any] = dataclasses.asdict(incident.mark) if incident.mark else {}
-        rows.append(flatten(incident, INCIDENT_COLUMNS, verdict=words.get("verdict"), note=words.get("note")))
-    return Page(rows, page.next)
+    incidents = await _marked(service, page.items)
+    return Page([flatten(incident, INCIDENT_COLUMNS) for incident in incidents], page.next)
 
 
 def _is_export(request: web.Request) -> bool:

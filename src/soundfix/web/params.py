@@ -7,6 +7,7 @@ from aiohttp import web
 
 from soundfix.formats.times import parse_end, parse_time
 from soundfix.model.errors import InputError
+from soundfix.model.kinds import kind_key
 from soundfix.store.queries import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
 
@@ -62,13 +63,20 @@ def choice_of(request: web.Request, name: str, choices: tuple[str, ...]) -> str:
 
 def feed_filter(request: web.Request) -> FeedFilter:
     """Return the filter given by `kind`, `bbox` and `frame`."""
-    kinds = {kind.strip() for text in request.query.getall("kind", ()) for kind in text.split(",")} - {""}
-    if len(kinds) > _MAX_KINDS:
-        raise InputError(f"`kind` names more than {_MAX_KINDS} kinds")
+    kinds = _kinds_of(request, "kind")
     bbox, frame = request.query.get("bbox"), request.query.get("frame") or None
     if frame and not bbox:
         raise InputError("`frame` only says whose metres `bbox` is in: give `bbox` too")
-    return FeedFilter(frozenset(kinds), _box(bbox, in_degrees=frame is None) if bbox else None, frame)
+    return FeedFilter(kinds, _box(bbox, in_degrees=frame is None) if bbox else None, frame)
+
+
+def _kinds_of(request: web.Request, name: str) -> frozenset[str]:
+    texts = request.query.getall(name, ())
+    kinds = {kind_key(kind) for text in texts for kind in text.split(",")} - {""}
+    if len(kinds) > _MAX_KINDS:
+        raise InputError(f"`{name}` names more than {_MAX_KINDS} kinds")
+    # A classifier's label may itself have commas, as in "Bird vocalization, bird call".
+    return frozenset(kinds and kinds | {kind_key(text) for text in texts if text})
 
 
 def history_query(request: web.Request) -> Query:
@@ -79,6 +87,7 @@ def history_query(request: web.Request) -> Query:
         since_s=since_s,
         until_s=until_s,
         kinds=tuple(sorted(wanted.kinds)),
+        except_kinds=tuple(sorted(_kinds_of(request, "except_kind"))),
         bbox=wanted.box,
         frame=wanted.frame,
         newest_first=choice_of(request, "order", ("oldest", "newest")) == "newest",

@@ -1,9 +1,9 @@
-"""Reading and writing the ledger's settings: tokens, marks, ties and named values."""
+"""Reading and writing the ledger's settings: tokens and named values."""
 
 import asyncio
 import functools
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
@@ -12,25 +12,10 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.errors import InputError
-from soundfix.model.tie import Tie
 from soundfix.store.records import LEADER, Put
-from soundfix.store.settings import (
-    MARK_PREFIX,
-    TIES_KEY,
-    TOKEN_PREFIX,
-    VALUE_PREFIX,
-    Mark,
-    Role,
-    Token,
-    Verdict,
-    hash_token,
-    new_secret,
-    new_token,
-    read_ties,
-)
+from soundfix.store.settings import TOKEN_PREFIX, VALUE_PREFIX, Role, Token, hash_token, new_secret, new_token
 
 MAX_VALUE_BYTES = 64 * 1024
-_MAX_TIES_BYTES = 900_000  # they must fit one record
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
 _TOKENS_KEPT = 4096
@@ -46,17 +31,6 @@ class SettingsDesk:
 
     _replica: Replica
     _presence: Presence
-
-    async def ties(self) -> list[Tie]:
-        """Return the ties."""
-        await self._replica.barrier()
-        return read_ties(self._replica.ledger.setting(TIES_KEY).value)
-
-    async def set_ties(self, ties: Sequence[Tie]) -> None:
-        """Replace the ties."""
-        if len(value := _encode(ties)) > _MAX_TIES_BYTES:
-            raise InputError(f"the ties take over {_MAX_TIES_BYTES} bytes to store: send fewer")
-        await self._put(TIES_KEY, value)
 
     async def authenticate(self, secret: str) -> Token | None:
         """Return the token, or None if it is unknown or revoked. A known one costs no round trip."""
@@ -93,21 +67,6 @@ class SettingsDesk:
         """Return the tokens that are in force, oldest first."""
         await self._replica.barrier()
         return sorted(self._read_all(TOKEN_PREFIX, Token).values(), key=lambda token: token.issued)
-
-    async def set_mark(self, incident: str, verdict: Verdict, note: str = "", by: str = "") -> Mark:
-        """Mark an incident."""
-        for name, text in (("incident", incident), ("note", note), ("name", by)):
-            _check_text(name, text)
-        mark = Mark(incident, verdict, note, by, round(self._presence.now_s(), 3))
-        await self._put(MARK_PREFIX + incident, _encode(mark))
-        return mark
-
-    async def marks(self, incidents: Sequence[str] | None = None) -> dict[str, Mark]:
-        """Return the marks of these incidents, or all of them."""
-        await self._replica.barrier()
-        if incidents is None:
-            return self._read_all(MARK_PREFIX, Mark)
-        return {name: mark for name in incidents if (mark := self._read(MARK_PREFIX + name, Mark))}
 
     async def get_value(self, name: str) -> bytes | None:
         """Return a small named value, such as a connector's place in the feed."""

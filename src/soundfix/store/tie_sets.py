@@ -1,0 +1,60 @@
+"""Every set of ties that a site has had. Each tie is a walk into the forest, so no change loses one.
+
+The set in force is the setting TIES_KEY, whose version is the set's. Each set is also kept under
+`ties/VERSION`, at the latest just before another replaces it.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from soundfix.model.tie import Tie
+from soundfix.store.settings import TIES_KEY, read_ties
+from soundfix.store.state import Setting
+
+_PREFIX = f"{TIES_KEY}/"
+
+
+class TieSet(msgspec.Struct, frozen=True):
+    """The ties from one change until the next. Version 0 is a new site's, which has none."""
+
+    version: int
+    ties: list[Tie]
+    time: float | None = None
+    by: str | None = None
+    """The label of the token that set them. Neither this nor `time` is known of an earlier release's."""
+    undo: int | None = None
+    """The version that an undo brings back."""
+
+
+def tie_set_key(version: int) -> str:
+    """Return the setting that keeps a set."""
+    return f"{_PREFIX}{version}"
+
+
+def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
+    """Return a set, if it is kept."""
+    if (kept := settings.get(tie_set_key(version))) and kept.value:
+        return msgspec.msgpack.decode(kept.value, type=TieSet)
+    in_force = settings.get(TIES_KEY) or Setting(TIES_KEY)
+    if version != in_force.version:
+        return None
+    earlier = [number for number in _kept_versions(settings) if number < version]
+    return TieSet(version, read_ties(in_force.value), undo=max(earlier, default=None))
+
+
+def ties_in_force(settings: Mapping[str, Setting]) -> TieSet:
+    """Return the present set."""
+    present = tie_set(settings, settings[TIES_KEY].version if TIES_KEY in settings else 0)
+    assert present is not None
+    return present
+
+
+def tie_sets(settings: Mapping[str, Setting]) -> list[TieSet]:
+    """Return every set, newest first."""
+    versions = sorted({*_kept_versions(settings), ties_in_force(settings).version}, reverse=True)
+    return [found for version in versions if (found := tie_set(settings, version))]
+
+
+def _kept_versions(settings: Mapping[str, Setting]) -> list[int]:
+    return [int(key.removeprefix(_PREFIX)) for key in settings if key.startswith(_PREFIX)]

@@ -1,0 +1,169 @@
+"""Nothing that a ranger or an operator has entered is lost, and no filter hides what it should show."""
+
+import asyncio
+import csv
+import io
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import gpxpy
+import msgspec
+import pytest
+from click.testing import CliRunner
+
+from soundfix.cli.main import main
+from soundfix.store.records import Put
+from tests.web.scripted import region
+
+HEADER = "array,lat,lon,accuracy_m\n"
+
+
+def mark(node, line, verdict, note="", token="viewer", **more):
+    body = json.dumps({"verdict": verdict, "note": note, **more})
+    return node.ask("PUT", f"/v1/incidents/{line.incident}/mark", body, token=token)
+
+
+def incident(node, line):
+    return node.ask("GET", f"/v1/incidents/{line.incident}").json
+
+
+def exported(node, query=""):
+    answer = node.ask("GET", f"/v1/incidents?format=csv&{query}")
+    assert answer.status == 200
+    return list(csv.DictReader(io.StringIO(answer.body.decode("utf-8-sig"))))
+
+
+def store_as_an_earlier_release(node, key, value):
+
+    put = node.service._replica.commit(Put(key, 0, msgspec.msgpack.encode(value)))
+    assert asyncio.run_coroutine_threadsafe(put, node._loop).result().taken
+
+
+def command(node, *arguments, input=None):
+    return CliRunner().invoke(main, [*arguments, "--url", node.url, "--token", "admin"], input=input)
+
+
+def ties_file(*names):
+    return HEADER + "".join(f"{name},54.0{ord(name[-1]) % 10},-2,8\n" for name in names)
+
+
+def tied(node):
+    return [tie["array"] for tie in node.ask("GET", "/v1/ties").json["ties"]]
+
+
+def test_every_mark_is_kept_with_that_of_an_earlier_release(node):
+    (line,) = node.publish(node.line())
+    old = {"incident": line.incident, "verdict": "seen", "note": "old", "by": "post", "time": time.time()}
+    store_as_an_earlier_release(node, f"mark/{line.incident}", old)
+    assert incident(node, line)["mark"] == old
+    notes = [f"note {number}" for number in range(12)]
+    with ThreadPoolExecutor(len(notes)) as rangers:
+        answers = list(rangers.map(lambda note: mark(node, line, "confirmed", note).json, notes))
+    last = mark(node, line, "false").json
+    assert mark(node, line, "false").json == last, "a request that is sent again is one mark"
+    found = incident(node, line)
+    assert (found["marks"][0], found["marks"][-1], found["mark"]) == (old, last, last)
+    assert sorted(map(str, found["marks"][1:-1])) == sorted(map(str, answers))
+    assert node.ask("GET", "/v1/marks").json["marks"] == found["marks"]
+
+
+def test_a_mark_covers_only_the_sounds_that_came_before_it(node):
+    (first,) = node.publish(node.line())
+    mark(node, first, "false", "a backfire")
+    node.publish(node.line(501, 500, revises=first))
+    assert incident(node, first)["mark"]["verdict"] == exported(node)[0]["verdict"] == "false"
+    seen = incident(node, first)["cursor"]
+    # Its reports came late, so the second shot is the older by the clock.
+    node.publish(node.line(incident=first.incident, time=first.time - 5))
+    assert "mark" not in incident(node, first)
+    (row,) = exported(node)
+    assert row["verdict"] == "" and "a backfire" in row["marks"]
+    mark(node, first, "false", "from a page that is behind", cursor=seen)
+    assert "mark" not in incident(node, first)
+    mark(node, first, "confirmed")
+    assert incident(node, first)["mark"]["verdict"] == "confirmed"
+
+
+def test_a_mark_of_an_earlier_release_does_not_hide_a_later_shot(node):
+    (first,) = node.publish(node.line(time=1000.0))
+    old = {"incident": first.incident, "verdict": "false", "note": "", "by": "", "time": 1010.0}
+    store_as_an_earlier_release(node, f"mark/{first.incident}", old)
+    node.publish(node.line(incident=first.incident, time=1020.0))
+    assert (incident(node, first).get("mark"), incident(node, first)["marks"]) == (None, [old])
+
+
+@pytest.mark.parametrize("form", ["csv", "gpx", "geojson"])
+def test_marked_incidents_are_exported_with_every_note(node, form):
+    (line,) = node.publish(node.line(), regions=[region()])
+    mark(node, line, "confirmed", "two men & a <dog>")
+    mark(node, line, "seen", token="admin")
+    answer = node.ask("GET", f"/v1/incidents?format={form}")
+    assert answer.status == 200
+    text = answer.body.decode("utf-8-sig")
+    text = gpxpy.parse(text).waypoints[0].description if form == "gpx" else text
+    assert "two men & a <dog>" in text and "seen by first admin token" in text
+
+
+def test_kinds_match_however_they_are_spelt(node):
+    labels = ["gunshot", "Gunshot, gunfire", "Chainsaw", "Bird vocalization, bird call", "ÉLÉPHANT"]
+    lines = node.publish(*(node.line(kind=label) for label in labels))
+    for query, wanted in (
+        ("Gunshot", labels[:2]),
+        ("gunfire,CHAINSAW", labels[:3]),
+        ("Bird+vocalization,+bird+call", labels[3:4]),
+        ("%EF%BD%87unshot", labels[:2]),
+        ("e%CC%81le%CC%81phant", labels[4:]),
+        ("%C3%A9l%C3%A9phant", labels[4:]),
+    ):
+        assert [
+            each["kind"] for each in node.follow(f"after=0&keepalive=0.2&kind={query}").until(lines[-1])
+        ] == wanted
+        for what in ("events", "incidents"):
+            assert [each["kind"] for each in node.ask("GET", f"/v1/{what}?kind={query}").json[what]] == wanted
+    assert [row["kind"] for row in exported(node, "except_kind=gunshot")] == labels[2:]
+    assert len(command(node, "export", "events", "--kind", "Gunshot").stdout.splitlines()) == 3
+
+
+def test_emptying_the_ties_must_be_meant(node):
+    node.ask("PUT", "/v1/ties", ties_file("a1", "a2"))
+    assert node.ask("PUT", "/v1/ties", HEADER).status == 400
+    assert "--clear" in command(node, "ties", "-", input=HEADER).output
+    assert tied(node) == ["a1", "a2"]
+    assert "a1, a2" in command(node, "ties", "--clear").output
+    assert tied(node) == []
+    command(node, "ties", "--undo")
+    assert tied(node) == ["a1", "a2"]
+
+
+def test_undo_goes_back_one_change_at_a_time_to_the_ties_of_an_earlier_release(node):
+    store_as_an_earlier_release(node, "ties", [{"array": "a0", "lat": 54.0, "lon": -2.0, "accuracy_m": 8.0}])
+    sets = [["a0"], ["a1"], ["a1", "a2"], ["a1"]]
+    for names in sets[1:]:
+        assert command(node, "ties", "-", input=ties_file(*names)).exit_code == 0
+    for names in sets[-2::-1]:
+        assert command(node, "ties", "--undo").exit_code == 0
+        assert tied(node) == names
+    assert "no earlier set" in command(node, "ties", "--undo").output
+    rows = [line.split() for line in command(node, "ties", "--history").output.splitlines()[1:]]
+    assert [row[0] for row in rows] == list("7654321")
+    assert rows[4][2:] == ["first", "admin", "token", "2", "a2"]
+    command(node, "ties", "--restore", "3")
+    assert tied(node) == ["a1", "a2"]
+    assert "no set of ties" in command(node, "ties", "--restore", "99").output
+
+
+def test_of_edits_made_from_one_version_only_one_is_taken(node):
+    version = node.ask("PUT", "/v1/ties", ties_file("a0")).json["version"]
+    names = [f"a{number}" for number in range(1, 9)]
+
+    def add(name):
+        return node.ask("PUT", f"/v1/ties?if_version={version}", ties_file("a0", name)).status
+
+    with ThreadPoolExecutor(len(names)) as operators:
+        statuses = list(operators.map(add, names))
+    assert sorted(statuses) == [200] + [409] * 7
+    winner = names[statuses.index(200)]
+    assert add(winner) == 200, "a request that is sent again has already been done"
+    history = node.ask("GET", "/v1/ties/history").json["sets"]
+    assert [[tie["array"] for tie in each["ties"]] for each in history] == [["a0", winner], ["a0"], []]
