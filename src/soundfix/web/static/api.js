@@ -70,7 +70,7 @@ async function exchange(path, query, options) {
 }
 
 export const get = (path, query) => exchange(path, query);
-export const put = (path, body) => exchange(path, {}, { method: "PUT", body });
+export const put = (path, body, query = {}) => exchange(path, query, { method: "PUT", body });
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {

@@ -43,7 +43,24 @@ export const moment = (timeS) => CLOCK.format(timeS * 1000);
 export const metres = (value) => `${value < 10 ? value.toFixed(1) : Math.ceil(value)} m`;
 export const plural = (count, word) => `${count.toLocaleString()} ${word}${count === 1 ? "" : "s"}`;
 export const capital = (word) => word.charAt(0).toUpperCase() + word.slice(1);
-export const toneOf = (kind) => (kind === "gunshot" || kind === "chainsaw" ? kind : "other");
+
+// The words of `model/kinds.py`. Lines of releases up to 0.3.0 have a detector's label as it was sent.
+const ALERT_WORDS = { gunshot: /^(gunshots?|gunfire|machinegun|fusillade)$/, chainsaw: /^chainsaws?$/ };
+const tones = new Map();
+
+/** Whether a kind is a "gunshot", a "chainsaw" or some "other". */
+export function toneOf(kind) {
+  if (!tones.has(kind)) {
+    const words = kind.normalize("NFKC").toLowerCase().split(/[,;/(]|_and_/);
+    const own = words
+      .map((word) => word.replace(/[^\p{L}\p{N}]/gu, ""))
+      .map((word) =>
+        word === "other" ? word : Object.keys(ALERT_WORDS).find((tone) => ALERT_WORDS[tone].test(word)),
+      );
+    tones.set(kind, own.find(Boolean) ?? "other");
+  }
+  return tones.get(kind);
+}
 
 export function coordinates(place) {
   if (place.lat !== undefined) return `${place.lat.toFixed(5)}, ${place.lon.toFixed(5)}`;

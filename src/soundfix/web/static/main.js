@@ -2,10 +2,11 @@
 
 import * as api from "./api.js";
 import { ENOUGH_ARRAYS } from "./coverage.js";
-import { byId, capital, duration, element, fill, plural, say } from "./dom.js";
+import { byId, capital, duration, element, fill, say } from "./dom.js";
 import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
 import { Ranger } from "./ranger.js";
+import { warningsOf } from "./regions.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
 const RENDER_MS = 500;
@@ -24,7 +25,11 @@ class Page {
   #openedS = Date.now() / 1000;
   #loads = 0;
   #loadDue = true;
+  /** The epoch by which the incidents were loaded, and the last one that was found to leave them as they are. */
+  #epochs = { loaded: 0, checked: 0 };
   #chosenSpace = null;
+  #spaces = [];
+  #hurry = () => {};
   #failure = { text: "", untilS: 0 };
 
   constructor(firstTab) {
@@ -82,17 +87,30 @@ class Page {
     while (api.hasToken()) {
       try {
         const first = this.#status === null;
-        this.#status = await api.status();
+        this.#status = await api.status().catch((error) => {
+          this.#operator.failure = error;
+          throw error;
+        });
         if (first) this.#welcome(firstTab);
-        if (this.#loadDue) await this.#load();
+        if (this.#loadDue || (await this.#restated())) await this.#load();
         await this.#ranger.refresh();
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
         if (error.status === 403) signIn("That is a device token, which may only send reports.");
         // Any other failure is tried again, and the banner tells whether the feed is live meanwhile.
       }
-      await api.sleep(byId("operator").hidden && !this.#loadDue ? POLL_MS : OPERATOR_POLL_MS);
+      const pauseMs = byId("operator").hidden && !this.#loadDue ? POLL_MS : OPERATOR_POLL_MS;
+      await Promise.race([api.sleep(pauseMs), new Promise((resolve) => (this.#hurry = resolve))]);
     }
+  }
+
+  /** New ties, or a merge of frames, move earlier incidents with no line on the feed. */
+  async #restated() {
+    const epochs = this.#epochs;
+    if (this.#status.epoch <= epochs.checked) return false;
+    const { epoch, restated } = await api.get("restated", { epoch: epochs.loaded });
+    epochs.checked = epoch;
+    return restated;
   }
 
   #welcome(firstTab) {
@@ -104,13 +122,13 @@ class Page {
   async #load() {
     const load = ++this.#loads;
     this.#loadDue = true;
-    const { cursor } = await api.status();
+    const { cursor, epoch } = await api.status();
     const show = await this.#ranger.load();
     if (load !== this.#loads) return;
     show();
-    this.#loadDue = false;
+    [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
     this.#feed?.stop();
-    this.#feed = new api.Feed(cursor, this.#ranger.kinds, {
+    this.#feed = new api.Feed(cursor, this.#ranger.kinds.kind, {
       connected: () => this.#regions.clear(),
       location: (line) => this.#ranger.take(line),
       region: (state) =>
@@ -144,9 +162,11 @@ class Page {
   /** Show the space that the user chose, or else the one with the most arrays. */
   #renderSpace(regions) {
     const { overlay } = this.#map.scene;
-    const sizes = new Map(this.#chosenSpace ? [[this.#chosenSpace, 0]] : []);
+    const sizes = new Map();
     for (const region of regions)
       sizes.set(spaceOf(region), (sizes.get(spaceOf(region)) ?? 0) + region.arrays);
+    if (sizes.size) this.#leaveFormerSpaces([...sizes.keys()]);
+    if (this.#chosenSpace && !sizes.has(this.#chosenSpace)) sizes.set(this.#chosenSpace, 0);
     const spaces = [...sizes.keys()].sort((a, b) => sizes.get(b) - sizes.get(a));
     const space = this.#chosenSpace ?? spaces[0] ?? overlay?.space ?? this.#map.space;
     const option = (name) => new Option(name === EARTH ? "Tied map" : `Frame ${name}`, name);
@@ -166,6 +186,16 @@ class Page {
     else if (points.length) this.#map.fit(L.latLngBounds(points).pad(0.1));
   }
 
+  /** Nothing new is ever drawn in a frame that has been tied or merged, so the page must not stay on one. */
+  #leaveFormerSpaces(spaces) {
+    const ended = this.#spaces.filter((space) => !spaces.includes(space));
+    // An old incident may lie in a frame that nothing has succeeded. That is shown while the incident is.
+    const unwanted = ended.includes(this.#chosenSpace) || this.#ranger.selected === null;
+    if (unwanted && !spaces.includes(this.#chosenSpace)) this.#chosenSpace = null;
+    if (ended.length) this.#hurry();
+    this.#spaces = spaces;
+  }
+
   #renderBanners(regions) {
     const feed = this.#feed;
     const quietS = feed ? api.nowS() - feed.heardS : Date.now() / 1000 - this.#openedS;
@@ -176,14 +206,7 @@ class Page {
     const age = feed ? `What you see is ${duration(quietS)} old.` : "Nothing has been loaded.";
     say(byId("lost"), lost && `The feed is lost. ${age} Trying again…`);
     const degraded = regions.filter((region) => region.state === "degraded");
-    const names =
-      degraded.length > 3
-        ? plural(degraded.length, "region")
-        : degraded.map(({ region }) => region).join(", ");
-    say(
-      byId("degraded"),
-      degraded.length && `Most arrays cannot be reached in ${names}. Sounds there may come late.`,
-    );
+    say(byId("degraded"), warningsOf(degraded).join(" "));
     say(byId("notice"), api.nowS() < this.#failure.untilS ? this.#failure.text : this.#notice());
   }
 

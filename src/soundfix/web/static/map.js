@@ -6,6 +6,7 @@
 
 import { nowS } from "./api.js";
 import { element, toneOf } from "./dom.js";
+import { labelOf } from "./regions.js";
 
 export const EARTH = "earth";
 export const METRES_PER_DEGREE = 111319.49;
@@ -187,7 +188,7 @@ export class SiteMap {
       pen.fill();
       pen.globalAlpha = 0.9;
       pen.stroke();
-      pen.fillText(`${region.region}: ${Math.round(100 * region.reachable)}% reachable`, left + 10, top + 20);
+      pen.fillText(`${region.region}: ${labelOf(region)}`, left + 10, top + 20);
     }
   }
 

@@ -1,17 +1,17 @@
 // The operator's panel, for admins only: the calibration, arrays in trouble, the nodes and the ties.
 
-import { call, get, nowS, put } from "./api.js";
+import { call, get, nowS } from "./api.js";
 import { TOGETHER, describeChange, groupChanges } from "./changes.js";
 import { coverageOf } from "./coverage.js";
-import { byId, coordinates, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
+import { byId, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
 import { EARTH, fromMetres, latLonOf, spaceOf } from "./map.js";
+import { Ties } from "./ties.js";
 
 const MAX_TROUBLE_ROWS = 100;
-const MAX_PROGRESS_POINTS = 600;
-const PAST_EPOCHS = 10;
-// A calibration is some 350 bytes an array. These keep a large site from costing more than 1 Mbit/s.
+// The page asks every few seconds. After this long without an answer, it no longer vouches for any node.
+const STALE_S = 8;
+// A calibration is some 350 bytes an array. This keeps a large site from costing more than 1 Mbit/s.
 const ARRAYS_PER_S = 400;
-const MAX_ARRAYS_FOR_PAST = 2000;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
 
 const URGENCY = ["suspect", "silent", "calibrating"];
@@ -24,6 +24,9 @@ const WHY = {
   turned: "Has been turned, and its new heading is being learned.",
   residuals: "Its reports disagree with its neighbours'. Check its mount and microphones.",
   shared_name: "Two devices report under this name. Give one of them another.",
+  detached: "Sounds no longer hold it to the rest of its map. Its place is being checked.",
+  doubled: "Sounds came out double here. This part of the map is being checked.",
+  unexplained: "The map does not fit what its district hears. Its place is being checked.",
   silent: "Has stopped reporting. Check its battery and radio.",
 };
 
@@ -32,11 +35,15 @@ export class Operator {
   placed = [];
   coverage = null;
   overlay = null;
+  /** Why the site's status could not be had, until it next can. */
+  failure = null;
+  /** The epoch's lines, and the same with the arrays that are known to be silent since. */
+  #lines = [];
   #arrays = [];
   #changes = [];
   #status = null;
-  #ties = { ties: [], unheard: [] };
-  #progress = [];
+  #condition = null;
+  #ties;
   #fetched = { epoch: 0, atS: -Infinity };
   #page;
 
@@ -44,29 +51,29 @@ export class Operator {
   constructor(page) {
     this.#page = page;
     byId("coverage").onchange = () => page.render();
-    byId("tie-form").onsubmit = (event) => {
-      event.preventDefault();
-      this.#changeTies(() => this.#addTie());
-    };
-    byId("tie-file").onchange = ({ target }) => this.#changeTies(() => put("ties", target.files[0]));
+    this.#ties = new Ties(page);
   }
 
   async refresh(status) {
-    const dueS = this.#fetched.atS + this.#arrays.length / ARRAYS_PER_S;
-    if (status.epoch !== this.#fetched.epoch && nowS() >= dueS) {
-      this.#arrays = await calibration();
-      this.#fetched = { epoch: status.epoch, atS: nowS() };
+    const dueS = this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
+    const isDue = status.epoch !== this.#fetched.epoch && nowS() >= dueS;
+    const [lines, condition, overlay] = await Promise.all([
+      isDue ? calibration() : this.#lines,
+      get("condition"),
+      get("overlay"),
+      this.#ties.refresh(),
+    ]);
+    const silent = (each) => Object.keys(each?.silent ?? {}).join();
+    if (isDue) [this.#fetched, this.#changes] = [{ epoch: status.epoch, atS: nowS() }, groupChanges(lines)];
+    if (isDue || silent(condition) !== silent(this.#condition)) {
+      this.#arrays = lines.map((line) =>
+        Object.hasOwn(condition.silent, line.array) ? { ...line, state: "silent" } : line,
+      );
       this.placed = this.#arrays.filter((array) => array.frame);
-      this.#changes = groupChanges(this.#arrays);
       this.coverage = coverageOf(this.placed, status.hearing_range_m);
     }
-    const [ties, overlay] = await Promise.all([get("ties"), get("overlay")]);
-    const first = this.#status === null;
-    [this.#status, this.#ties, this.overlay] = [status, ties, placeOverlay(overlay)];
-    this.#progress.push([status.now, status.arrays.calibrated]);
-    if (this.#progress.length > MAX_PROGRESS_POINTS)
-      this.#progress = this.#progress.filter((_, i) => i % 2 === 0);
-    if (first && this.#arrays.length <= MAX_ARRAYS_FOR_PAST) await this.#recallProgress(status.epoch);
+    [this.#status, this.#lines, this.#condition, this.failure] = [status, lines, condition, null];
+    this.overlay = placeOverlay(overlay);
   }
 
   /** Start a tie for an array that was tapped on the map. */
@@ -77,33 +84,17 @@ export class Operator {
   render() {
     if (this.#status === null) return;
     const total = Object.values(this.#status.arrays).reduce((a, b) => a + b);
+    const ageS = nowS() - this.#status.now;
+    const isStale = this.failure !== null || ageS > STALE_S;
+    const cause = this.failure?.status === 503 ? "cannot reach a majority of its nodes" : "does not answer";
+    say(byId("stale"), isStale && `The site ${cause}. These figures are ${duration(ageS)} old.`);
     byId("epoch").textContent = `epoch ${this.#status.epoch}`;
     fill(byId("figures"), this.#figures(total));
     this.#renderProgress(total);
-    fill(byId("nodes"), this.#status.nodes.map(nodeRow));
+    fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
     this.#renderTrouble();
     this.#renderChanges();
-    fill(
-      byId("ties"),
-      this.#ties.ties.map((tie) => this.#tieRow(tie)),
-    );
-  }
-
-  async #recallProgress(newest) {
-    const epochs = new Set(
-      Array.from({ length: PAST_EPOCHS }, (_, i) => Math.round(newest ** (i / PAST_EPOCHS))),
-    );
-    const past = [];
-    for (const epoch of newest > 0 ? epochs : []) {
-      const arrays = await calibration(epoch).catch(() => []);
-      const calibrated = arrays.filter((array) => array.state === "calibrated");
-      if (arrays.length) past.push([arrays[0].published, calibrated.length]);
-    }
-    // Nothing was calibrated before the first epoch.
-    const lead = past.length
-      ? [past[0][0] - (nowS() - past[0][0]) / 10, past[0][0]].map((timeS) => [timeS, 0])
-      : [];
-    this.#progress.unshift(...lead, ...past);
+    this.#ties.render(this.#arrays);
   }
 
   #figures(total) {
@@ -111,7 +102,7 @@ export class Operator {
     const calibrated = this.placed.filter((array) => array.state === "calibrated");
     const ellipseM = median(calibrated.map((array) => array.ellipse.semi_major_m));
     const figures = [
-      figure(`${this.#status.arrays.calibrated}/${total}`, "arrays calibrated"),
+      figure(`${this.#condition.working}/${total}`, "calibrated and reporting"),
       figure(ellipseM === undefined ? "–" : metres(ellipseM), "median 95% ellipse"),
     ];
     const compared = calibrated.filter(
@@ -125,13 +116,21 @@ export class Operator {
       : [...figures, figure(metres(apartM), `median error, by ${this.overlay.label}`)];
   }
 
+  /** Each count holds until the next. Where the node could not look, nothing is drawn. */
   #renderProgress(total) {
-    const [fromS, untilS] = [this.#progress[0][0], this.#progress.at(-1)[0]];
-    const x = (timeS) => (CHART_WIDTH * (timeS - fromS)) / Math.max(1, untilS - fromS);
-    const y = (count) => CHART_HEIGHT - 1 - ((CHART_HEIGHT - 2) * count) / Math.max(1, total);
-    const line = `M${this.#progress.map(([timeS, count]) => `${x(timeS)},${y(count)}`).join("L")}`;
+    const { past } = this.#condition;
+    const [fromS, untilS] = [past[0][0], this.#status.now];
+    const x = (timeS) => Math.min(CHART_WIDTH, (CHART_WIDTH * (timeS - fromS)) / Math.max(1, untilS - fromS));
+    const y = (count) => CHART_HEIGHT - 1 - (CHART_HEIGHT - 2) * Math.min(1, count / Math.max(1, total));
+    let [line, area] = ["", ""];
+    for (const [i, [timeS, count]] of past.entries()) {
+      if (count === null) continue;
+      const [start, end] = [`${x(timeS)},${y(count)}`, `H${x(past[i + 1]?.[0] ?? Infinity)}`];
+      line += `${(past[i - 1]?.[1] ?? null) === null ? "M" : "L"}${start}${end}`;
+      area += `M${start}${end}V${CHART_HEIGHT}H${x(timeS)}Z`;
+    }
     byId("progress-line").setAttribute("d", line);
-    byId("progress-area").setAttribute("d", `${line}V${CHART_HEIGHT}H0Z`);
+    byId("progress-area").setAttribute("d", area);
     byId("progress-from").textContent = `${duration(untilS - fromS)} ago`;
   }
 
@@ -142,13 +141,22 @@ export class Operator {
         tone: array.state,
         title: array.array,
         aside: array.state,
-        text: WHY[array.state === "silent" ? "silent" : array.reason] ?? array.reason,
+        text: this.#whyOf(array),
         onClick:
           array.frame &&
           (() => this.#page.goTo(this.placed.find((each) => each.array === array.array) ?? array)),
       });
     byId("trouble-count").textContent = trouble.length ? plural(trouble.length, "array") : "none";
     fill(byId("trouble"), trouble.slice(0, MAX_TROUBLE_ROWS).map(row));
+  }
+
+  #whyOf({ array, state, reason }) {
+    const { silent, all_quiet: allQuiet } = this.#condition;
+    if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
+    const advice = allQuiet
+      ? "No array is reporting. Check the gateways, unless the forest is just quiet."
+      : "It cannot be reached. Check its battery, its radio and its gateway.";
+    return `Last heard ${moment(silent[array])}. ${advice}`;
   }
 
   #renderChanges() {
@@ -164,49 +172,10 @@ export class Operator {
     };
     fill(byId("changes"), this.#changes.slice(0, MAX_TROUBLE_ROWS).map(row));
   }
-
-  #tieRow(tie) {
-    const array = this.#arrays.find((each) => each.array === tie.array);
-    let [tone, state] =
-      array?.lat === undefined ? ["calibrating", "waiting for the calibration"] : ["good", "in use"];
-    if (array?.tie_rejected) [tone, state] = ["bad", `set aside: ${array.tie_rejected}`];
-    if (this.#ties.unheard.includes(tie.array))
-      [tone, state] = ["warn", "no array of this name has reported"];
-    const remove = element("button", "quiet", "Remove");
-    remove.onclick = () =>
-      this.#changeTies(() => rewriteTies((rows) => rows.filter((row) => row !== tieLine(tie))));
-    return item({
-      tone,
-      title: tie.array,
-      aside: remove,
-      text: `${coordinates(tie)} ±${tie.accuracy_m} m · ${state}`,
-    });
-  }
-
-  #addTie() {
-    const [array, lat, lon, accuracy] = ["array", "lat", "lon", "accuracy"].map(
-      (name) => byId(`tie-${name}`).value,
-    );
-    // A fix taken today belongs to the array's present placement, even if it has been moved.
-    const tie = { array, lat, lon, accuracy_m: accuracy, time: Math.round(nowS()) };
-    return rewriteTies((rows) => [...rows, tieLine(tie)]);
-  }
-
-  async #changeTies(change) {
-    try {
-      this.#ties = await change();
-      byId("tie-form").reset();
-      say(byId("tie-error"), "");
-    } catch (error) {
-      byId("tie-file").value = "";
-      say(byId("tie-error"), `Not saved: ${error.message}`);
-    }
-    this.#page.render();
-  }
 }
 
-async function calibration(epoch) {
-  const text = await (await call("calibration", { epoch })).text();
+async function calibration() {
+  const text = await (await call("calibration")).text();
   return text
     .split("\n")
     .filter(Boolean)
@@ -220,15 +189,7 @@ function placeOverlay({ label, frame, arrays, sounds }) {
   return points.length ? { label, space: frame || EARTH, arrays: placed, points } : null;
 }
 
-function tieLine(tie) {
-  const cells = [tie.array, tie.lat, tie.lon, tie.accuracy_m, tie.time ?? ""];
-  return cells.map((cell) => `"${String(cell).replaceAll('"', '""')}"`).join(",");
-}
-
-async function rewriteTies(change) {
-  const rows = change((await get("ties")).ties.map(tieLine));
-  return put("ties", ["array,lat,lon,accuracy_m,time", ...rows].join("\n"));
-}
+const unknownNodeRow = (node) => item({ tone: "silent", title: node.name, aside: "not known" });
 
 function nodeRow(node) {
   const [tone, aside] = !node.alive

@@ -1,6 +1,6 @@
-// The ranger's panel: filters, the list of incidents, one incident's details, marks and exports.
+// The ranger's panel: filters, the list of incidents, one incident's details, and exports.
 
-import { call, get, nowS, put } from "./api.js";
+import { call, get, nowS } from "./api.js";
 import {
   byId,
   capital,
@@ -14,8 +14,10 @@ import {
   plural,
   toneOf,
 } from "./dom.js";
+import { Marking } from "./marking.js";
 import { Store } from "./store.js";
 
+const ALERT_KINDS = ["gunshot", "chainsaw"];
 const PAGE = 200;
 const ROWS = 50;
 const MAX_UNLOCATED_ROWS = 10;
@@ -34,39 +36,40 @@ export class Ranger {
   #rows = ROWS;
   #listed = [];
   #marksSinceS = 0;
+  #marking;
   #page;
 
   /** `page` has goTo(place), reload(), render() and report(promise), which shows a failure. */
   constructor(page) {
-    this.#page = page;
+    [this.#page, this.#marking] = [page, new Marking(this, page)];
     for (const id of ["span", "since", "until", "filters"]) byId(id).onchange = () => page.reload();
     byId("export").onchange = () => page.report(this.#export());
     byId("more").onclick = () => page.report(this.#more());
     byId("back").onclick = () => this.select(null);
     byId("copy").onclick = copyCoordinates;
-    for (const button of byId("verdicts").children)
-      button.onclick = () => page.report(this.#mark(button.value));
   }
 
   get live() {
     return this.#span.lastS !== undefined;
   }
 
-  /** The `kind` filter for the service. "Other" means any label, so it asks for everything. */
+  /** The service's filters for the kinds that are ticked. "Other" is any label but the two. */
   get kinds() {
-    if (byId("other").checked) return undefined;
-    return ["gunshot", "chainsaw"].filter((kind) => byId(kind).checked).join(",") || undefined;
+    const those = (ticked) => ALERT_KINDS.filter((kind) => byId(kind).checked === ticked).join() || undefined;
+    if (byId("other").checked) return { except_kind: those(false) };
+    return those(true) ? { kind: those(true) } : { kind: those(false), except_kind: those(false) };
   }
 
   /** Fetch the history that the filters ask for. Call the result to put it on show. */
   async load() {
     byId("custom").hidden = byId("span").value !== "custom";
     const [span, store, askedS] = [chosenSpan(), new Store(), nowS()];
-    const query = { ...timesOf(span), kind: this.kinds, order: "newest", limit: PAGE };
+    const query = { ...timesOf(span), ...this.kinds, order: "newest", limit: PAGE };
     const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
     for (const summary of page.incidents) store.addSummary(summary);
     for (const line of events) if (line.status === "delayed") store.addLine(line);
     return () => {
+      store.carryOver(this.selected, this.store);
       [this.#span, this.store, this.#rows, this.#listed, this.#marksSinceS] = [span, store, ROWS, [], askedS];
       this.#next = page.next && { ...query, page: page.next };
     };
@@ -91,13 +94,13 @@ export class Ranger {
       store.stale.delete(id);
     }
     const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S });
-    for (const mark of marks) store.marks.set(mark.incident, mark);
+    for (const mark of marks) store.addMark(mark);
     this.#marksSinceS = askedS;
   }
 
   select(id) {
     [this.selected, this.#listed] = [id, []];
-    byId("note").value = this.store.marks.get(id)?.note ?? "";
+    this.#marking.select(id);
     byId("incidents").scrollTop = 0;
     this.#page.render();
     if (id !== null) this.#page.report(this.refresh());
@@ -106,10 +109,12 @@ export class Ranger {
   render() {
     const wanted = ({ id, kind }) =>
       byId(toneOf(kind)).checked &&
-      (byId("show-false").checked || this.store.marks.get(id)?.verdict !== "false");
+      (byId("show-false").checked || this.store.standingMark(id)?.verdict !== "false");
     const bounded = this.live && this.#rows === ROWS;
-    const all = this.store.newestSince(timesOf(this.#span).since ?? -Infinity, bounded);
-    this.shown = all.filter((incident) => wanted(incident) || incident.id === this.selected);
+    const all = this.store.newestSince(timesOf(this.#span).since ?? -Infinity, bounded, this.selected);
+    const selected = this.store.incidents.get(this.selected);
+    this.shown = all.filter((incident) => wanted(incident) || incident === selected);
+    if (selected && !this.shown.includes(selected)) this.shown.push(selected);
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
     else this.#renderDetail();
@@ -137,10 +142,11 @@ export class Ranger {
 
   #row(incident) {
     const { id, kind, place, count } = incident;
+    const [standing, last] = [this.store.standingMark(id), this.store.marksOf(id).at(-1)];
     return item({
       tone: toneOf(kind),
       title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
-      tags: [incident.delayed && "delayed", this.store.marks.get(id)?.verdict],
+      tags: [incident.delayed && "delayed", standing?.verdict ?? (last && `new since ${last.verdict}`)],
       aside: this.live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
       text: `${coordinates(place)} · within ${metres(place.ellipse.semi_major_m)}`,
       onClick: () => {
@@ -151,29 +157,23 @@ export class Ranger {
   }
 
   #renderDetail() {
-    const [incident, mark] = [this.store.incidents.get(this.selected), this.store.marks.get(this.selected)];
+    const [incident, mark] = [
+      this.store.incidents.get(this.selected),
+      this.store.standingMark(this.selected),
+    ];
     byId("detail").className = incident ? toneOf(incident.kind) : "silent";
     byId("detail-title").textContent = incident ? capital(incident.kind) : "Withdrawn";
     byId("detail-when").textContent = incident
       ? `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`
-      : "This incident has been retracted, or is outside the chosen times.";
+      : "Its sounds have been retracted, or now belong to another incident.";
     const text = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== text) byId("coordinates").value = text;
-    for (const button of byId("verdicts").children) button.ariaPressed = button.value === mark?.verdict;
+    this.#marking.render();
     const rows = Object.entries(incident ? facts(incident, mark) : {}).filter(([, value]) => value);
     fill(
       byId("facts"),
       rows.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]),
     );
-  }
-
-  async #mark(verdict) {
-    const mark = await put(
-      `incidents/${this.selected}/mark`,
-      JSON.stringify({ verdict, note: byId("note").value }),
-    );
-    this.store.marks.set(mark.incident, mark);
-    this.#page.render();
   }
 
   async #more() {
@@ -191,7 +191,7 @@ export class Ranger {
   async #export() {
     const format = byId("export").value;
     byId("export").value = "";
-    const response = await call("incidents", { ...timesOf(this.#span), kind: this.kinds, format });
+    const response = await call("incidents", { ...timesOf(this.#span), ...this.kinds, format });
     const link = element("a", "");
     Object.assign(link, {
       href: URL.createObjectURL(await response.blob()),
@@ -225,14 +225,16 @@ function unlocatedRow(line) {
   return item({ tone: toneOf(line.kind), title: capital(line.kind), tags: ["delayed"], aside, text });
 }
 
-function facts({ id, place, count, firstS, lastS, delayed }, mark) {
+function facts({ id, place, count, firstS, lastS, delayed, summary }, mark) {
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
-    Note: mark?.note,
+    Corrected:
+      summary?.as_published &&
+      `By newer ties or a newer map. It was first given as ${coordinates(summary.as_published)}`,
     Map: place.lat === undefined && "Not tied to the Earth, so there is no latitude or longitude",
     Incident: `${id}, region ${place.region}`,
   };

@@ -15,7 +15,7 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS, count and delayed. */
+  /** Work out kind, place, firstS, lastS, count, delayed, cursor and lastEvent. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
@@ -28,6 +28,17 @@ class Incident {
     this.lastS = Math.max(summary?.last_time ?? -Infinity, ...times);
     this.count = (summary?.events ?? 0) + times.filter((time) => !summary || time > summary.last_time).length;
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
+    this.cursor = newer.reduce(
+      (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
+      summary ?? newer[0],
+    ).cursor;
+    const ids = [summary?.last_event ?? "e0", ...events.map((event) => event.event)];
+    this.lastEvent = ids.reduce((last, id) => Math.max(last, parseInt(id.slice(1), 36)), 0);
+  }
+
+  /** Whether no sound has joined since the mark was made. An event's id is the cursor of its first line. */
+  isCoveredBy(mark) {
+    return mark.cursor === undefined ? this.lastS <= mark.time : this.lastEvent <= Number(mark.cursor);
   }
 }
 
@@ -35,16 +46,45 @@ export class Store {
   incidents = new Map();
   /** Events that were heard in a degraded region and have no position yet, by id. */
   unlocated = new Map();
-  marks = new Map();
   /** Ids of incidents whose summary should be fetched again. */
   stale = new Set();
   /** Whether older incidents have been dropped to keep the page light. */
   trimmed = false;
   #incidentOf = new Map();
+  #marks = new Map();
+
+  /** An incident's marks, oldest first. */
+  marksOf(id) {
+    return this.#marks.get(id) ?? [];
+  }
+
+  /** The newest mark that covers all of an incident's sounds. */
+  standingMark(id) {
+    return this.marksOf(id).findLast((mark) => this.incidents.get(id)?.isCoveredBy(mark));
+  }
+
+  addMark(mark) {
+    const marks = this.marksOf(mark.incident);
+    if (marks.some((each) => JSON.stringify(each) === JSON.stringify(mark))) return;
+    this.#marks.set(mark.incident, [...marks, mark]);
+  }
+
+  /** Take an incident over from the store that this one replaces, unless it has it already. */
+  carryOver(id, earlier) {
+    const incident = earlier.incidents.get(id);
+    if (!incident || this.incidents.has(id)) return;
+    this.incidents.set(id, incident);
+    for (const event of incident.events.keys()) this.#incidentOf.set(event, id);
+    for (const mark of earlier.marksOf(id)) this.addMark(mark);
+    this.stale.add(id);
+  }
 
   addSummary(summary) {
     const incident = this.#incident(summary.incident);
-    if (summary.mark) this.marks.set(incident.id, summary.mark);
+    // The service's order is the one that counts, and its list lacks only marks that are newer still.
+    const known = this.marksOf(incident.id);
+    this.#marks.set(incident.id, summary.marks ?? []);
+    for (const mark of known) this.addMark(mark);
     const leftNoEvents = summary.status === "retracted";
     if (!leftNoEvents && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
@@ -76,11 +116,12 @@ export class Store {
     }
   }
 
-  /** Forget what was last heard before this time, and return the rest, newest first. */
-  newestSince(sinceS, bounded) {
+  /** Forget what was last heard before this time, but for the incident `kept`. Return the rest, newest first. */
+  newestSince(sinceS, bounded, kept) {
     const sorted = [...this.incidents.values()].sort((a, b) => b.lastS - a.lastS);
     while (sorted.length && (sorted.at(-1).lastS < sinceS || (bounded && sorted.length > MAX_LIVE))) {
       const old = sorted.pop();
+      if (old.id === kept) continue;
       this.trimmed ||= old.lastS >= sinceS;
       for (const event of old.events.keys()) this.#incidentOf.delete(event);
       this.incidents.delete(old.id);

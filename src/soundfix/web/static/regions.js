@@ -1,0 +1,34 @@
+// Why a region is degraded, in words.
+
+import { plural } from "./dom.js";
+
+const MAX_NAMES = 3;
+const REASONS = {
+  unreachable: ["Most arrays cannot be reached in", "Sounds there may come late."],
+  deafened: ["Rain or other noise deafens the arrays in", "Faint sounds there are missed."],
+  detached: ["Part of the map has come loose from the rest in", "Sounds there may come late."],
+  doubled: ["A crack in the map made sounds come out double in", "Sounds there may come late."],
+  unexplained: ["The map does not fit what the arrays hear in", "Sounds there may come late."],
+};
+
+// Releases up to 0.3.0 gave no reason, and had only this one.
+const reasonOf = (region) => region.reason ?? "unreachable";
+
+/** A few words for a region's box on the map. */
+export function labelOf(region) {
+  const reason = reasonOf(region);
+  return reason === "unreachable" ? `${Math.round(100 * region.reachable)}% reachable` : reason;
+}
+
+/** A sentence or two for each reason that these degraded regions have. */
+export function warningsOf(regions) {
+  return [...Map.groupBy(regions, reasonOf)].map(([reason, own]) => {
+    const names =
+      own.length > MAX_NAMES ? plural(own.length, "region") : own.map(({ region }) => region).join(", ");
+    const [cause, effect] = REASONS[reason] ?? [
+      `Locating is degraded (${reason}) in`,
+      "Sounds there may be missed.",
+    ];
+    return `${cause} ${names}. ${effect}`;
+  });
+}
