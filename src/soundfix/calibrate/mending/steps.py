@@ -41,6 +41,7 @@ _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # fifty a vote for any one step.
 _STEP_VOTES, _STEP_LEAD = 6, 3.0
 _ACQUITTING_VOTES = 2
+_UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes about a quarter of them
 # A run that nothing has decided in this time is a slow radio's. But it is a step if it is so late that the
 # tracker cannot use it, and this share of the arrays that deliver have one.
 _UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
@@ -59,6 +60,8 @@ class _Votes:
     step_s: float
     """The step that most pairs agree on, and next their scatter about it."""
     scatter_s: float
+    unanimous: bool
+    """So few pairs are for any other step that the suspects have all stepped alike."""
 
     @property
     def stepped(self) -> bool:
@@ -175,15 +178,19 @@ class StepFinder:
         if certain and len(group) >= _LEAST_GROUP and votes.for_step.sum() < _STEP_VOTES:
             votes = self._vote(group, reports[in_run], self._if_alike(group, reports[in_run], effort), effort)
         measured = votes.stepped or votes.step_s == self._common_s
-        alike = measured & (votes.for_step > votes.for_old)
+        alike = voted = measured & (votes.for_step > votes.for_old)
         # One delivery alone may only have been held up.
         stepped = ~acquitted & (alike | (certain or measured) & (proven | (scores >= _SUSPECT_SCORE)))
         if not stepped.any():
             return False
+        if measured and votes.unanimous:
+            alike = voted | stepped & (np.abs(self._shifts_s(group) - votes.step_s) < jumps.tolerance_s)
         steps_s = np.where(alike, votes.step_s, self._shifts_s(group))
         ended = chart.arrays["clock"][group].astype(np.int64)
         until_s = self._withdraw(group[stepped], steps_s[stepped], reports)
-        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s)
+        # Without a sound of its own, an array's step is known only as well as its receipts tell.
+        sigmas_s = np.where(voted, votes.scatter_s, chart.radio.sigma_s)
+        self._amender.step_clocks(ended[alike], votes.step_s, sigmas_s[alike])
         if measured:
             self._common_s, self._common_at_s = votes.step_s, float(until_s.max())
         if stepped.sum() >= _LEAST_GROUP:
@@ -206,7 +213,7 @@ class StepFinder:
     def _reports_around(self, group: Ints) -> Table:
         """Return the reports made near a group since its runs began, by the old clocks or by receipt."""
         chart, intake = self._chart, self._intake
-        began_s = intake.jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(max=0)
+        began_s = intake.jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(-_UNDECIDED_S, 0)
         near = chart.arrays_near(group, EARSHOT * chart.half_range_m) & (chart.arrays["clock"] != NO_ROW)
         first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
         return intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
@@ -239,7 +246,7 @@ class StepFinder:
             steps_s.append(shift_s + lags_s[np.abs(lags_s) < tolerance_s])
         voters = np.repeat(np.arange(len(group)), [len(own_s) for own_s in steps_s])
         if not len(all_s := np.concatenate(steps_s)):
-            return _Votes(for_old, np.zeros_like(for_old), np.nan, np.nan)
+            return _Votes(for_old, np.zeros_like(for_old), np.nan, np.nan, False)
         sizes, step_s = pile_sizes(all_s, SAME_LAG_S), self._common_s
         pile = np.abs(all_s - step_s) < SAME_LAG_S
         # Stragglers take the step that their group has measured, unless many agree on another.
@@ -247,7 +254,8 @@ class StepFinder:
             pile = np.abs(all_s - all_s[sizes.argmax()]) < SAME_LAG_S
             step_s = float(np.median(all_s[pile]))
         scatter_s = float(np.median(np.abs(all_s[pile] - step_s)))
-        return _Votes(for_old, np.bincount(voters[pile], minlength=len(group)), step_s, scatter_s)
+        for_step = np.bincount(voters[pile], minlength=len(group))
+        return _Votes(for_old, for_step, step_s, scatter_s, bool(pile.mean() > _UNANIMOUS_SHARE))
 
     def _leave_to_audit(self, suspects: Ints) -> None:
         """Have each run examined once against the tracker's sounds, and end those that have lasted."""

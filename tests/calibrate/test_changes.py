@@ -1,0 +1,98 @@
+"""Changes are named and remembered, and so are two devices with one name."""
+
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from soundfix.calibrate.state.changes import ChangeLog
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.calibration import NO_ROW, Reason, State
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.site.calibration_lines import calibration_lines
+from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from tests.calibrate.driving import Drive, after, central, grove, true_xy
+from tests.calibrate.test_clock_steps import in_order_of_receipt
+from tests.calibrate.test_mend import CHANGE_S, spoiled
+
+
+def test_reboots_never_push_out_a_move_and_the_record_stays_bounded():
+    log = ChangeLog()
+    log.add(7, Reason.MOVED, 0.0, moved_m=120.0)
+    for night in range(1, 100):
+        log = ChangeLog(log.table)
+        log.add(7, Reason.REBOOTED, float(night))
+    assert sorted(log.table["time_s"]) == [0, 97, 98, 99] and log.table["number"].max() == 100
+
+
+def test_a_move_a_turn_a_step_and_a_reboot_are_named_and_outlast_a_restart():
+    world, reports = grove(), grove().reports.copy()
+    moved, turned, stepped, rebooted, donor = central(world, 5)
+    rows = {array: after(world, reports, [array], CHANGE_S) for array in central(world, 5)}
+    reports["array"][rows[moved]], reports["array"][rows[donor]] = donor, moved
+    for array, other in ((moved, donor), (donor, moved)):
+        reports["boot"][rows[other]] = world.reports["boot"][rows[array]][0]
+    reports["doa"][rows[turned]] = Rotation.from_rotvec([0, 0, 1.0]).apply(reports["doa"][rows[turned]])
+    reports["array_time_s"][rows[stepped]] -= 0.25
+    reports["boot"][rows[rebooted]] += 1
+    last = spoiled(reports, CHANGE_S + 110).last
+    block = pack_calibration(last, None)
+    stored = unpack_calibration(block, unpack_tables(block, {}))
+    lines = calibration_lines(
+        1, 0.0, Drive(world, reports, stored, CHANGE_S + 115).until(420).last, world.roster
+    )
+    (move,), (turn,), (step,), (boot,) = (lines[each].changes for each in (moved, turned, stepped, rebooted))
+    assert [each.what for each in (move, turn, step, boot)] == [
+        "moved",
+        "turned",
+        "clock_stepped",
+        "rebooted",
+    ]
+    assert all(abs(each.time - world.header.start - CHANGE_S) < 15 for each in (move, turn, step, boot))
+    assert move.moved_m == pytest.approx(abs(np.diff(true_xy(world, [moved, donor]))[0]), abs=8)
+    assert turn.turned_deg == pytest.approx(57.3, abs=4) and step.step_s == pytest.approx(-0.25, abs=0.02)
+
+
+@pytest.mark.parametrize(("same_boot", "from_s"), [(True, 0.0), (False, CHANGE_S)])
+def test_a_name_that_two_devices_share_is_named_and_has_no_place(same_boot, from_s):
+    world, reports = grove(), grove().reports.copy()
+    name, other = central(world, 2)
+    rows = after(world, reports, [other], from_s - 1)
+    reports["array"][rows] = name
+    reports["boot"][rows] = reports["boot"][world.reports["array"] == name][0] + (not same_boot)
+    drive = spoiled(reports, from_s + 60) if from_s else Drive(world, reports).until(180)
+    restarted = Drive(world, reports, drive.last, drive.now_s).until(drive.now_s + 70)
+    for time_s, found in drive.epochs + restarted.epochs:
+        if time_s > from_s + 45:
+            expected = (State.CALIBRATING, Reason.SHARED_NAME, NO_ROW)
+            assert found.arrays[["state", "reason", "placement"]][name].item() == expected
+    assert (restarted.last.arrays["state"] == State.CALIBRATED).sum() >= 56
+    assert (restarted.last.changes["what"] == Reason.SHARED_NAME).sum() == 1
+
+
+def shared_names(reports):
+    chart = Chart()
+    intake = Intake(chart)
+    intake.observe(reports)
+    intake.bar_shared_names(0.0)
+    return np.flatnonzero(chart.arrays["reason"] == Reason.SHARED_NAME).tolist()
+
+
+@pytest.mark.parametrize("pace", [0.5, 1.3, 10.0])
+def test_a_backlog_beside_live_reports_is_no_second_device(pace):
+    world, reports = grove(), grove().reports.copy()
+    held = reports["received_s"] < world.header.start + 150
+    reports["boot"][~held & (reports["array"] % 2 == 0)] += 1
+    reports["seq"] %= 256
+    reports["received_s"][held] = (
+        world.header.start + 150 + (reports["received_s"][held] - world.header.start) / pace
+    )
+    assert shared_names(in_order_of_receipt(reports)) == []
+
+
+def test_a_name_is_free_again_once_one_device_has_it_alone():
+    reports = grove(1, 900.0).reports.copy()
+    reports = reports[(reports["array"] < 2) & (reports["kind"] != HEARTBEAT_KIND)]
+    shared = reports["received_s"] < reports["received_s"][0] + 120
+    reports["array"][shared] = 0
+    assert shared_names(reports[shared]) == [0] and shared_names(reports) == []
