@@ -1,6 +1,7 @@
 import numpy as np
 
 from soundfix.calibrate.growing import refine
+from soundfix.calibrate.mending.gate import is_stiff
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.chart import PLACED
 from soundfix.calibrate.state.effort import Effort
@@ -66,4 +67,4 @@ def test_a_hinge_that_the_whole_map_shares_keeps_no_array_from_being_shown():
     placements = np.zeros(12, PLACED)
     placements["position_m"][:, 0], placements["shown"][:10] = 300 * np.arange(12), True
     bending_m2 = np.array([*[60.0] * 10, 100.0, 300.0])[:, None, None] ** 2 * np.eye(2)
-    assert refine._is_stiff(placements, bending_m2)[10:].tolist() == [True, False]
+    assert is_stiff(placements, bending_m2, np.array([10, 11])).tolist() == [True, False]

@@ -3,9 +3,10 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.resect.case import HEARD, LANDMARK, NUM_UNKNOWNS, Case, Guess, RoughClock, sigmas
-from soundfix.calibrate.resect.fit import linearise
+from soundfix.calibrate.resect.fit import Fit, linearise
 from soundfix.calibrate.resect.search import find_clock, find_placement
 from soundfix.calibrate.resect.vote import Atlas, Scope
+from soundfix.model.calibration import Refusal
 from soundfix.model.measurement import Sensing, read_direction
 
 POSITION_M, OFFSET_S = np.array([430.0, -210.0, 5.0]), 1.7
@@ -55,14 +56,14 @@ def test_its_sigmas_cover_its_errors():
 
 
 def test_sounds_along_one_track_leave_a_mirror_image_and_so_no_answer():
-    assert seek(scene(Rotation.identity(), along_a_track=True, noise=1.0)) is None
+    assert seek(scene(Rotation.identity(), along_a_track=True, noise=1.0)) == Refusal.RIVAL
 
 
 @pytest.mark.parametrize(("count", "placed"), [(3, False), (7, True)])
 def test_it_takes_several_spots_however_often_each_sounds(count, placed):
     spots = np.linspace(250, 500, count) * np.exp(1j * np.linspace(0, 4.5, count))
     case = scene(Rotation.identity(), noise=1.0, spots_m=POSITION_M[:2] + np.c_[spots.real, spots.imag])
-    assert (seek(case) is not None) == placed
+    assert isinstance(seek(case), Fit) == placed
 
 
 def test_a_clock_known_from_receipt_saves_nine_votes_in_ten_and_gives_the_same_place():
@@ -76,15 +77,15 @@ def test_a_clock_known_from_receipt_saves_nine_votes_in_ten_and_gives_the_same_p
 
 def test_a_search_keeps_within_its_reach():
     case = scene(Rotation.identity(), noise=1.0)
-    assert seek(case, ANY_CLOCK._replace(centre_m=POSITION_M + 300, reach_m=600.0)) is not None
-    assert seek(case, ANY_CLOCK._replace(centre_m=POSITION_M - 1500, reach_m=600.0)) is None
+    assert isinstance(seek(case, ANY_CLOCK._replace(centre_m=POSITION_M + 300, reach_m=600.0)), Fit)
+    assert seek(case, ANY_CLOCK._replace(centre_m=POSITION_M - 1500, reach_m=600.0)) == Refusal.NO_MATCH
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_reports_of_other_sounds_give_neither_a_placement_nor_a_clock(seed):
     case = Case(scene(Rotation.identity(), seed).heard, scene(Rotation.identity(), seed + 10).landmarks, 0.0)
-    assert seek(case) is None
-    assert find_clock(case, Guess(POSITION_M, np.eye(3), 0.0, 0.0, 0.0), sigmas()) is None
+    assert seek(case) == Refusal.NO_MATCH
+    assert find_clock(case, Guess(POSITION_M, np.eye(3), 0.0, 0.0, 0.0), sigmas()) == Refusal.NO_MATCH
 
 
 def test_four_reports_give_a_clock():

@@ -44,6 +44,26 @@ class Reason(IntEnum):
     SHARED_NAME = 8
 
 
+class Refusal(IntEnum):
+    """Why the last attempt to place an array, to find its clock or to publish it was declined."""
+
+    NONE = 0
+    NO_MATCH = 1
+    """Nothing explains its reports much better than chance."""
+    FEW_SPOTS = 2
+    """The sounds that it matches are too few, or come from too few spots."""
+    VAGUE = 3
+    """They do not fix its position sharply."""
+    UNHEARD = 4
+    """It has missed most of the sounds that an array there would hear."""
+    RIVAL = 5
+    """Another place or clock fits about as well."""
+    LOOSE_MAP = 6
+    """The map itself may be bent where it stands."""
+    UNCHECKED = 7
+    """It was matched with a part of the map that was still rough, and waits for the next solve."""
+
+
 # One row for each array of the roster that the calibrator has seen, by the roster's index.
 ARRAY = np.dtype(
     [
@@ -52,6 +72,7 @@ ARRAY = np.dtype(
         ("boot", "i8"),  # the newest
         ("clock", "i4"),  # its present row of Calibration.clocks, or NO_ROW
         ("placement", "i4"),  # its present row of Calibration.placements, or NO_ROW
+        ("refusal", "i4"),
     ],
     align=True,
 )
@@ -77,6 +98,7 @@ PLACEMENT = np.dtype(
         ("range_scale", "f4"),  # how far it hears, over the site's range
         ("clutter_hz", "f4"),  # its reports that belong to no located sound
         ("sensing", "i4"),  # a `measurement.Sensing`: what it measures of a direction
+        ("provisional", "?"),  # too few distinct spots have borne it out yet
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
@@ -137,6 +159,9 @@ CHANGE = np.dtype(
 )
 
 NO_ROW = -1
+# About one provisional placement in 3,000 is 50 to 110 m out, and its own ellipse allows for that. A fix does
+# not inherit it: such an array's reports misfit, and count for little.
+_PROVISIONAL_SIGMA_M = 50.0
 MIRROR = np.array([1.0, -1.0, 1.0])
 """Factors on x, y and z that turn left-handed axes into right-handed ones."""
 UNKNOWN_HEADING_RAD = math.pi
@@ -188,7 +213,8 @@ def position_covariance_m2(calibration: Calibration, placements: Table) -> Float
     sigma = np.array([each.stretch_sigma for each in calibration.frames])[frame]
     middle_m = np.reshape([each.middle_m for each in calibration.frames], (-1, 2))[frame]
     stretch_m = sigma[:, None] * (placements["position_m"][:, :2] - middle_m)
-    own_m2 = placements["position_sigma_m"][:, None, None] ** 2 * np.eye(2)
+    doubt_m = _PROVISIONAL_SIGMA_M * placements["provisional"]
+    own_m2 = np.hypot(placements["position_sigma_m"], doubt_m)[:, None, None] ** 2 * np.eye(2)
     return np.asarray(
         placements["shared_covariance_m2"] + own_m2 + stretch_m[:, :, None] * stretch_m[:, None]
     )

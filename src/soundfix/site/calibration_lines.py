@@ -13,6 +13,7 @@ from soundfix.model.calibration import (
     UNKNOWN_HEADING_RAD,
     Calibration,
     Reason,
+    Refusal,
     State,
     position_covariance_m2,
 )
@@ -44,6 +45,10 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     state: str
     reason: str | None = None
     """Why the state is not `calibrated`."""
+    refusal: str | None = None
+    """Why the last attempt to place it or to find its clock was declined."""
+    provisional: bool | None = None
+    """Its position is in use, but rests on few spots, so its ellipse is wide."""
     x: float | None = None
     y: float | None = None
     z: float | None = None
@@ -75,9 +80,12 @@ def calibration_lines(
             boot=boot,
             state=State(state).name.lower(),
             reason=Reason(reason).name.lower() if reason else None,
+            refusal=Refusal(refusal).name.lower() if reason and refusal else None,
             tie_rejected=rejected_ties.get(array),
         )
-        for array, (boot, state, reason) in enumerate(arrays[["boot", "state", "reason"]].tolist())
+        for array, (boot, state, reason, refusal) in enumerate(
+            arrays[["boot", "state", "reason", "refusal"]].tolist()
+        )
     ]
     _add_placements(lines, Epoch(epoch, calibration))
     _add_clocks(lines, calibration, published_s)
@@ -105,6 +113,8 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
     placements = epoch.calibration.placements[epoch.calibration.arrays["placement"][epoch.placed]]
     axes = placements["frame_from_array"]
     rotations = Rotation.from_matrix(axes * np.where(np.linalg.det(axes)[:, None, None] < 0, MIRROR, 1.0))
+    for array in placements["array"][placements["provisional"]].tolist():
+        lines[array].provisional = True
     for array, region, position_m, ((xx, xy), (_, yy)), orientation in zip(
         epoch.placed.tolist(),
         placements["region"].tolist(),

@@ -14,6 +14,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.growing.frontier import from_correction_m2
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS, SIGMAS, Job, pose_frame
 from soundfix.calibrate.growing.scale import assumed_scale, beyond_the_unseen, measure_scale
+from soundfix.calibrate.mending.gate import admit, confirm, count_spots, is_usual
 from soundfix.calibrate.solve import steps
 from soundfix.calibrate.solve.gauge import pin_space, size_ratio
 from soundfix.calibrate.solve.problem import TIMEBASE, Problem, Uncertainty
@@ -24,7 +25,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.motion import Motion, Warp
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import find_rows
 
@@ -32,22 +33,13 @@ Step = tuple[str, Ints, Floats]
 """A step of a cold start: its name, the arrays that it placed, and their positions (n, 3)."""
 
 _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
-# To be published, a placement needs sigmas of which four fit inside 50 m.
-_SHOWN_SIGMA_M, _SHOWN_BENDING_M = 7.5, 10.0
 # Reports were matched with the map as it was. A placement that bent this much, with this many times its
 # new variance, may have been matched wrongly, so it counts as new for another solve.
 _MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
-_SHOWN_BENDING_SHARE = 1e-3  # of the way from the middle: the rim of a vast site is never surer than that
-_SHOWN_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
-_USUAL_BENDING_RATIO = (
-    2.5  # to the shown placements' median; a map that hinges moves most at the hinge itself
-)
-_WITHDRAWN_SIGMA_M = 15.0  # twice the limit for showing, so that no array flickers
 # Of a frame's sigma of scale: an inherited one yields only below the first, and any other below the second.
 _SURER_SCALE, _VAGUER_SCALE = 0.5, 1.5
 _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale overrule it
 _SLOW_CLOCK_SHARE = 0.2  # of a report's sigma; a busy site's clocks are sharper, and bend no map
-_MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
 _USUAL_ITERATIONS = 6  # of a published frame's solve
@@ -213,7 +205,7 @@ class Refiner:
             for m2 in (placements["bending_covariance_m2"], found.bending_covariance_m2)
         )
         misheard = was_m2 > np.maximum(_MISHEARD_M**2, _MISHEARD_RATIO * now_m2)
-        misheard &= ~_is_usual(np.sqrt(was_m2), placements["shown"])
+        misheard &= ~is_usual(np.sqrt(was_m2), placements["shown"])
         if own.all():
             placements["bending_covariance_m2"] = found.bending_covariance_m2
         else:
@@ -225,16 +217,14 @@ class Refiner:
         placements["bending_covariance_m2"] += from_correction_m2(
             moved_m * (placements["shown"] & own)[:, None]
         )
-        sharp = (counts >= SHOWN_OBSERVATIONS) & (found.position_sigma_m < _SHOWN_SIGMA_M)
-        sharp &= _is_stiff(placements, found.bending_covariance_m2)
-        held = sharp & misheard & own & ~placements["shown"]
-        sharp &= ~held
-        chart.sheets[chart.regions["frame"][placements["region"][0]]].num_newcomers += int(held.sum())
-        if (placements["shown"] | sharp).sum() >= _MIN_SHOWN:
-            placements["shown"] |= sharp
-        placements["shown"] &= placements["position_sigma_m"] < _WITHDRAWN_SIGMA_M
         chart.placements[job.placements] = placements
-        chart.arrays["polish_reports"][placements["array"][counts >= _WELL_OBSERVED]] = 0
+        supported, checked = counts >= SHOWN_OBSERVATIONS, ~(misheard & own)
+        unchecked = admit(chart, job.placements, supported, found.bending_covariance_m2, checked)
+        chart.sheets[job.frame].num_newcomers += int(unchecked.sum())
+        pose, sound = fitted.observations["clock"], fitted.observations["sound"]
+        paths_m = fitted.sounds["position_m"][sound] - fitted.poses["position_m"][pose]
+        confirm(chart, job.placements, count_spots(paths_m, pose, len(placements)))
+        chart.arrays["review_reports"][placements["array"][counts >= _WELL_OBSERVED]] = 0
         self._restate_fresh_clocks(job, fitted, found)
         hidden = beyond_the_unseen(found.hidden_scale_sigma, float(fitted.air["speed_mps"].mean()))
         return float(np.hypot(found.scale_sigma, hidden))
@@ -305,23 +295,6 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         out_of_shifts(problem, fitted),
         uncertainty,
         sum(solution.num_iterations + 1 for solution in counted),
-    )
-
-
-def _is_stiff(placements: Table, bending_m2: Floats) -> Mask:
-    """Return where the map bends little, or no more than it does where it is shown, nearby or as a rule."""
-    positions_m, shown = placements["position_m"], placements["shown"]
-    bending_m = np.sqrt(np.linalg.eigvalsh(bending_m2)[:, 1])
-    arm_m = np.linalg.norm(positions_m - positions_m.mean(axis=0), axis=1)
-    beside_m = np.append(bending_m[shown], 0.0)[KDTree(positions_m[shown]).query(positions_m)[1]]
-    limit_m = np.maximum(_SHOWN_BENDING_M, _SHOWN_BENDING_SHARE * arm_m)
-    stiff: Mask = bending_m < np.maximum(limit_m, _SHOWN_BENDING_RATIO * beside_m)
-    return stiff | _is_usual(bending_m, shown)
-
-
-def _is_usual(bending_m: Floats, shown: Mask) -> Mask:
-    return np.asarray(
-        bending_m < _USUAL_BENDING_RATIO * (np.median(bending_m[shown]) if shown.any() else 0.0)
     )
 
 

@@ -14,7 +14,7 @@ from scipy.spatial.transform import Rotation
 from soundfix.calibrate.growing.survey import FOLLOWED_WINDOW_S
 from soundfix.calibrate.joining.seam import Seam
 from soundfix.calibrate.joining.span import Pier, Span, fit_span
-from soundfix.calibrate.mending.casebook import PLACEMENT_REPORTS, Casebook, blur_of, guess_of
+from soundfix.calibrate.mending.resector import PLACEMENT_REPORTS, Resector, blur_of, guess_of
 from soundfix.calibrate.resect.case import Guess, RoughClock, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.vote import Scope
@@ -87,8 +87,8 @@ class _Crossing:
     ) -> None:
         self._chart, self._intake, self._landmarks, self._effort = chart, intake, landmarks, effort
         (self._guest, self._host), self._frame_of = frames, chart.frame_of_arrays()
-        book = self._book(np.zeros(0, np.int64))
-        guest, host = (book.receipt_error(frame) for frame in frames)
+        resector = self._book(np.zeros(0, np.int64))
+        guest, host = (resector.receipt_error(frame) for frame in frames)
         # Sounds heard in one direction only cannot tell a lag from a longer gap. The radio can.
         self._lag = RoughClock(guest.offset_s - host.offset_s, math.hypot(guest.sigma_s, host.sigma_s))
 
@@ -97,8 +97,8 @@ class _Crossing:
 
     def seek(self, tips: Ints) -> dict[int, Fit]:
         """Return the tips that may have a place in the other frame, each with its best."""
-        book = self._book(tips)
-        found = {array: self._place(array, book) for array in tips.tolist()}
+        resector = self._book(tips)
+        found = {array: self._place(array, resector) for array in tips.tolist()}
         return {array: each for array, each in found.items() if each and each.varied_score > _TIP_SCORE}
 
     def span(self, tip: int, there: Guess, scale: float) -> Span:
@@ -107,20 +107,20 @@ class _Crossing:
         turn = _heading(in_host.frame_from_array @ in_guest.frame_from_array.T)
         motion = Motion(scale, turn, in_host.position_m - scale * turn @ in_guest.position_m)
         arrays = np.concatenate([self._nearest(self._guest, in_guest), self._nearest(self._host, in_host)])
-        book = self._book(arrays)
-        piers = [pier for array in arrays.tolist() if (pier := self._pier(array, book, motion))]
+        resector = self._book(arrays)
+        piers = [pier for array in arrays.tolist() if (pier := self._pier(array, resector, motion))]
         self._effort.spend(Task.FIT_REPORT, sum(len(pier.case.heard) for pier in piers))
         prior, blur = (sigmas(*pose, self._lag.sigma_s, _DRIFT_SIGMA) for pose in (_ANYWHERE, _TIP_BLUR))
         return fit_span(piers, Seam(motion, self._lag.offset_s), in_host.position_m, prior, blur)
 
-    def _place(self, array: int, book: Casebook) -> Fit | None:
+    def _place(self, array: int, resector: Resector) -> Fit | None:
         """An array's own frame has levelled it and timed it, which leaves its place and heading."""
-        dossier, atlas = book.dossier(array, None, _REPORTS), book.atlas(self._other(array))
-        if atlas is None or dossier is None or dossier.run_length < PLACEMENT_REPORTS:
+        sample, atlas = resector.sample(array, None, _REPORTS), resector.atlas(self._other(array))
+        if atlas is None or sample is None or sample.run_length < PLACEMENT_REPORTS:
             return None
         own, level = (
-            self._own(array).about(float(np.median(dossier.heard["array_time_s"]))),
-            dossier.heard.copy(),
+            self._own(array).about(float(np.median(sample.heard["array_time_s"]))),
+            sample.heard.copy(),
         )
         level["doa"] = level["doa"] @ own.frame_from_array.T
         lag_s = self._lag.offset_s if self._is_guest(array) else -self._lag.offset_s
@@ -131,23 +131,23 @@ class _Crossing:
         if vote is None:
             return None
         frame_from_array = _heading(vote.frame_from_array) @ own.frame_from_array
-        case = book.case(dossier, self._other(array), vote.position_m)
+        case = resector.case(sample, self._other(array), vote.position_m)
         self._effort.spend(Task.FIT_REPORT, len(case.heard))
         prior, blur = (sigmas(*pose, self._lag.sigma_s, _DRIFT_SIGMA) for pose in (_ANYWHERE, _VOTE_BLUR))
         start = vote._replace(frame_from_array=frame_from_array, drift=own.drift)
         return fit(case, start, prior, blur, sigmas()) if len(case.landmarks) else None
 
-    def _pier(self, array: int, book: Casebook, host_from_guest: Motion) -> Pier | None:
-        if (dossier := book.dossier(array, None, _REPORTS)) is None:
+    def _pier(self, array: int, resector: Resector, host_from_guest: Motion) -> Pier | None:
+        if (sample := resector.sample(array, None, _REPORTS)) is None:
             return None
-        own, of_guest = self._own(array).about(dossier.heard["array_time_s"][-1]), self._is_guest(array)
+        own, of_guest = self._own(array).about(sample.heard["array_time_s"][-1]), self._is_guest(array)
         there_m = (host_from_guest if of_guest else host_from_guest.inverse()).apply(own.position_m)
         return Pier(
-            own, blur_of(*self._rows(array)), book.case(dossier, self._other(array), there_m), of_guest
+            own, blur_of(*self._rows(array)), resector.case(sample, self._other(array), there_m), of_guest
         )
 
-    def _book(self, arrays: Ints) -> Casebook:
-        return Casebook(arrays, self._chart, self._intake, self._landmarks, self._effort, _REPORTS)
+    def _book(self, arrays: Ints) -> Resector:
+        return Resector(arrays, self._chart, self._intake, self._landmarks, self._effort, _REPORTS)
 
     def _nearest(self, frame: int, pose: Guess) -> Ints:
         arrays = self.timed(frame)

@@ -5,27 +5,27 @@ fits the new explanation. Nothing is ever fitted across that gap. Each change is
 """
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
 from soundfix.calibrate.growing.frontier import from_landmarks_m2
-from soundfix.calibrate.mending.casebook import blur_of, guess_of
 from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, LEAST_STEP_S, is_turned, turn_rad
+from soundfix.calibrate.mending.gate import admit, confirm
+from soundfix.calibrate.mending.resector import blur_of, guess_of
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
-from soundfix.calibrate.resect.search import FREE_PLACEMENT, is_pinned
+from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
 _LEAST_OFFSET_SIGMA_S = 1e-3  # paths' biases leave as much, however many sounds are matched
 _SAME_SPOT_M, _SAME_SPOT_SIGMAS = 2.0, 3.0  # within their sum, a move cannot be told from the map's error
-# To be published without a solve. The first is stricter than a solve's, since nothing has checked it.
-_SHOWN_SIGMA_M, _SHOWN_BENDING_M = 6.0, 10.0
-_FIRM_QUANTILE = 0.75  # of the shown placements' bending, which is allowed even if it is more
-_POLISH_SUPPORT = 60.0  # a resection with less is fitted again when its reports have doubled
+YOUNG_SUPPORT = 60
+"""A resection on fewer sounds is reviewed when its reports have doubled."""
 # So many reports tell a clock better than a tracker that had begun to follow its change, by about this much.
 _REFIT_REPORTS, _REFIT_BLUR_S = 20, 0.003
 _STEP_SIGMAS = 2.0  # two clocks that differ by less are one clock, found again
@@ -100,6 +100,16 @@ class Amender:
         chart.clocks["until_array_time_s"][rows[plain]] += _OVERLAP_S
         clocks["from_array_time_s"][plain] = (end_s + steps_s - _OVERLAP_S)[plain]
 
+    def settle_first(self, array: int, searches: Iterable[tuple[int, Fit | Refusal]]) -> None:
+        """Settle the array by the first search that succeeds in its frame, or note how far any came."""
+        furthest = Refusal.NO_MATCH
+        for frame, found in searches:
+            if isinstance(found, Fit):
+                self.settle(array, frame, found)
+                return
+            furthest = max(furthest, found)
+        self._chart.arrays["refusal"][array] = furthest
+
     def settle(self, array: int, frame: int, found: Fit) -> None:
         """Give the array a clock, and a new placement unless it turns out to be in its old one."""
         chart, watched = self._chart, self._chart.arrays[array]
@@ -138,9 +148,10 @@ class Amender:
             )
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
-        beyond_solved = neighbour["unsurveyed"] and watched["placement"] == NO_ROW
-        self._write_placement(array, placed, found, neighbour["shown"] and not beyond_solved)
+        # Errors add up from one newcomer to the next, so one beyond the solved map waits for a solve.
+        checked = neighbour["shown"] and not (neighbour["unsurveyed"] and watched["placement"] == NO_ROW)
         chart.place(placed)
+        self._write_placement(array, found, checked)
         self.retime(array, found)
 
     def correct(self, array: int, frame: int, case: Case, start: Guess) -> None:
@@ -150,22 +161,25 @@ class Amender:
         blur = 2 * blur_of(placed[0], clock[0])
         found = fit(case, start, FREE_PLACEMENT, blur, sigmas())
         chart.clear_watch(array)
-        watched["polish_reports"] = 0
-        if is_pinned(found):
+        watched["review_reports"] = 0
+        if not refusal_of(found):
             among_shown = bool(chart.placements["shown"][chart.members(frame)].any())
             held = guess_of(placed[0], clock[0]).about(found.guess.reference_array_time_s)
             self._evidence.retime_reports(placed["id"][0], found.guess.offset_s - held.offset_s)
-            self._write_placement(array, placed, found, among_shown)
+            self._write_placement(array, found, among_shown)
             _write_clock(clock, found)
 
     def misplaced(self, array: int, frame: int, case: Case, start: Guess) -> None:
         """Correct a placement that was never right. What it had matched would pull it back."""
         placement = self._chart.placements[self._chart.arrays["placement"][array]]
         self._evidence.forget_reports(placement["id"], -np.inf)
+        placement["provisional"] = True
         self.correct(array, frame, case, start)
 
-    def _write_placement(self, array: int, placed: Table, found: Fit, among_shown: bool) -> None:
-        widened, watched = _OVERFIT * found.sigmas, self._chart.arrays[array]
+    def _write_placement(self, array: int, found: Fit, checked: bool) -> None:
+        chart, widened, watched = self._chart, _OVERFIT * found.sigmas, self._chart.arrays[array]
+        rows = np.array([watched["placement"]], np.int64)
+        placed = chart.placements[rows[0] :][:1]
         placed["position_m"], placed["frame_from_array"] = (
             found.guess.position_m,
             found.guess.frame_from_array,
@@ -174,16 +188,10 @@ class Amender:
         placed["num_observations"] = found.support
         if widened[0]:
             placed["position_sigma_m"], placed["height_sigma_m"] = widened[:2].max(), widened[2]
-            if found.support < _POLISH_SUPPORT:
-                watched["polish_reports"] = watched["num_reports"] + len(found.verdict.scores)
-        sharp = placed["position_sigma_m"][0] < _SHOWN_SIGMA_M
-        placed["shown"] |= among_shown and sharp and (placed["from_s"][0] > -np.inf or self._is_firm(placed))
-
-    def _is_firm(self, placed: Table) -> bool:
-        """Errors add up from one newcomer to the next. One that bends more than the map waits for a solve."""
-        shown = self._chart.placements["bending_covariance_m2"][self._chart.placements["shown"]]
-        usual_m2 = np.quantile(np.trace(shown, axis1=1, axis2=2), _FIRM_QUANTILE)
-        return bool(np.trace(placed["bending_covariance_m2"][0]) < max(usual_m2, 2 * _SHOWN_BENDING_M**2))
+            if found.support < YOUNG_SUPPORT:
+                watched["review_reports"] = watched["num_reports"] + len(found.verdict.scores)
+        admit(chart, rows, np.array([True]), placed["bending_covariance_m2"], np.array([checked]))
+        confirm(chart, rows, found.spots.number)
 
 
 def _write_clock(clock: Table, found: Fit) -> None:

@@ -1,25 +1,28 @@
-"""Examines one array that the watch has flagged, and acts on what its reports show."""
+"""Examines one array that the watch has flagged or whose placement is young, and acts on its reports."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.casebook import (
+from soundfix.calibrate.mending.amend import YOUNG_SUPPORT, Amender
+from soundfix.calibrate.mending.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind, is_turned
+from soundfix.calibrate.mending.gate import PLAIN_SPOTS, confirm
+from soundfix.calibrate.mending.resector import (
     CARRY_M,
     PLACEMENT_REPORTS,
-    Casebook,
-    Dossier,
+    Resector,
+    Sample,
     blur_of,
     guess_of,
 )
-from soundfix.calibrate.mending.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind, is_turned
-from soundfix.calibrate.resect.fit import expected_matches
-from soundfix.calibrate.resect.search import is_pinned
+from soundfix.calibrate.resect.case import sigmas
+from soundfix.calibrate.resect.fit import Fit, expected_matches, fit
+from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
-from soundfix.model.calibration import Reason
+from soundfix.model.calibration import Reason, Refusal
 
 # An audit reads three minutes at peak. A slight change is first tried where the watch's fading sums begin.
 _AUDITED_REPORTS, _LEANING_REPORTS = 140, 40
@@ -31,80 +34,80 @@ _PATIENCE = 0.2  # an ailing array is examined again when its run has grown by t
 # A placement that sounds from one side have fixed can be this far out.
 _CORRECTION_M, _CORRECTION_RAD = 25.0, math.radians(20.0)
 _MISPLACED_M = 300.0  # wrong placements that matched sounds were 60 to 110 m out
-_SETTLED_OBSERVATIONS = 60  # with fewer, a small misfit is likelier the map's error than a change
+# A review reads so many reports, and replaces a young fit if it matches this many times as many sounds.
+_REVIEWED_REPORTS, _REFIT_GROWTH = 160, 1.3
 _ACQUITTAL = 0.6  # what is left of the symptoms of an array that shows no change
 
 
-def audit(array: int, chart: Chart, book: Casebook, amender: Amender, effort: Effort) -> None:
+def audit(array: int, chart: Chart, resector: Resector, amender: Amender, effort: Effort) -> None:
     """Explain the array's symptoms, set it aside, wait for more reports, or clear it."""
     watched = chart.arrays[array]
     missing = watched["misfit"] > MISFIT_ALARM
-    dossier = book.dossier(array, watched["since_id"] if missing else None, _AUDITED_REPORTS)
-    if dossier is None:
+    sample = resector.sample(array, watched["since_id"] if missing else None, _AUDITED_REPORTS)
+    if sample is None:
         chart.clear_watch(array)
         return
-    trial = _Trial(dossier, chart, book)
-    if missing and undo_misplacement(array, chart, book, amender):
+    examined = _Audit(sample, chart, resector)
+    if missing and examined.young and examined.undo_misplacement(amender, examined.seek_nearby()):
         return
-    support, expected = trial.hearing() if missing else (1.0, 0.0)
+    support, expected = examined.hearing() if missing else (1.0, 0.0)
     ailing = support <= _AILING_SHARE * expected
-    changes = trial.large_changes() if ailing else []
+    changes = examined.large_changes() if ailing else []
     leans = leaning(chart.arrays[[array]])[0]
     in_time, in_direction = leans[TIME_SYMPTOMS].any(), leans[DIRECTION_SYMPTOMS].any()
     kinds = [kind for kind, shows in ((MOVE, in_time), (TURNING, in_direction)) if shows]
     effort.spend(Task.FIT_REPORT, len(kinds) * _LEANING_REPORTS)
-    changes += trial.slight_changes(kinds)
+    changes += examined.slight_changes(kinds)
     if changes:
-        trial.apply(max(changes, key=lambda change: change.margin), amender)
-    elif dossier.run_length >= _DEAF_REPORTS and expected > _DEAF_SOUNDS and support < _DEAF_SHARE * expected:
-        trial.set_aside(Reason.RESIDUALS, trial.last_match(), amender)
-    elif ailing and dossier.run_length < _AUDITED_REPORTS:
-        watched["due_reports"] = watched["num_reports"] + max(2, int(_PATIENCE * dossier.run_length))
+        examined.apply(max(changes, key=lambda change: change.margin), amender)
+    elif sample.run_length >= _DEAF_REPORTS and expected > _DEAF_SOUNDS and support < _DEAF_SHARE * expected:
+        examined.set_aside(Reason.RESIDUALS, examined.last_match(), amender)
+    elif ailing and sample.run_length < _AUDITED_REPORTS:
+        watched["due_reports"] = watched["num_reports"] + max(2, int(_PATIENCE * sample.run_length))
     else:
         watched["misfit"] = 0.0
         watched["symptoms"] *= _ACQUITTAL
 
 
-def undo_misplacement(array: int, chart: Chart, book: Casebook, amender: Amender) -> bool:
-    """Correct a young placement, if another nearby explains all its reports better. Return whether one does.
-
-    A few sounds can fit a wrong place. It goes on matching those, so it never seems to have changed.
-    """
-    if chart.placements["num_observations"][chart.arrays["placement"][array]] >= _SETTLED_OBSERVATIONS:
-        return False
-    dossier = book.dossier(array, None, _AUDITED_REPORTS)
-    return dossier is not None and _Trial(dossier, chart, book).undo_misplacement(amender)
+def review(array: int, chart: Chart, resector: Resector, amender: Amender) -> None:
+    """Confirm a young placement or correct it, now that its array has sent more."""
+    chart.arrays["review_reports"][array] = 0
+    if sample := resector.sample(array, None, _REVIEWED_REPORTS):
+        _Audit(sample, chart, resector).review(amender)
 
 
-class _Trial:
+class _Audit:
     """One array's reports under its present clock, judged against the chart."""
 
-    def __init__(self, dossier: Dossier, chart: Chart, book: Casebook) -> None:
-        watched = chart.arrays[dossier.array]
+    def __init__(self, sample: Sample, chart: Chart, resector: Resector) -> None:
+        watched = chart.arrays[sample.array]
         placement, clock = chart.placements[watched["placement"]], chart.clocks[watched["clock"]]
-        self._dossier, self._book, self._placement = dossier, book, placement
+        self._sample, self._resector, self._placement = sample, resector, placement
         self._frame, self._held = int(chart.regions["frame"][placement["region"]]), guess_of(placement, clock)
-        self._just_stepped = clock["from_array_time_s"] > -np.inf and len(dossier.reports) < _AUDITED_REPORTS
-        self._case = book.case(dossier, self._frame, placement["position_m"], CARRY_M)
-        self._diagnosis = Diagnosis(self._case, self._held, blur_of(placement, clock))
+        self._just_stepped = clock["from_array_time_s"] > -np.inf and len(sample.reports) < _AUDITED_REPORTS
+        self._case = resector.case(sample, self._frame, placement["position_m"], CARRY_M)
+        self._chart, self._row, self._blur = chart, int(watched["placement"]), blur_of(placement, clock)
+        self._diagnosis = Diagnosis(self._case, self._held, self._blur)
+        self.young = placement["num_observations"] < YOUNG_SUPPORT
+        """Whether a misfit is likelier the placement's own error than a change."""
 
     def hearing(self) -> tuple[float, float]:
         """Return the support in the run, and what the array's habit before the run would give."""
         support = self._diagnosis.verdict.matched * self._diagnosis.verdict.weights
-        before, run = slice(self._dossier.run_start), self._dossier.run
+        before, run = slice(self._sample.run_start), self._sample.run
         usual, expected = (expected_matches(self._case.part(part), self._held) for part in (before, run))
         habit = (support[before].sum() + _HABIT_PRIOR) / (usual + _HABIT_PRIOR)
         return float(support[run].sum()), min(habit, 1.0) * expected
 
     def large_changes(self) -> list[Change]:
-        dossier, book = self._dossier, self._book
-        found = book.search_clock(self._case.part(dossier.run), dossier, self._placement)
-        if found and (changes := self._diagnosis.found_change((STEP,), found, dossier.run_start)):
+        sample, resector = self._sample, self._resector
+        found = resector.search_clock(self._case.part(sample.run), sample, self._placement)
+        if changes := self._diagnosis.found_change((STEP,), found, sample.run_start):
             return changes
-        if dossier.run_length < PLACEMENT_REPORTS:
+        if sample.run_length < PLACEMENT_REPORTS:
             return []
-        found = book.search(dossier, self._frame, self._held.position_m, CARRY_M)
-        return self._diagnosis.found_change((STEP, TURNING, MOVE), found, dossier.run_start) if found else []
+        found = resector.search(sample, self._frame, self._held.position_m, CARRY_M)
+        return self._diagnosis.found_change((STEP, TURNING, MOVE), found, sample.run_start)
 
     def slight_changes(self, kinds: list[Kind]) -> list[Change]:
         first = max(len(self._case.heard) - _LEANING_REPORTS, 0)
@@ -113,30 +116,50 @@ class _Trial:
 
     def last_match(self) -> int:
         """Return the last report before the run that a sound explains, or -1."""
-        matched = np.flatnonzero(self._diagnosis.verdict.explained[: self._dossier.run_start])
+        matched = np.flatnonzero(self._diagnosis.verdict.explained[: self._sample.run_start])
         return int(matched[-1]) if len(matched) else -1
 
     def set_aside(self, reason: Reason, last: int, amender: Amender) -> None:
         before = self._case.part(slice(last + 1))
-        amender.set_aside(self._dossier.array, reason, before, self._dossier.reports[last + 1 :])
+        amender.set_aside(self._sample.array, reason, before, self._sample.reports[last + 1 :])
 
-    def undo_misplacement(self, amender: Amender) -> bool:
-        held_m = self._held.position_m
-        found = self._book.search(self._dossier, self._frame, held_m, _MISPLACED_M, thorough=False)
-        if found is None or math.dist(found.guess.position_m[:2], held_m[:2]) < _CORRECTION_M:
+    def review(self, amender: Amender) -> None:
+        chart, array, row = self._chart, self._sample.array, self._row
+        own = fit(self._case, self._held, FREE_PLACEMENT, 2 * self._blur, sigmas())
+        confirm(chart, row, own.spots.number)
+        if own.spots.number < PLAIN_SPOTS:
+            found = self.seek_nearby()
+            if self.undo_misplacement(amender, found):
+                return
+            confirm(chart, row, own.spots.number, unrivalled=isinstance(found, Fit) and self._is_near(found))
+        if self.young and own.support > _REFIT_GROWTH * self._placement["num_observations"]:
+            amender.correct(array, self._frame, self._case, self._held)
+
+    def undo_misplacement(self, amender: Amender, found: Fit | Refusal) -> bool:
+        """Correct the placement if another nearby explains all its reports better. Say whether one does.
+
+        A few sounds can fit a wrong place. It goes on matching those, so it never seems to have changed.
+        """
+        if isinstance(found, Refusal) or self._is_near(found):
             return False
         if better := self._diagnosis.is_better_throughout(found):
-            amender.misplaced(self._dossier.array, self._frame, self._case, found.guess)
+            amender.misplaced(self._sample.array, self._frame, self._case, found.guess)
         return better
+
+    def seek_nearby(self) -> Fit | Refusal:
+        whole = replace(self._sample, run_start=0)
+        return self._resector.search(whole, self._frame, self._held.position_m, _MISPLACED_M, thorough=False)
+
+    def _is_near(self, found: Fit) -> bool:
+        return math.dist(found.guess.position_m[:2], self._held.position_m[:2]) < _CORRECTION_M
 
     def _is_correction(self, change: Change) -> bool:
         """Whether what seems a change is rather the placement's own error."""
         guess, held = change.after.guess, self._held
-        near = math.dist(guess.position_m[:2], held.position_m[:2]) < _CORRECTION_M
         aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
-        if change.reason == Reason.CLOCK_STEPPED or not (near and aligned):
+        if change.reason == Reason.CLOCK_STEPPED or not (self._is_near(change.after) and aligned):
             return False
-        if self._placement["num_observations"] < _SETTLED_OBSERVATIONS:
+        if self.young:
             return True
         # A small move may first be taken for a step, which leaves no report from before it to compare with.
         return not self._just_stepped and (
@@ -146,10 +169,10 @@ class _Trial:
     def apply(self, change: Change, amender: Amender) -> None:
         """An array that has surely changed, but is not yet pinned anew, stays aside."""
         if self._is_correction(change):
-            amender.correct(self._dossier.array, self._frame, self._case, change.after.guess)
+            amender.correct(self._sample.array, self._frame, self._case, change.after.guess)
             return
         self.set_aside(change.reason, change.last_before, amender)
         if change.reason == Reason.CLOCK_STEPPED:
-            amender.retime(self._dossier.array, change.after)
-        elif is_pinned(change.after):
-            amender.settle(self._dossier.array, self._frame, change.after)
+            amender.retime(self._sample.array, change.after)
+        elif not refusal_of(change.after):
+            amender.settle(self._sample.array, self._frame, change.after)

@@ -13,7 +13,7 @@ from soundfix.calibrate.resect.case import OFFSET, POSITION, TURN, Case, Guess, 
 from soundfix.calibrate.resect.fit import Fit, fit, judge
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, FREE_PLACEMENT
 from soundfix.model.arrays import Floats
-from soundfix.model.calibration import Reason
+from soundfix.model.calibration import Reason, Refusal
 
 DRIFT_CHANGE = DRIFT_SIGMA / 10  # a crystal keeps its rate through any of these
 
@@ -73,8 +73,10 @@ class Diagnosis:
         """Try a small change, at about this report."""
         return self._weigh(kind, self._held, kind.slight, first)
 
-    def found_change(self, kinds: tuple[Kind, ...], found: Fit, first: int) -> list[Change]:
+    def found_change(self, kinds: tuple[Kind, ...], found: Fit | Refusal, first: int) -> list[Change]:
         """Try a large change that a search has found, as each kind that could give the same."""
+        if isinstance(found, Refusal):
+            return []
         changes = []
         for kind in kinds:
             held = self._held.about(found.guess.reference_array_time_s)

@@ -7,13 +7,13 @@ and a reboot is the commonest change. The rest share a budget, and each failure 
 import numpy as np
 
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.audit import audit, undo_misplacement
-from soundfix.calibrate.mending.casebook import CARRY_M, PLACEMENT_REPORTS, Casebook, Dossier, guess_of
+from soundfix.calibrate.mending.audit import audit, review
 from soundfix.calibrate.mending.district import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.mending.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
 from soundfix.calibrate.mending.steps import StepFinder
 from soundfix.calibrate.resect.case import Case, Guess
-from soundfix.calibrate.resect.fit import expected_matches
+from soundfix.calibrate.resect.fit import Fit, expected_matches
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
@@ -25,7 +25,8 @@ from soundfix.model.calibration import NO_ROW, Reason
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
 _PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
-_DEPTH_REPORTS, _POLISH_REPORTS = 250, 160  # how far back an audit looks, and a young placement's second fit
+_DEPTH_REPORTS = 250  # how far back an audit looks
+_REVIEW_WAIT_REPORTS = (20, 160)  # a provisional placement waits for its reports to double, within these
 _UNHEARD_SOUNDS = 12.0  # an array that was still in its place would have been timed by so many
 _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 # So many arrays waiting for clocks are a district. It is heard again this often in a round, and only until
@@ -64,22 +65,23 @@ class Mender:
         chart, arrays, sent = self._chart, self._chart.arrays, self._sent()
         due, timed = arrays["num_reports"] >= arrays["due_reports"], arrays["clock"] != NO_ROW
         alarmed = due & timed & ((arrays["misfit"] > MISFIT_ALARM) | leaning(arrays).any(axis=1))
+        self._plan_reviews()
         young = (
             timed
             & ~alarmed
-            & (arrays["polish_reports"] > 0)
-            & (arrays["num_reports"] >= arrays["polish_reports"])
+            & (arrays["review_reports"] > 0)
+            & (arrays["num_reports"] >= arrays["review_reports"])
         )
         lost = due & self._clockless() & (sent >= _CLOCK_REPORTS)
         self.behind = False
         if not len(self._evidence.landmarks) or not len(wanted := np.flatnonzero(alarmed | young | lost)):
             return
         depth = int(np.clip(3 * sent[lost].max(initial=0), _DEPTH_REPORTS, 2 * _SEEK_REPORTS))
-        book = Casebook(
+        resector = Resector(
             wanted, chart, self._intake, merged_landmarks(self._evidence.landmarks, newest), effort, depth
         )
         clocks = arrays["clock"].copy()
-        retimed = self._retime(np.flatnonzero(lost), book)
+        retimed = self._retime(np.flatnonzero(lost), resector)
         self._retime_district(retimed, effort)
         stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
         num_placements = len(chart.placements)
@@ -90,11 +92,17 @@ class Mender:
             elif arrays["clock"][array] != clocks[array]:
                 continue
             elif alarmed[array]:
-                audit(array, chart, book, self._amender, effort)
+                audit(array, chart, resector, self._amender, effort)
             elif young[array]:
-                self._polish(array, book)
+                review(array, chart, resector, self._amender)
             elif arrays["clock"][array] == NO_ROW:
-                self._seek(array, book)
+                self._seek(array, resector)
+
+    def _plan_reviews(self) -> None:
+        arrays, placements = self._chart.arrays, self._chart.placements
+        doubted = np.append(placements["provisional"] & placements["shown"], False)[arrays["placement"]]
+        sent = arrays["num_reports"][unplanned := doubted & (arrays["review_reports"] == 0)]
+        arrays["review_reports"][unplanned] = sent + sent.clip(*_REVIEW_WAIT_REPORTS)
 
     def _sent(self) -> Ints:
         """Return, for each array without a clock, how many reports it has sent since it had one."""
@@ -105,18 +113,18 @@ class Mender:
             (self._chart.arrays["placement"] != NO_ROW) & (self._chart.arrays["clock"] == NO_ROW)
         )
 
-    def _retime(self, arrays: Ints, book: Casebook, shared_s: float = 0.0) -> bool:
+    def _retime(self, arrays: Ints, resector: Resector, shared_s: float = 0.0) -> bool:
         """Seek clocks for arrays that may well be where they were. Return whether any was found."""
         chart, frames = self._chart, self._chart.frame_of_arrays()
         for array in arrays.tolist():
-            if dossier := book.dossier(array, chart.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
+            if sample := resector.sample(array, chart.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
                 placement = chart.placements[chart.arrays["placement"][array]]
-                case = book.case(dossier, frames[array], placement["position_m"]).part(dossier.run)
-                if found := book.search_clock(case, dossier, placement):
+                case = resector.case(sample, frames[array], placement["position_m"]).part(sample.run)
+                if isinstance(found := resector.search_clock(case, sample, placement), Fit):
                     self._amender.retime(array, found)
-                elif chart.arrays["reason"][array] in STILL_IN_PLACE and _is_elsewhere(
-                    case, dossier, placement
-                ):
+                    continue
+                chart.arrays["refusal"][array] = found
+                if chart.arrays["reason"][array] in STILL_IN_PLACE and _is_elsewhere(case, sample, placement):
                     chart.arrays["reason"][array] = Reason.RESIDUALS
         retimed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
         inherit_doubt(retimed, shared_s, chart)
@@ -132,44 +140,30 @@ class Mender:
             if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, chart)):
                 return
             landmarks, shared_s = district_landmarks(waiting, chart, self._intake, effort)
-            book = Casebook(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
-            if not self._retime(waiting, book, shared_s):
+            resector = Resector(waiting, chart, self._intake, landmarks, effort, _DEPTH_REPORTS)
+            if not self._retime(waiting, resector, shared_s):
                 return
 
-    def _polish(self, array: int, book: Casebook) -> None:
-        chart = self._chart
-        if undo_misplacement(array, chart, book, self._amender):
-            return
-        placement = chart.placements[chart.arrays["placement"][array]]
-        frame = int(chart.regions["frame"][placement["region"]])
-        if dossier := book.dossier(array, None, _POLISH_REPORTS):
-            start = guess_of(placement, chart.clocks[chart.arrays["clock"][array]])
-            self._amender.correct(array, frame, book.case(dossier, frame, start.position_m), start)
-        else:
-            chart.arrays["polish_reports"][array] = 0
-
-    def _seek(self, array: int, book: Casebook) -> None:
+    def _seek(self, array: int, resector: Resector) -> None:
         """Seek an array that has no clock: near its last placement, then everywhere."""
         chart, watched = self._chart, self._chart.arrays[array]
         sent = int(watched["num_reports"] - watched["since_reports"])
         wait = 1 if sent < PLACEMENT_REPORTS else min(int(_PATIENCE * sent), _MAX_WAIT_REPORTS)
         watched["due_reports"] = watched["num_reports"] + wait
-        dossier = book.dossier(array, watched["since_id"], _SEEK_REPORTS)
-        if dossier is None or dossier.run_length < PLACEMENT_REPORTS:
+        sample = resector.sample(array, watched["since_id"], _SEEK_REPORTS)
+        if sample is None or sample.run_length < PLACEMENT_REPORTS:
             return
         placement = chart.placements[watched["placement"]]
         areas: list[tuple[int, Floats | None]] = [
             (int(chart.regions["frame"][placement["region"]]), placement["position_m"].copy())
         ]
-        if dossier.run_length >= 2 * PLACEMENT_REPORTS:
+        if sample.run_length >= 2 * PLACEMENT_REPORTS:
             areas += [(frame, None) for frame in chart.frames()]
-        for frame, position_m in areas:
-            if found := book.search(dossier, frame, position_m, CARRY_M):
-                self._amender.settle(array, frame, found)
-                return
+        searches = ((frame, resector.search(sample, frame, near_m, CARRY_M)) for frame, near_m in areas)
+        self._amender.settle_first(array, searches)
 
 
-def _is_elsewhere(run: Case, dossier: Dossier, placement: Table) -> bool:
+def _is_elsewhere(run: Case, sample: Sample, placement: Table) -> bool:
     """Whether an array whose clock cannot be found has had ample sounds to find it by."""
-    rough = Guess(placement["position_m"].copy(), np.eye(3), 0.0, dossier.rough_offset_s, 0.0)
+    rough = Guess(placement["position_m"].copy(), np.eye(3), 0.0, sample.rough_offset_s, 0.0)
     return expected_matches(run, rough) > _UNHEARD_SOUNDS

@@ -8,7 +8,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.casebook import Casebook
+from soundfix.calibrate.mending.resector import Resector
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
@@ -69,13 +69,13 @@ class Recruiter:
         if not len(due) or not len(self._evidence.landmarks):
             return due[:0]
         landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), chart.frames()
-        book = Casebook(due, chart, self._intake, landmarks, effort, 2 * _MOST_REPORTS)
+        resector = Resector(due, chart, self._intake, landmarks, effort, 2 * _MOST_REPORTS)
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
                 wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
                 arrays["due_reports"][array] = arrays["num_reports"][array] + wait
-                self._seek(array, book, frames, thorough=False)
+                self._seek(array, resector, frames, thorough=False)
                 self._next_array = array + 1
         if (arrays["placement"][due] == NO_ROW).all():
             stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
@@ -83,15 +83,13 @@ class Recruiter:
                 wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
                 if effort.spent_s < stop_s and sent[array] >= wanted:
                     self._thorough_at[array] = int(sent[array])
-                    self._seek(array, book, frames, thorough=True)
+                    self._seek(array, resector, frames, thorough=True)
         return np.asarray(due[arrays["placement"][due] != NO_ROW])
 
-    def _seek(self, array: int, book: Casebook, frames: list[int], thorough: bool) -> None:
-        if dossier := book.dossier(array, self._chart.arrays["since_id"][array], _MOST_REPORTS):
-            for frame in frames:
-                if found := book.search(dossier, frame, None, thorough=thorough):
-                    self._amender.settle(array, frame, found)
-                    return
+    def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
+        if sample := resector.sample(array, self._chart.arrays["since_id"][array], _MOST_REPORTS):
+            searches = ((frame, resector.search(sample, frame, None, thorough=thorough)) for frame in frames)
+            self._amender.settle_first(array, searches)
 
     def _hear_around(self, newcomers: Ints, effort: Effort) -> None:
         """Add the landmarks that newcomers make, and sharpen those that they heard."""

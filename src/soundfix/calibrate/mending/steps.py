@@ -18,7 +18,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.casebook import guess_of
+from soundfix.calibrate.mending.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.fit import EARSHOT
 from soundfix.calibrate.resect.search import SAME_LAG_S, lags, pile_sizes

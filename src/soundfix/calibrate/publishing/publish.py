@@ -167,6 +167,7 @@ def _placements_differ(old: Table, new: Table) -> Mask:
         (old["region"] != new["region"])
         | (old["sensing"] != new["sensing"])
         | (old["from_s"] != new["from_s"])
+        | (old["provisional"] != new["provisional"])
         | (old["until_s"] != new["until_s"])
     )
     moved_m = np.abs(new["position_m"] - old["position_m"])

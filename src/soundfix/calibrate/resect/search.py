@@ -14,6 +14,7 @@ from soundfix.calibrate.resect.case import OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.vote import Atlas, Scope
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import Refusal
 
 LAG_REACH_S = 4.0  # a rough clock may be this far out
 DRIFT_SIGMA = 15e-6  # of cheap crystals
@@ -44,7 +45,7 @@ _MIRROR_ROUNDS = 3  # of reweighting, by which the line passes through most soun
 _FIT_OVERHEAD_REPORTS = 100  # a fit of no reports costs as much as this many
 
 
-def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | None:
+def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | Refusal:
     """Return the clock of an array whose placement is right in `rough`, if the sounds leave no doubt."""
     lags_s, weights = lags(case, rough)
     width_s = SAME_LAG_S + DRIFT_SIGMA * float(np.ptp(case.heard["array_time_s"]))
@@ -57,14 +58,14 @@ def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | None:
         fits.append(fit(case, rough._replace(offset_s=rough.offset_s + lag_s), prior, blur, held_blur))
     best = max(fits, key=lambda found: found.score, default=None)
     if best is None or best.score < _CLOCK_SCORE or best.verdict.matched.sum() < _CLOCK_MATCHES:
-        return None
+        return Refusal.NO_MATCH
     if best.support + 1 < _MIN_HEARD_SHARE * best.expected:
-        return None
+        return Refusal.UNHEARD
     rivals = [found for found in fits if abs(found.guess.offset_s - best.guess.offset_s) > width_s]
-    return best if all(best.score > rival.score + _CLOCK_LEAD for rival in rivals) else None
+    return best if all(best.score > rival.score + _CLOCK_LEAD for rival in rivals) else Refusal.RIVAL
 
 
-def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m: float) -> Fit | None:
+def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m: float) -> Fit | Refusal:
     """Return the placement and clock that explain an array's `HEARD` rows, if the sounds leave no doubt."""
     prior = FREE_PLACEMENT.copy()
     prior[OFFSET] = atlas.clock_sigma_s(scope)
@@ -77,8 +78,10 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
         return fit(case, guess, prior, share * np.minimum(blur, prior), sigmas())
 
     guesses, luck = itertools.islice(atlas.guesses(heard, scope), _NUM_RIVALS), atlas.luck(scope)
-    if (first := next(map(settle, guesses), None)) is None or not is_pinned(first, luck):
-        return None
+    if (first := next(map(settle, guesses), None)) is None:
+        return Refusal.NO_MATCH
+    if refusal := refusal_of(first, luck):
+        return refusal
     # Sounds from two spots, or along one track, fit a mirror image just as well.
     fits = [first, settle(_mirrored(first), _MIRROR_BLUR_SHARE), *map(settle, guesses)]
     best = max(fits, key=lambda found: found.varied_score)
@@ -88,21 +91,21 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
     upside_down = best.guess.frame_from_array[2, 2] < 0
     lead = _PLACEMENT_LEAD + upside_down * _UPSIDE_DOWN_LEAD_SHARE * best.varied_score
     leads = all(best.varied_score > rival.varied_score + lead for rival in rivals)
-    return best if leads and is_pinned(best, luck) else None
+    return (refusal_of(best, luck) or best) if leads else Refusal.RIVAL
 
 
-def is_pinned(found: Fit, luck: float = _USUAL_LUCK) -> bool:
-    """Whether a fitted placement is beyond chance, sharp, and hears what an array there should.
+def refusal_of(found: Fit, luck: float = _USUAL_LUCK) -> Refusal:
+    """Return NONE if a fitted placement is beyond chance, sharp, and hears what an array there should.
 
     `luck` is the log of the number of places and clocks that it was picked from.
     """
-    return (
-        found.varied_score > _PLACEMENT_SCORE + luck
-        and found.sigmas[:2].max() < _MAX_POSITION_SIGMA_M
-        and found.support > _MIN_HEARD_SHARE * found.expected
-        and found.spots.number > _MIN_SPOTS
-        and found.spots.gain > _MIN_SPOTS_GAIN
-    )
+    if not found.varied_score > _PLACEMENT_SCORE + luck:
+        return Refusal.NO_MATCH
+    if not (found.spots.number > _MIN_SPOTS and found.spots.gain > _MIN_SPOTS_GAIN):
+        return Refusal.FEW_SPOTS
+    if not found.support > _MIN_HEARD_SHARE * found.expected:
+        return Refusal.UNHEARD
+    return Refusal.NONE if found.sigmas[:2].max() < _MAX_POSITION_SIGMA_M else Refusal.VAGUE
 
 
 def _mirrored(found: Fit) -> Guess:

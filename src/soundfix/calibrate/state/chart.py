@@ -39,7 +39,7 @@ _FIRST_STRAY_SHARE = 0.5  # amid the range of real arrays
 PLACED = extended(
     PLACEMENT,
     ("id", "i8"),
-    ("shown", "?"),  # sharp enough to publish; once set, it stays
+    ("shown", "?"),  # it has passed `mending.gate`
     ("withheld", "?"),  # not published for now, since a larger frame locates the sounds that it hears
     ("unsurveyed", "?"),  # the sounds round it are to be heard again by the frame's next passes
     ("tie_lat_lon", "f8", 2),  # of a tie that agreed with its frame's others
@@ -70,7 +70,7 @@ WATCHED = extended(
     ("stepped_array_time_s", "f8"),  # no new clock of this boot reaches back beyond a step here; or -inf
     ("boot_id", "i8"),  # the first report of its present boot
     ("due_reports", "i8"),  # it is not examined again before `num_reports` reaches this
-    ("polish_reports", "i8"),  # when its young placement is to be fitted again; 0 for never
+    ("review_reports", "i8"),  # when its young placement is to be reviewed; 0 if that is not planned
     ("stray_share", "f8"),  # of its reports, those that no sound explains
     ("misfit", "f8"),  # a cumulative sum of the evidence that it has begun to miss its sounds
     ("symptoms", "f8", NUM_SYMPTOMS),  # fading sums of residuals
@@ -226,7 +226,8 @@ class Chart:
 
     def place(self, placements: Table) -> None:
         """Make `PLACED` rows their arrays' present placements, as yet without clocks."""
-        placements["id"], placements["unsurveyed"] = self._new_ids(len(placements)), True
+        placements["id"] = self._new_ids(len(placements))
+        placements["unsurveyed"] = placements["provisional"] = True
         self.arrays["placement"][placements["array"]] = len(self.placements) + np.arange(len(placements))
         self.arrays["clock"][placements["array"]] = NO_ROW
         self.placements = joined(self.placements, placements)
@@ -244,6 +245,7 @@ class Chart:
         replaced = np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays))
         self.arrays["clock"][arrays] = len(self.clocks) + np.arange(len(clocks))
         self.arrays["reason"][arrays] = Reason.NONE
+        self.arrays["refusal"][arrays] *= ~self.placements["shown"][self.arrays["placement"][arrays]]
         self.clocks = joined(self.clocks, self._opened(clocks))
         self.void_clocks(replaced)
         self.clear_watch(arrays)
@@ -276,7 +278,7 @@ class Chart:
     def begin_again(self, arrays: Ints, since_ids: Ints | int, reports: Table) -> None:
         """Have some arrays that lack clocks sought by their reports from these ids on, among `reports`."""
         watched = self.arrays
-        watched["since_id"][arrays], watched["polish_reports"][arrays] = since_ids, 0
+        watched["since_id"][arrays], watched["review_reports"][arrays] = since_ids, 0
         since = reports["array"][reports["id"] >= watched["since_id"][reports["array"]]]
         num_since = np.bincount(since, minlength=len(watched))
         watched["since_reports"][arrays] = watched["num_reports"][arrays] - num_since[arrays]

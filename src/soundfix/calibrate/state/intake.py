@@ -132,7 +132,7 @@ def _note(reports: Table, arrays: Table, temperature_c: Floats, rebooted: Mask) 
             rebooted[i], array["boot_id"] = array["boot"] != NO_ROW, report["id"]
             array["stepped_array_time_s"] = -np.inf
             array["boot"], array["clock"], array["due_reports"] = report["boot"], NO_ROW, 0
-            array["polish_reports"] = 0
+            array["review_reports"] = 0
             array["since_id"], array["since_reports"] = report["id"], array["num_reports"]
             if array["placement"] != NO_ROW:
                 array["reason"] = _REBOOTED

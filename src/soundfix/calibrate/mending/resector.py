@@ -15,7 +15,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import spot_weights
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Refusal
 from soundfix.model.tables import joined
 
 PLACEMENT_REPORTS = 20  # the fewest that a placement is sought with
@@ -33,7 +33,7 @@ _LEAST_RECEIPT_SIGMA_S = 0.03  # however alike they are, it must not outweigh th
 
 
 @dataclass(frozen=True, eq=False)
-class Dossier:
+class Sample:
     """One array's newest reports in its present boot: those before some point, then a run from there on."""
 
     array: int
@@ -62,7 +62,7 @@ class Dossier:
         return float(min(run_s, self.reports["received_s"].min()) - _MARGIN_S)
 
 
-class Casebook:
+class Resector:
     """Good for one round. It looks back over `depth` reports of the average array."""
 
     def __init__(
@@ -86,7 +86,7 @@ class Casebook:
         self._reports = reports.take(np.argsort(reports["array"], kind="stable"))
         self._starts = np.concatenate([[0], np.cumsum(np.bincount(reports["array"], minlength=len(wanted)))])
 
-    def dossier(self, array: int, run_id: int | None, max_reports: int) -> Dossier | None:
+    def sample(self, array: int, run_id: int | None, max_reports: int) -> Sample | None:
         """Return an array's newest reports, with a run from this id on, or of them all. None if it is empty.
 
         Those from before the run are only the ones that its present clock covers, if it has one.
@@ -110,12 +110,12 @@ class Casebook:
         )
         self._effort.spend(Task.FIT_REPORT, _FILING_WORK * len(reports))
         wander = WANDER if clock == NO_ROW else float(self._chart.clocks["wander"][clock])
-        return Dossier(array, reports, start, tabulate_heard(reports, self._chart.calibration.noise, wander))
+        return Sample(array, reports, start, tabulate_heard(reports, self._chart.calibration.noise, wander))
 
-    def case(self, dossier: Dossier, frame: int, position_m: Floats | None, reach_m: float = 0.0) -> Case:
+    def case(self, sample: Sample, frame: int, position_m: Floats | None, reach_m: float = 0.0) -> Case:
         """Return the case for an array within reach of a position, or anywhere in the frame."""
         landmarks = self._landmarks
-        first = int(np.searchsorted(self._times_s, dossier.earliest_s))
+        first = int(np.searchsorted(self._times_s, sample.earliest_s))
         if position_m is None:
             landmarks = landmarks[first:]
         else:
@@ -123,23 +123,23 @@ class Casebook:
             landmarks = landmarks.take(np.sort(near[near >= first]))
         landmarks = landmarks.compress(landmarks["frame"] == frame)
         landmarks["weight"] = spot_weights(landmarks, landmarks)
-        return Case(dossier.heard, landmarks, self._chart.calibration.noise.path_sigma_s_per_m)
+        return Case(sample.heard, landmarks, self._chart.calibration.noise.path_sigma_s_per_m)
 
-    def search_clock(self, run: Case, dossier: Dossier, placement: Table) -> Fit | None:
+    def search_clock(self, run: Case, sample: Sample, placement: Table) -> Fit | Refusal:
         """Seek the clock that explains the run of an array that is still in its placement."""
         self._effort.spend(Task.FIT_REPORT, len(run.heard) + _SEARCH_WORK)
         position_m, frame_from_array = placement["position_m"].copy(), placement["frame_from_array"].copy()
-        rough = Guess(position_m, frame_from_array, 0.0, dossier.rough_offset_s, 0.0)
+        rough = Guess(position_m, frame_from_array, 0.0, sample.rough_offset_s, 0.0)
         return find_clock(run, rough, blur_of(placement))
 
     def search(
         self,
-        dossier: Dossier,
+        sample: Sample,
         frame: int,
         position_m: Floats | None,
         reach_m: float = 0.0,
         thorough: bool = True,
-    ) -> Fit | None:
+    ) -> Fit | Refusal:
         """Seek the placement that explains the run, within reach of a position or anywhere in the frame.
 
         It is taken to be upright, and on a radio like the others'. A `thorough` search then doubts both.
@@ -147,22 +147,22 @@ class Casebook:
         if position_m is None:
             atlas = self.atlas(frame)
         else:
-            landmarks = self.case(dossier, frame, position_m, reach_m).landmarks
+            landmarks = self.case(sample, frame, position_m, reach_m).landmarks
             atlas = Atlas(landmarks) if len(landmarks) else None
         if atlas is None:
-            return None
+            return Refusal.NO_MATCH
         usual = self.receipt_error(frame)
-        clock = usual._replace(offset_s=dossier.rough_offset_s + usual.offset_s)
+        clock = usual._replace(offset_s=sample.rough_offset_s + usual.offset_s)
         scopes = [Scope(clock, False, position_m, reach_m)]
         if thorough:
             scopes.append(Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m))
         heard, path_sigma_s_per_m = (
-            dossier.heard[dossier.run],
+            sample.heard[sample.run],
             self._chart.calibration.noise.path_sigma_s_per_m,
         )
-        found = next(
-            filter(None, (find_placement(heard, atlas, scope, path_sigma_s_per_m) for scope in scopes)), None
-        )
+        for scope in scopes:
+            if isinstance(found := find_placement(heard, atlas, scope, path_sigma_s_per_m), Fit):
+                break
         self._effort.spend(Task.VOTE, atlas.num_votes)
         self._effort.spend(Task.FIT_REPORT, atlas.num_fitted)
         atlas.num_votes = atlas.num_fitted = 0
@@ -180,10 +180,10 @@ class Casebook:
         if frame not in self._receipt_errors:
             chart, reports = self._chart, self._recent
             timed = np.flatnonzero((chart.frame_of_arrays() == frame) & (chart.arrays["clock"] != NO_ROW))
-            sample = timed[:: len(timed) // _RECEIPT_ARRAYS + 1]
-            reports = reports.compress(np.isin(np.arange(len(chart.arrays)), sample)[reports["array"]])
+            chosen = timed[:: len(timed) // _RECEIPT_ARRAYS + 1]
+            reports = reports.compress(np.isin(np.arange(len(chart.arrays)), chosen)[reports["array"]])
             errors_s = []
-            for array in sample.tolist():
+            for array in chosen.tolist():
                 own = reports.compress(reports["array"] == array)[-_RECEIPT_REPORTS:]
                 if len(own) >= PLACEMENT_REPORTS:
                     errors_s.append(
