@@ -19,7 +19,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import History, Revision
@@ -43,6 +43,8 @@ _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many is the s
 SETTLE_S = Locator.HORIZON_S + 8.0
 # Late reports are filed by their array's clock, which history is searched this far round.
 _CLOCK_SLACK_S = 4.0
+# A change is noticed within a few sounds, and in a quiet forest those may take this long.
+_UNNOTICED_S = 86_400.0
 _SCAN_REPORTS = 10_000  # a megabyte at a time
 _GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
 _SOUNDS_A_PARCEL = 50  # a few milliseconds of the core's time
@@ -96,13 +98,15 @@ def look_again(
 
     A straggler nearly always belongs to a sound that is already located, or to none. So those that fit a
     located sound are let go, and the rest are tried against the free reports alone. Only those that make
-    a sound of them get the full look, which can tell an echo from a new sound.
+    a sound of them get the full look, which can tell an echo from a new sound. So do those that an event
+    took with a clock or a placement that has since been replaced, as that event may be a second copy.
     """
     past = _Past(opener(), Epoch(0, calibration), window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
+        misread = wanted & past.held_since_a_change()
         wanted[wanted] = ~past.fit_located(wanted)
-        wanted &= np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
+        wanted = misread | wanted & np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
     return _parcels(past.sounds_among_all(wanted), past.reports)
 
 
@@ -148,6 +152,16 @@ class _Past:
         aligned = np.vecdot(toward, paths[:, :2]) >= _FIT_COSINE * half_ranges * np.hypot(*toward.T)
         fits[pairs["i"][timely & aligned]] = True
         return fits
+
+    def held_since_a_change(self) -> Mask:
+        """Return the reports that an event holds, although their array had just stepped, moved or turned."""
+        changes, reports = self._epoch.calibration.changes, self.reports
+        lately = changes["time_s"] > self._window.since_s - _UNNOTICED_S
+        changes = changes[lately & (changes["first_id"] != NO_ROW) & (changes["what"] != Reason.REBOOTED)]
+        first_ids = np.full(len(self._epoch.calibration.arrays), np.inf)
+        np.minimum.at(first_ids, changes["array"], changes["first_id"])
+        changed = reports["id"] >= first_ids[reports["array"]]
+        return changed & np.isin(reports["id"], list(self._holders)) if changed.any() else changed
 
     def sounds_among_free(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that wanted reports make with near ones that no event holds."""
