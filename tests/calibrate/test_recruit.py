@@ -64,7 +64,7 @@ def test_a_slow_site_grows_from_one_frame_rather_than_wait_for_seams():
 
 
 def test_a_lone_newcomer_to_a_young_map_does_not_wait_for_a_routine_solve(monkeypatch):
-    monkeypatch.setattr(amend, "_SHOWN_SIGMA_M", 0.0)  # so that only a solve can publish it
+    monkeypatch.setattr(amend, "admit", lambda *_: None)  # so that only a solve can publish it
     world, (late,) = grove(), central(grove(), 1)
     reports = world.reports[(world.reports["array"] != late) | after(world, world.reports, [late], 110)]
     drive = Drive(world, reports).until(200)
@@ -72,7 +72,7 @@ def test_a_lone_newcomer_to_a_young_map_does_not_wait_for_a_routine_solve(monkey
 
 
 def test_newcomers_that_are_many_but_a_small_share_of_the_site_do_not_wait_for_a_routine_solve(monkeypatch):
-    monkeypatch.setattr(amend, "_SHOWN_SIGMA_M", 0.0)
+    monkeypatch.setattr(amend, "admit", lambda *_: None)
     # As on a vast site: it is never young or cheap to solve, and no share of it is reached.
     for name in ("_NEWCOMER_SHARE", "_WEAK_SHARE", "_WAITING_SHARE"):
         monkeypatch.setattr(survey, name, 1.0)

@@ -25,7 +25,7 @@ _SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one
 # Hearing starts so many reports an array before this share of the waiting had changed, to have sounds whole.
 _LEAD_REPORTS, _EARLY_QUANTILE = 2, 0.25
-_SWEEPS = 4  # over one hearing's sounds; each carries a correction about one array further
+_SWEEPS = 12  # over one hearing's sounds; each carries a correction about one array further
 
 
 def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effort) -> tuple[Table, float]:
