@@ -160,7 +160,7 @@ class _Past:
         changes = changes[lately & (changes["first_id"] != NO_ROW) & (changes["what"] != Reason.REBOOTED)]
         first_ids = np.full(len(self._epoch.calibration.arrays), np.inf)
         np.minimum.at(first_ids, changes["array"], changes["first_id"])
-        changed = reports["id"] >= first_ids[reports["array"]]
+        changed: Mask = reports["id"] >= first_ids[reports["array"]]
         return changed & np.isin(reports["id"], list(self._holders)) if changed.any() else changed
 
     def sounds_among_free(self, wanted: Mask) -> list[Proposal]:

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from soundfix.calibrate.growing.frontier import from_landmarks_m2
-from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, LEAST_STEP_S, is_turned, turn_rad
+from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, is_turned, turn_rad
 from soundfix.calibrate.mending.gate import admit, confirm
 from soundfix.calibrate.mending.resector import blur_of, guess_of
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
@@ -91,7 +91,7 @@ class Amender:
         at_s = end_s - old["offset_s"] - old["drift"] * (end_s - old["reference_array_time_s"])
         steps_s = array_time_s(clocks, at_s) - end_s
         sigma_s = np.hypot(clock_sigma_s(old, end_s), clock_sigma_s(clocks, end_s + steps_s))
-        for k in np.flatnonzero(np.abs(steps_s) > np.maximum(_STEP_SIGMAS * sigma_s, LEAST_STEP_S)).tolist():
+        for k in np.flatnonzero(np.abs(steps_s) > _STEP_SIGMAS * sigma_s).tolist():
             array = int(old["array"][k])
             first_id = int(chart.arrays["since_id"][array])
             chart.changes.add(array, Reason.CLOCK_STEPPED, at_s[k], first_id, step_s=steps_s[k])

@@ -40,7 +40,7 @@ MOVE = Kind(
     Reason.MOVED, np.append(FREE_PLACEMENT[:-1], DRIFT_CHANGE), sigmas(12.0, 4.0, 0.15, 0.25, 0.01), 30.0
 )
 # Smaller changes than these are within what a map's own errors and the weather can mimic.
-LEAST_STEP_S, _LEAST_TURN_RAD, _LEAST_MOVE_M = 0.004, math.radians(6.0), 5.0
+_LEAST_STEP_S, _LEAST_TURN_RAD, _LEAST_MOVE_M = 0.004, math.radians(6.0), 5.0
 _LEAST_BLUR_SHARE = 0.1  # of a slight change; it leaves room in unknowns that the search held still
 _TELLING = 1.0  # a report that gains this much is clearly on one side of the change
 
@@ -130,7 +130,7 @@ class Diagnosis:
     def _is_real(self, kind: Kind, guess: Guess) -> bool:
         held = self._held.about(guess.reference_array_time_s)
         if kind is STEP:
-            return abs(guess.offset_s - held.offset_s) > LEAST_STEP_S
+            return abs(guess.offset_s - held.offset_s) > _LEAST_STEP_S
         if kind is TURNING:
             return is_turned(guess.frame_from_array, held.frame_from_array)
         return math.dist(guess.position_m[:2], held.position_m[:2]) > _LEAST_MOVE_M

@@ -13,6 +13,8 @@ from soundfix.model.arrays import Table
 from soundfix.model.calibration import CHANGE, NO_ROW, Reason
 
 _KEPT_OF_A_KIND = 3  # enough to show a habit; the largest site's table then stays under 20 MB
+# Gusts and paths' biases make a good clock seem to step by up to this much. That is followed, not recorded.
+_LEAST_STEP_S = 0.025
 
 
 class ChangeLog:
@@ -46,6 +48,8 @@ class ChangeLog:
         turned_rad: float = 0.0,
     ) -> None:
         """Record a change. The arguments are the fields of `CHANGE`."""
+        if what == Reason.CLOCK_STEPPED and abs(step_s) < _LEAST_STEP_S:
+            return
         record = (self._next_number, array, int(what), time_s, first_id, step_s, moved_m, turned_rad)
         rows = self._rows[int(array), int(what)]
         if len(rows) < _KEPT_OF_A_KIND:
