@@ -16,6 +16,7 @@ from soundfix.calibrate.growing.scale import assumed_speed
 from soundfix.calibrate.growing.site_clock import lag_s
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
+from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
 from soundfix.calibrate.state.effort import Effort, Task
@@ -38,6 +39,8 @@ _LARGE_SITE_ARRAYS, _LARGE_SITE_REPORTS = 2000, 80
 _VAST_SITE_ARRAYS, _VAST_SITE_REPORTS = 15_000, 110
 # More strangers outrank each true partner on a site this large. A noisy one is in pieces with fewer reports.
 _PARK_ARRAYS, _PARK_REPORTS = 20_000, 130
+_FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
+_FLOODING_SHARE, _LINKED_SHARE = 0.55, 0.9  # of the reports under one label, and of the arrays in one frame
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
 _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
@@ -63,8 +66,12 @@ class Founder:
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
         arrays = self._chart.arrays
-        wanting = (arrays["clock"] == NO_ROW) & (arrays["num_reports"] > arrays["since_reports"])
-        whole = wanting.sum() > _WHOLE_SITE_SHARE * len(arrays)
+        wanting = _heard_enough(
+            (arrays["clock"] == NO_ROW) * (arrays["num_reports"] - arrays["since_reports"])
+        )
+        whole = wanting.sum() > _WHOLE_SITE_SHARE * np.count_nonzero(
+            wanting | (arrays["placement"] != NO_ROW)
+        )
         wanting &= whole | (arrays["placement"] == NO_ROW)
         if wanting.sum() < MIN_FRAME_ARRAYS:
             return []
@@ -77,11 +84,8 @@ class Founder:
         self._tried_at = arrays["num_reports"].copy()
         reports = self._intake.of(wanting | whole, first_id)
         reports = reports.compress(reports["boot"] == arrays["boot"][reports["array"]])
-        count = int(np.count_nonzero(np.bincount(reports["array"])))
-        effort.spend(Task.LINK_ARRAY, count)
-        effort.spend(Task.LINK_PAIR, count**2 / 2)
         speed_mps, scale_sigma = self._speed()
-        linked = [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)]
+        linked = self._link_either_way(reports, speed_mps, effort)
         steps: list[Step] = []
         for rows in linked:
             # An array that seems upside down may be a mirror image. Resection tests that.
@@ -96,6 +100,26 @@ class Founder:
                 self._found(rows, sheet, speed_mps, now_s)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         return steps
+
+    def _link_either_way(self, reports: Table, speed_mps: float, effort: Effort) -> list[Table]:
+        """Return the arrays of each linked frame, largest first.
+
+        A label that has most of the reports may be birds or insects, which no two arrays hear alike, or a
+        ranger's horn. Only linking can tell, so a try that leaves most arrays out is repeated without it.
+        """
+        by_kind, best = np.bincount(reports["kind"], minlength=1), list[Table]()
+        choices = [reports]
+        if by_kind.max() > _FLOODING_SHARE * len(reports):
+            choices.append(reports.compress(reports["kind"] != by_kind.argmax()))
+        for chosen in choices:
+            count = int(np.count_nonzero(np.bincount(chosen["array"]) >= MIN_REPORTS))
+            if best and len(best[0]) > _LINKED_SHARE * count:
+                break
+            effort.spend(Task.LINK_ARRAY, count)
+            effort.spend(Task.LINK_PAIR, count**2 / 2)
+            linked = [frame.arrays for frame in link_arrays(chosen, speed_mps, map_jobs=self._map_jobs)]
+            best = max(best, linked, key=lambda frames: len(frames[0]) if frames else 0)
+        return best
 
     def _fragments_due(self, wanting: Mask, waited_s: float) -> int:
         """Return how many small frames a try may found now. With none, no try is due."""
@@ -184,6 +208,16 @@ def _reports_to_link(num_arrays: int) -> int:
     sizes = _LARGE_SITE_ARRAYS, _VAST_SITE_ARRAYS, _PARK_ARRAYS
     waits = _LARGE_SITE_REPORTS, _VAST_SITE_REPORTS, _PARK_REPORTS
     return round(float(np.interp(num_arrays, sizes, waits, left=_FIRST_REPORTS)))
+
+
+def _heard_enough(sent: Ints) -> Mask:
+    """Return the arrays that linking should wait for, given how many reports each has sent.
+
+    The usual count is a median weighted by its square, which names that say little cannot move, however many.
+    """
+    counts = np.sort(sent.clip(0, MAX_REPORTS))
+    usual = counts[np.searchsorted(np.cumsum(counts**2), np.sum(counts**2) / 2) :][:1].sum()
+    return np.asarray(sent > _FAINT_SHARE * usual)
 
 
 def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int) -> bool:
