@@ -141,9 +141,9 @@ class Ledger:
             numbers = [self._enrol(name, record.num_absent) for name in record.arrays]
         table["array"] = np.array(numbers, np.int32)[table["array"]]
         table["kind"] = np.array([self.roster.add_kind(kind) for kind in record.kinds])[table["kind"]]
-        if record.senders:
-            senders, counts = zip(*record.senders, strict=True)
-            table["sender"] = np.repeat([self._number_sender(name) for name in senders], counts)
+        senders, start = table["sender"], 0
+        for name, count in record.senders:
+            senders[start : (start := start + count)] = self._number_sender(name)
         verdicts = self._repeats.note(table)
         new = (verdicts != REPEAT) & (table["array"] != _UNKNOWN)
         if (unsure := verdicts == UNSURE).any():
@@ -169,8 +169,9 @@ class Ledger:
     def _note_heard(self, reports: Table) -> None:
         if len(self._last_heard) < len(self.roster.arrays):
             self._last_heard = widened(self._last_heard, 2 * len(self.roster.arrays))
+        arrays = reports["array"].astype(np.intp)
         for name in ("received_s", "sender"):
-            self._last_heard[name][reports["array"]] = reports[name]
+            self._last_heard[name][arrays] = reports[name]
 
     def _number_sender(self, name: str) -> int:
         senders = self.roster.senders

@@ -38,7 +38,7 @@ async def while_client_reads(transport: asyncio.Transport | None) -> AsyncIterat
 
 def _unsent_bytes(transport: asyncio.Transport | None) -> int:
     """Return how much has been written that the client's machine has not acknowledged."""
-    if transport is None or transport.is_closing():
+    if transport is None or transport.is_closing() or (link := transport.get_extra_info("socket")) is None:
         return 0
-    queued = memoryview(fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4)))
+    queued = memoryview(fcntl.ioctl(link.fileno(), termios.TIOCOUTQ, bytes(4)))
     return transport.get_write_buffer_size() + queued.cast("i")[0]

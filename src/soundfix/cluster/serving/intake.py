@@ -234,8 +234,11 @@ class Intake:
         replica = self._replica
         draft, names = draft_reports([report for piece in group for report in piece.reports])
         if self._peers.all_know_senders(time.monotonic()):
-            senders = [names.senders.add(piece.sender.name) for piece in group]
-            draft["sender"] = np.repeat(senders, [len(piece.reports) for piece in group])
+            draft["sender"] = [
+                sender
+                for piece in group
+                for sender in [names.senders.add(piece.sender.name)] * len(piece.reports)
+            ]
         else:
             num_absent = 0
         numbered, verdicts = replica.ledger.recognise(draft, names)
