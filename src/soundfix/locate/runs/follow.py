@@ -19,6 +19,7 @@ from soundfix.locate.runs.lines import (
 )
 from soundfix.locate.runs.listen import NEVER, aim_beams, learn_rate, listen
 from soundfix.locate.runs.rivals import LOST_S, explain_past, has_twin, is_lost, retract_mistaken, succeed
+from soundfix.locate.runs.seeds import LONG_S
 from soundfix.locate.runs.workspace import LAG_S, STILL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
@@ -32,6 +33,8 @@ _REST_S = 30.0
 _STILL_GAP_S, _GAP_S = 2.0, 1.0
 # A run that may be moving is fitted to the reports of this span, in which it keeps roughly straight.
 _MOVING_SPAN_S = 6.0
+# A run with lower log odds than these is faint, and is listened to for longer.
+_FAINT_ODDS = 15.0
 # A run has moved when it is this far from its anchor, and this many sigmas more. A sawyer keeps to one tree.
 _MOVED_M, _MOVED_SIGMAS = 20.0, 2.5
 # It is then no likelier than this to be still.
@@ -61,6 +64,8 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
         return
     move_to(run, now_s - LAG_S)
     span_s = STILL_SLOT_S if is_still(run) else _MOVING_SPAN_S
+    if run["odds"] < _FAINT_ODDS:
+        span_s = LONG_S
     run["odds"] = listen(scene, memory, work, run, (now_s - span_s, now_s), NEVER)
     if run["odds"] > _SOUNDING_ODDS and run["count"] >= 3:
         news = min((run["state_s"] - last_s) / min(span_s, now_s - LAG_S - run["began_s"] + 1), 1.0)
@@ -127,7 +132,7 @@ def _propose_slot(
         if propose(scene, memory, work, drafts, run, (now_s - span_s, now_s)):
             run["listed_s"] = now_s
     elif now_s >= end_s + SLOT_WAIT_S:
-        propose(scene, memory, work, drafts, run, (max(run["listed_s"], end_s - STILL_SLOT_S), end_s))
+        propose(scene, memory, work, drafts, run, (end_s - STILL_SLOT_S, end_s))
         run["listed_s"] = end_s
 
 

@@ -14,7 +14,7 @@ from soundfix.locate.memory import MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.fit import count_arrays, fit_as, move_to
 from soundfix.locate.runs.listen import NEVER, listen
-from soundfix.locate.runs.workspace import ALOFT, MOVING, STILL
+from soundfix.locate.runs.workspace import ALOFT, LAG_S, MOVING, STILL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
 
@@ -29,7 +29,7 @@ _PERHAPS_ALOFT = math.log(0.2)
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
 # The log odds that a slot's own reports must give a run that is known already.
-_SLOT_ODDS = 6.0
+_SLOT_ODDS = 5.0
 # A report is listed if it is at least this likely to be the run's.
 _LISTED_SHARE = 0.6
 # With three arrays a fix follows their errors, tails and all. Further ones outvote an outlier.
@@ -39,6 +39,8 @@ _FAR_EXCESS = 6.0
 # A known motion counts for this share of its square, which leaves the ends of the track well inside.
 _MOTION_SHARE = 0.6
 _LEAST_ARRAYS = 3
+# With fewer reports than this, a moving run's line covers a longer stretch of its track.
+_AMPLE_REPORTS = 16
 
 
 @kernel
@@ -75,7 +77,8 @@ def propose(
     line, drafts[0] = drafts[0], run
     if is_aloft(run) or not listen(scene, memory, work, line, span_s, NEVER) > _SLOT_ODDS:
         return False
-    first_s, last_s = _choose_listed(memory, work, line, math.inf if is_still(run) else SLOT_S)
+    longest_s = SLOT_S if not is_still(run) and line["count"] >= _AMPLE_REPORTS else STILL_SLOT_S + LAG_S
+    first_s, last_s = _choose_listed(memory, work, line, longest_s)
     if line["count"] < _LEAST_ARRAYS:
         return False
     move_to(line, (first_s + last_s) / 2)
@@ -92,9 +95,7 @@ def propose(
     mark_as_run(memory, Sort.MOVING.value if is_moving(run) else Sort.LASTING.value)
     for k in range(run["num_kin"]):
         add_kin(memory, run["kin_ids"][k])
-    run["num_kin"] = min(line["count"], MAX_KIN)
-    for k in range(run["num_kin"]):
-        run["kin_ids"][k] = at(memory.reports, line["members"][k * line["count"] // run["num_kin"]])["id"]
+    _remember_kin(memory, run, line)
     if first:
         run["number"] = number
         # Another core, or this one in a frame that has since been replaced, may have been following it.
@@ -103,6 +104,17 @@ def propose(
         for k in range(min(line["count"], MAX_MEMBERS - MAX_KIN)):
             add_kin(memory, at(memory.reports, line["members"][k])["id"])
     return True
+
+
+@kernel
+def _remember_kin(memory: Memory, run: Record, line: Record) -> None:
+    """Keep some reports of this line and of the one before, since a bang that needs one may retract either."""
+    ids, new = run["kin_ids"], min(line["count"], MAX_KIN // 2)
+    run["num_kin"] = min(run["num_kin"] + new, MAX_KIN)
+    for k in range(run["num_kin"] - 1, new - 1, -1):
+        ids[k] = ids[k - new]
+    for k in range(new):
+        ids[k] = at(memory.reports, line["members"][k * line["count"] // new])["id"]
 
 
 @kernel

@@ -12,7 +12,7 @@ from soundfix.locate.drafts import YOUNG, is_readable
 from soundfix.locate.evidence import LAST_HEARD
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import cue_density, detection
-from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.scene import REACH, Scene, find_near
 
 # Arrays differ in how often they report one run, as a gamma law of this shape does.
@@ -20,8 +20,10 @@ _RATE_SHAPE = 4.0
 # An array hears a run, at one moment or another, this much more often than it does a single bang. Even a near
 # one may be shadowed or down. A far one reports at least this share as often as a near one.
 _PERSISTENCE, _MOST_HEARING, _LEAST_RATE_SHARE = 1.3, 0.92, 0.3
-# All of an array's clutter may come from a few spots near it, but no more than this many sound at once.
-_MOST_STREAMS = 3.0
+# An array is taken to have one spot of its own sounding for each such rate of its clutter, up to this many.
+_STREAM_HZ, _MOST_STREAMS = 0.4, 3.0
+# A report that looks like a surge counts for at most this many times the surge's rate.
+_MOST_SURGE_FOCUS = 2.0
 # A run is louder or fainter than the bangs of its label by one of these factors, with these chances.
 _LOUDNESS = ((0.4, 0.02), (0.65, 0.2), (1.0, 0.65), (1.6, 0.1), (2.5, 0.03))
 # A run's odds are summed over dozens of reports, so a small excess of chance ones over their law would make
@@ -53,7 +55,14 @@ def is_loose(heard: Record, serial: int, frame: int) -> bool:
 
 @kernel
 def chance_hz(heard: Record) -> float:
-    return float(_CHANCE_MARGIN * (heard["clutter_hz"] + heard["echo_hz"]))
+    return _CHANCE_MARGIN * (_clutter_hz(heard) + float(heard["echo_hz"]))
+
+
+@kernel
+def _clutter_hz(heard: Record) -> float:
+    """A run that is not yet found passes for a surge from a few perches. That must not explain it away."""
+    excess = max(heard["surge_focus"] - _MOST_SURGE_FOCUS, 0.0) if heard["surge_hz"] else 0.0
+    return float(heard["clutter_hz"] - heard["surge_hz"] * excess)
 
 
 @kernel
@@ -81,7 +90,9 @@ def listen(
         range_m = math.sqrt(
             (post["x_m"] - state[0]) ** 2 + (post["y_m"] - state[1]) ** 2 + (post["z_m"] - state[2]) ** 2
         )
-        work["range"][index] = range_m / (usual_m * post["range_scale"])
+        # An array that has not yet reported has no reach of its own.
+        reach = memory.listeners[post["array"]]["reach"] or 1.0
+        work["range"][index] = range_m / (usual_m * post["range_scale"] * reach)
         from_s = max(span_s[0], run["began_s"] + range_m / run["speed_mps"])
         _ask(scene, memory, work, run, index, range_m, (from_s, span_s[1]), deaf_s)
     return _weigh_loudness(scene, memory, work, run)
@@ -127,21 +138,19 @@ def _ask(
             continue
         other_hz = max(chance_hz(heard), least_hz)
         if like * usual_hz > _LEAST_SHARE * other_hz:
-            cues = cue_density(laws, heard, relative_range) / heard["cue_chance"]
+            cues = cue_density(laws, heard, relative_range * heard["reach"]) / heard["cue_chance"]
             other_hz /= min(max(cues, 1 / _MOST_CUE_ODDS), _MOST_CUE_ODDS)
             other_hz += lasting_hz(scene, memory, heard, run["serial"])
         gain = (_RATE_SHAPE + count) / exposure_s * like / (other_hz * claim)
         share = gain / (1 + gain)
         odds, count = odds * (1 + gain), count + share
-        streams += share * min(min(max(heard["clutter_hz"], least_hz) / USUAL_HZ, _MOST_STREAMS) / like, 1.0)
+        streams += share * min(min(max(_clutter_hz(heard), least_hz) / _STREAM_HZ, _MOST_STREAMS) / like, 1.0)
         if share > _LEAST_SHARE and taken < _MOST_REPEATS:
             taken += 1
             _take(work, run, serial, share, range_m * taken)
     if count:
         odds /= 1 + streams / count * (odds - 1)
-    elif not (listener["reachable"] and listener["usable"]) or listener["unread"]:
-        odds = 1.0
-    if not (listener["reachable"] and listener["usable"]):
+    if not is_listening(listener):
         odds = max(odds, 1.0)
     work["odds"][index], work["rate_hz"][index] = odds, (_RATE_SHAPE + count) / exposure_s
 

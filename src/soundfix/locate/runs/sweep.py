@@ -20,6 +20,8 @@ from soundfix.model.jit import compiled
 
 # A report is a seed only after this long, by when the first two of a bang have mostly had their third.
 _SEED_WAIT_S = 0.2
+# Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
+_OFF_BEAM_HZ = 1.5
 # The share of runs among all sounds follows this many of the newest tracks.
 _TRACKS_REMEMBERED = 20_000.0
 
@@ -51,7 +53,7 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
             return
         desk["last_seed"] = serial
         seed = at(memory.heard, serial)
-        if is_loose(seed, serial, seed["frame"]) and seed["lasting_hz"] < chance_hz(seed):
+        if is_loose(seed, serial, seed["frame"]) and seed["lasting_hz"] < chance_hz(seed) + _OFF_BEAM_HZ:
             try_seed(scene, memory, work, drafts, seed)
     for run in memory.runs:
         if run["serial"] != NOBODY:

@@ -21,6 +21,10 @@ from soundfix.model.arrays import Table
 
 # Log odds against chance. A run is tried from the first, and found at the second.
 _TRIED_ODDS, _FOUND_ODDS = -2.0, 4.0
+# A faint run never gets more arrays. If it keeps these log odds on wholly new reports, it is found all the same.
+_LASTED_ODDS = 1.0
+# A trial is dropped at this age. After its first seconds, it is judged at this gap instead of at every sweep.
+_TRIAL_S, _GAP_S = 20.0, 1.0
 # A second round of gathering and fitting seldom adds more than this to them.
 _HOPE = 3.0
 # The moments at which a run that is heard from the start of a long span may have begun, and one that is not.
@@ -64,7 +68,7 @@ def try_again(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Re
     now_s = memory.desk["now_s"]
     move_to(run, now_s - LAG_S)
     odds = _judge(scene, memory, work, run)
-    if odds > _TRIED_ODDS and now_s < run["born_s"] + LONG_S and not has_twin(scene, memory, run):
+    if odds > _TRIED_ODDS and now_s < run["born_s"] + _TRIAL_S and not has_twin(scene, memory, run):
         _go_on(scene, memory, work, drafts, run, odds)
     else:
         run["serial"] = NOBODY
@@ -75,10 +79,11 @@ def _go_on(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
     """Act on the odds of a run that has just been judged."""
     now_s = memory.desk["now_s"]
     span_s = (max(run["listed_s"], now_s - LONG_S), now_s)
-    run["odds"], run["due_s"] = odds, now_s + SWEEP_S
+    age_s = now_s - run["born_s"]
+    run["odds"], run["due_s"] = odds, now_s + (SWEEP_S if age_s < BRIEF_S else _GAP_S)
     listen(scene, memory, work, run, span_s, NEVER)
     aim_beams(scene, memory, work, run, 1 / (1 + math.exp(-odds)))
-    if odds > _FOUND_ODDS:
+    if odds > _FOUND_ODDS + (_LASTED_ODDS - _FOUND_ODDS) * min(age_s / LONG_S, 1.0):
         learn_sort(work, run, 1.0)
         find(scene, memory, work, drafts, run, span_s)
 
@@ -127,7 +132,7 @@ def _first_made_s(work: Record, run: Record) -> float:
 
 @kernel
 def _commonest_onset(work: Record, run: Record) -> tuple[float, bool]:
-    """Return the start of the span in which most members' sounds were made, and whether there are several."""
+    """Return the start of the span in which most members' sounds were made, and whether it has three."""
     made_s, onset_s, most = work["member_made_s"], 0.0, 0
     for k in range(run["count"]):
         count = 0
@@ -135,4 +140,4 @@ def _commonest_onset(work: Record, run: Record) -> tuple[float, bool]:
             count += made_s[k] <= made_s[other] <= made_s[k] + _ONSET_S - 0.02
         if count > most:
             onset_s, most = made_s[k] - 0.01, count
-    return onset_s, most > 1
+    return onset_s, most > 2
