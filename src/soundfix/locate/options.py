@@ -35,7 +35,7 @@ class LocatorOptions:
     """Revise when the reports have doubled and the variance has fallen to this share of the last."""
     final_shrink: float = 0.75
     """The same for the last reports of a sound, however few they are."""
-    onset_doubt: float = 0.003
+    onset_doubt: float = 0.0005
     """With this chance that a run made a bang's reports, its ellipse must hold on their directions alone."""
     search_work_hz: float = 20_000.0
     """What each array may spend on searches in a surge, a second. It is about 0.3 ms: see `budget.py`."""

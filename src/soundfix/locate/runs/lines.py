@@ -25,20 +25,27 @@ SLOT_WAIT_S = 0.5
 # Log chances of being still: above the first a run is taken for still, and below the second for moving.
 _SURELY_STILL, _SURELY_MOVING = math.log(0.97), math.log(0.2)
 # With this log chance of being aloft, a run is no place on the ground and gets no line.
-_PERHAPS_ALOFT = math.log(0.2)
+_PERHAPS_ALOFT = math.log(0.05)
+# Over the canopy nothing absorbs a sound, so the odds on an aircraft grow as this power of the loudness.
+_ALOFT_IF_LOUD = 7.0
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
 # The log odds that a slot's own reports must give a run that is known already.
 _SLOT_ODDS = 5.0
 # A report is listed if it is at least this likely to be the run's.
-_LISTED_SHARE = 0.6
+_LISTED_SHARE = 0.65
 # With three arrays a fix follows their errors, tails and all. Further ones outvote an outlier.
 _TAIL_EXCESS = 2.0
 # Directions are not linear: a source that is farther than it seems is also less sure than it seems.
 _FAR_EXCESS = 6.0
 # A known motion counts for this share of its square, which leaves the ends of the track well inside.
-_MOTION_SHARE = 0.6
-_LEAST_ARRAYS = 3
+_MOTION_SHARE = 0.8
+# A bend takes a vehicle aside by about this share of the way that it goes.
+_BEND_SHARE = 0.25
+# Three arrays are the fewest that locate. With fewer reports, or fewer of both together, strays may be most.
+_LEAST_ARRAYS, _LEAST_REPORTS, _LEAST_WITNESS = 3, 5, 9
+# With a sigma above this the rays are nearly parallel. The source is far off, and they do not say how far.
+_VAGUEST_M = 150.0
 # With fewer reports than this, a moving run's line covers a longer stretch of its track.
 _AMPLE_REPORTS = 16
 
@@ -58,7 +65,10 @@ def is_moving(run: Record) -> bool:
 
 @kernel
 def is_aloft(run: Record) -> bool:
-    return bool(run["sort_odds"][ALOFT] > _PERHAPS_ALOFT)
+    """Return whether a run may well be an aircraft. Far off, only how far it carries shows that."""
+    return bool(
+        run["sort_odds"][ALOFT] + _ALOFT_IF_LOUD * math.log(max(run["loudness"], 1.0)) > _PERHAPS_ALOFT
+    )
 
 
 @kernel
@@ -79,11 +89,15 @@ def propose(
         return False
     longest_s = SLOT_S if not is_still(run) and line["count"] >= _AMPLE_REPORTS else STILL_SLOT_S + LAG_S
     first_s, last_s = _choose_listed(memory, work, line, longest_s)
-    if line["count"] < _LEAST_ARRAYS:
+    if line["count"] < _LEAST_REPORTS:
         return False
     move_to(line, (first_s + last_s) / 2)
     fit_as(scene, memory, work, line, STILL if is_still(run) else MOVING)
-    if count_arrays(work, line) < _LEAST_ARRAYS:
+    num_arrays = count_arrays(work, line)
+    if num_arrays < _LEAST_ARRAYS or num_arrays + line["count"] < _LEAST_WITNESS:
+        return False
+    covariance = _covariance(scene, work, line, (last_s - first_s) / 2)
+    if not covariance[0] + covariance[2] < _VAGUEST_M**2:
         return False
     for axis in range(3):
         line["source"][axis] = line["state"][axis]
@@ -91,7 +105,7 @@ def propose(
     line["source"][3] = last_s
     mistaken, first = work["mistaken"], run["number"] == NOBODY
     number = name_run(memory, run, mistaken[0] if first and work["num_mistaken"] else NOBODY)
-    revise(memory, number, line, _covariance(scene, work, line, (last_s - first_s) / 2))
+    revise(memory, number, line, covariance)
     mark_as_run(memory, Sort.MOVING.value if is_moving(run) else Sort.LASTING.value)
     for k in range(run["num_kin"]):
         add_kin(memory, run["kin_ids"][k])
@@ -154,7 +168,7 @@ def _covariance(scene: Scene, work: Record, line: Record, half_span_s: float) ->
         1 + _FAR_EXCESS * min(math.sqrt(known[0, 0] + known[1, 1]) / max(line["nearest_m"], 100.0), 1.0) ** 2
     )
     span_s2, swerve_m2 = half_span_s**2, (line["swerve_mps2"] * half_span_s**2 / 2) ** 2
-    swerve_m2 += work["extent_var"]
+    swerve_m2 += work["extent_var"] + _BEND_SHARE**2 * span_s2 * (state[3] ** 2 + state[4] ** 2)
     xx, xy, yy = map_covariance(scene, line)
     xx += factor * known[0, 0] + span_s2 * (known[3, 3] + _MOTION_SHARE * state[3] ** 2) + swerve_m2
     xy += factor * known[0, 1] + span_s2 * (known[3, 4] + _MOTION_SHARE * state[3] * state[4])

@@ -17,7 +17,7 @@ from soundfix.locate.scene import Scene
 LOST_S = 5.0
 """A moving run that has not been heard for this long could be anywhere near, and is not listened for."""
 # Directions cannot tell two runs apart that are within this distance and this many sigmas of each other.
-_SAME_M, _SAME_SIGMAS = 40.0, 2.0
+_SAME_M, _SAME_SIGMAS = 30.0, 2.0
 # A vehicle that was lost may since have turned, and so be this much farther from its line for each second.
 _STRAYING_MPS = 8.0
 # A bang of more reports than this was not made of a run's.
