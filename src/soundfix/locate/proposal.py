@@ -2,6 +2,7 @@
 
 import math
 from enum import IntEnum
+from typing import Literal
 
 import msgspec
 
@@ -12,6 +13,10 @@ class Sort(IntEnum):
     BANG = 0
     LASTING = 1
     MOVING = 2
+
+
+SORT_NAMES: tuple[Literal["lasting", "moving"] | None, ...] = (None, "lasting", "moving")
+"""By sort, its `sort` on the feed."""
 
 
 class Fix(msgspec.Struct, frozen=True, gc=False):

@@ -12,6 +12,8 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
+import msgspec
+
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.location import Ellipse
 from soundfix.site.epoch import Epoch
@@ -60,6 +62,9 @@ class Arbiter:
         """Publish a sound found afterwards, unless the feed already has it about as well."""
         self._published.recall(proposal.time_s)
         twins = self._twins(proposal)
+        if twins and proposal.sort != Sort.BANG:
+            # The feed has that stretch of the run, though perhaps cut into other events.
+            return
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
@@ -99,7 +104,7 @@ class Arbiter:
         return next(iter(self._twins(proposal)), None)
 
     def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> str | None:
-        """Settle contested reports, then write the line. The event with more reports keeps them."""
+        """Settle contested reports, then write the line. The stronger event keeps them."""
         event = own.location.event if own else None
         if set(map(self._published.owners.get, proposal.report_ids)) <= {None, event}:
             return self._pen.write(proposal, solved, own)
@@ -108,7 +113,9 @@ class Arbiter:
         if stronger:
             taken = {report_id for rival in stronger for report_id in rival.report_ids}
             rest = self._refit([report_id for report_id in proposal.report_ids if report_id not in taken])
-            return self._publish(*rest, own) if rest else event
+            if rest is None:
+                return event
+            return self._publish(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1], own)
         for rival, shared in rivals:
             if _is_twin(proposal, rival, shared):
                 self._pen.retract(rival, merged_into=event)
@@ -124,7 +131,12 @@ def _is_twin(proposal: Proposal, event: Revision, shared: int) -> bool:
 
 
 def _outweighs(event: Revision, proposal: Proposal) -> bool:
-    return not _is_news(proposal, event) and len(event.report_ids) >= len(proposal.report_ids)
+    """A run has reports to spare, and a bang's are the surer, so between the two numbers do not count."""
+    if _is_news(proposal, event):
+        return False
+    if (event.location.sort is None) != (proposal.sort == Sort.BANG):
+        return event.location.sort is None
+    return len(event.report_ids) >= len(proposal.report_ids)
 
 
 def _is_news(proposal: Proposal, event: Revision) -> bool:
@@ -135,9 +147,7 @@ def _is_news(proposal: Proposal, event: Revision) -> bool:
 def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
     """Whether it corrects the time, or more reports give a much smaller ellipse or a position outside it."""
     old, fix = event.location, proposal.fix
-    # A run has no one moment, so two views of it may differ in time.
-    mistimed = proposal.sort == Sort.BANG and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S
-    if fix and mistimed and old.solved_epoch != solved.number:
+    if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
         return len(proposal.report_ids) >= len(event.report_ids)
     if fix is None or len(proposal.report_ids) <= len(event.report_ids):
         return False

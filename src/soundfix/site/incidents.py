@@ -1,13 +1,14 @@
 """Incidents: events that a ranger sees as one thing, such as a running chainsaw or a volley.
 
 An event of a lasting or moving source joins the incident that has that source's earlier reports. Any other
-joins the incident of its kind that was lately heard at the same spot. An incident is only
-a name on its events; `summarise` makes its position and ellipse from them whenever it is asked for.
+joins the incident of its kind that was lately heard at the same spot. An incident is only a name on its
+events; `summarise` makes its position and ellipse from them whenever it is asked for.
 """
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -42,6 +43,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     incident: str
     status: str
     kind: str | None = None
+    sort: Literal["lasting", "moving"] | None = None
+    """That of its latest event that has one."""
     events: int
     first_time: float | None = None
     last_time: float | None = None
@@ -79,7 +82,14 @@ def summarise(events: Sequence[Location]) -> Incident:
     if not located:
         return summary
     latest = max(located, key=lambda event: int(event.cursor))
-    return _place(summary, [event for event in located if event.frame == latest.frame])
+    placed = [event for event in located if event.frame == latest.frame]
+    runs = sorted((event for event in placed if event.sort), key=lambda event: event.time or 0.0)
+    if not runs:
+        return _place(summary, placed)
+    # A vehicle is where it was last heard. One that has stopped is where it has been since.
+    moved_s = max((event.time or 0.0 for event in runs if event.sort == "moving"), default=-math.inf)
+    placed = [event for event in placed if (event.time or 0.0) >= moved_s]
+    return _place(msgspec.structs.replace(summary, sort=runs[-1].sort), placed)
 
 
 def _place(summary: Incident, events: list[Location]) -> Incident:
@@ -132,7 +142,7 @@ def carried_on(
             continue
         assert event.x is not None and event.y is not None and event.time is not None
         reach_m = math.hypot(event.ellipse.semi_major_m, ellipse.semi_major_m) + 2 * _SLACK_M
-        reach_m += _FASTEST_MPS * abs(time_s - event.time) * (sort == Sort.MOVING)
+        reach_m += _FASTEST_MPS * abs(time_s - event.time) * (sort == Sort.MOVING or event.sort == "moving")
         if event.frame != frame or math.hypot(event.x - x_m, event.y - y_m) < reach_m:
             return event.incident
     return None
@@ -184,7 +194,7 @@ class Incidents:
         if spot is not None:
             first_s, last_s = spot.first_s, spot.last_s = min(spot.first_s, first_s), max(spot.last_s, last_s)
             spot.touched = True
-            if line.ellipse.semi_major_m > spot.radius_m + _FOLLOW_M:
+            if line.sort != "moving" and line.ellipse.semi_major_m > spot.radius_m + _FOLLOW_M:
                 return
             self._remove(spot)
         cell = (line.frame, line.kind, math.floor(line.x / _CELL_M), math.floor(line.y / _CELL_M))

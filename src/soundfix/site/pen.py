@@ -6,7 +6,7 @@ Which event a line is for is the arbiter's business.
 
 from collections.abc import Set
 
-from soundfix.locate.proposal import Proposal
+from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
@@ -79,6 +79,7 @@ class Pen:
             status="located" if fix else "delayed",
             delayed=delayed,
             kind=kind,
+            sort=SORT_NAMES[proposal.sort],
             incident=incident,
             time=time_s,
             published=self.now_s,

@@ -28,7 +28,10 @@ def refit(report_ids: list[int], history: History, epoch: Epoch) -> Proposal | N
     for table in (clocks, placements):
         table["array"] = arrays.searchsorted(table["array"])
     narrow = replace(epoch.calibration, arrays=np.zeros(0, ARRAY), placements=placements, clocks=clocks)
-    return max(associate(reports, narrow).proposals(), key=lambda found: len(found.report_ids), default=None)
+    found = associate(reports, narrow)
+    # An array reports a bang once. Among a run's reports, three whose times agree by chance must not be one.
+    sounds = found.runs if len(arrays) < len(reports) else found.proposals()
+    return max(sounds, key=lambda sound: len(sound.report_ids), default=None)
 
 
 def read_reports(report_ids: list[int], history: History) -> Table:

@@ -122,7 +122,7 @@ def propose(
 
 @kernel
 def _remember_kin(memory: Memory, run: Record, line: Record) -> None:
-    """Keep some reports of this line and of the one before, since a bang that needs one may retract either."""
+    """Keep some reports of this line and the one before, since a bang that needs one may retract either."""
     ids, new = run["kin_ids"], min(line["count"], MAX_KIN // 2)
     run["num_kin"] = min(run["num_kin"] + new, MAX_KIN)
     for k in range(run["num_kin"] - 1, new - 1, -1):

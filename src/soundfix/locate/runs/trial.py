@@ -21,7 +21,7 @@ from soundfix.model.arrays import Table
 
 # Log odds against chance. A run is tried from the first, and found at the second.
 _TRIED_ODDS, _FOUND_ODDS = -2.0, 4.0
-# A faint run never gets more arrays. If it keeps these log odds on wholly new reports, it is found all the same.
+# A faint run gets no more arrays by waiting. It is found if it keeps these log odds on wholly new reports.
 _LASTED_ODDS = 1.0
 # A trial is dropped at this age. After its first seconds, it is judged at this gap instead of at every sweep.
 _TRIAL_S, _GAP_S = 20.0, 1.0
