@@ -26,6 +26,7 @@ from soundfix.locate.scene import Scene, lay_out, steady_arrays
 from soundfix.locate.stream import read_again
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
+from soundfix.model.numbering import Numbering, arrays_known
 from soundfix.model.tables import rows_of
 
 # Room for each array to send a few reports a second, and for a busy camp on a small site.
@@ -44,6 +45,8 @@ class Setting(NamedTuple):
     usable: Mask
     steady: Mask
     """By array: whether its reports read as they did in the setting before."""
+    numbering: Numbering
+    """All the rest is in these numbers."""
 
 
 class Locator:
@@ -69,6 +72,7 @@ class Locator:
         self._degraded_numbers = np.zeros(0, np.int32)
         self._scene = lay_out(Calibration(), [], options)
         self._frames: tuple[str, ...] = ()
+        self._numbering = Numbering()
         self.recalibrate(calibration)
 
     def recalibrate(self, calibration: Calibration) -> None:
@@ -77,20 +81,21 @@ class Locator:
 
     def prepare(self, calibration: Calibration) -> Setting:
         """Do the part of `recalibrate` that changes nothing, so that it may run beside `step`."""
+        numbering = self._numbering.extended(arrays_known(calibration))
+        calibration = numbering.narrow(calibration)
         frames = tuple(dict.fromkeys([*self._frames, *(frame.name for frame in calibration.frames)]))
         scene = lay_out(
             calibration, [frames.index(frame.name) for frame in calibration.frames], self._options
         )
         num_arrays = count_arrays(calibration)
         steady = steady_arrays(self._scene, scene, max(num_arrays, len(self._memory.listeners)))
-        return Setting(
-            scene, frames, ClockIndex(calibration.clocks), _usable_arrays(calibration, num_arrays), steady
-        )
+        usable = _usable_arrays(calibration, num_arrays)
+        return Setting(scene, frames, ClockIndex(calibration.clocks), usable, steady, numbering)
 
     def enter(self, setting: Setting) -> None:
         """Do the rest. The setting must come from a locator whose calibration was this one's."""
         self._scene, self._frames, self._clocks = setting.scene, setting.frames, setting.clocks
-        num_arrays = len(setting.usable)
+        self._numbering, num_arrays = setting.numbering, len(setting.usable)
         room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts) * self._share, *_REPORT_ROOM))
         degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
         self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
@@ -121,7 +126,7 @@ class Locator:
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""
         listeners = self._memory.listeners
-        listeners["reachable"] = _padded(reachable, len(listeners), True)
+        listeners["reachable"] = _padded(self._numbering.mask(reachable, True), len(listeners), True)
         listeners["listening_s"][~(listeners["reachable"] & listeners["usable"])] = np.inf
         self._memory.degraded[:] = _padded(degraded, len(self._memory.degraded), False)
         self._degraded_numbers = self._scene.regions["number"][self._memory.degraded]
@@ -130,7 +135,7 @@ class Locator:
         """Take `REPORT` rows in order of id, each at its `received_s`, and then let time run to `now_s`."""
         if not len(reports) and now_s < self._next_deadline_s:
             return []
-        memory, reports = self._memory, np.ascontiguousarray(reports)
+        memory, reports = self._memory, np.ascontiguousarray(self._numbering.reports(reports))
         clock_rows, times_s = self._clocks.read(reports)
         proposals = drive(self._scene, memory, self._workspace, reports, clock_rows, times_s, float(now_s))
         deadline_s = memory.deadlines["due_s"][0] if memory.desk["num_deadlines"] else math.inf

@@ -20,6 +20,7 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
+from soundfix.model.numbering import Numbering, arrays_known
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import History, Revision
@@ -224,9 +225,9 @@ class _Past:
         if not wanted.any():
             return []
         wanted_ids = set(self.reports["id"][wanted].tolist())
-        sounds = associate_in_slices(
-            self.reports.compress(chosen), self._epoch.calibration, self._workers, options=_OPTIONS
-        )
+        numbering = Numbering(arrays_known(self._epoch.calibration))
+        reports, calibration = numbering.reports(self.reports.compress(chosen)), self._epoch.calibration
+        sounds = associate_in_slices(reports, numbering.narrow(calibration), self._workers, options=_OPTIONS)
         return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
 
