@@ -1,7 +1,9 @@
 import numpy as np
 import pyproj
 import pytest
+from scipy.spatial.transform import Rotation
 
+from soundfix.calibrate.publishing.distortion import share_left
 from soundfix.calibrate.publishing.georeference import georeference
 from soundfix.model.earth import projection
 from soundfix.model.location import SIGMAS_95
@@ -135,3 +137,39 @@ def test_ties_in_one_part_of_a_hinged_map_do_not_vouch_for_the_other():
     assert site.misses(fit) < 0.05
     among_m2 = fit.covariance_m2(site.frame_m[:8])
     assert np.sqrt(np.linalg.eigvalsh(among_m2)).max() < 5
+
+
+def leaning_site(seed, lean_rad):
+    """A site on a 20° slope with hills, in a frame whose z is this far from the vertical."""
+    site = Site(seed)
+    east_m, north_m = site.true.real, site.true.imag
+    true_m = np.column_stack([east_m, north_m, 0.36 * east_m + 100 * np.sin(north_m / 700)])
+    site.frame_m = Rotation.from_euler("yz", [lean_rad, seed]).apply(true_m)
+    return site
+
+
+def test_exact_ties_level_a_frame_that_leans_by_eight_degrees():
+    site = leaning_site(0, 0.14)
+    fit = site.fit(np.zeros(8), accuracy_m=0.1, tilt_sigma_rad=0.1)
+    assert abs(fit.tilt) == pytest.approx(0.14, abs=1e-3)
+    assert np.abs(site.errors_m(fit)).max() < 0.1
+
+
+@pytest.mark.parametrize("count", [2, 8])
+def test_ellipses_hold_on_19_leaning_sites_of_20(count):
+    failed = 0
+    for seed in range(100):
+        site = leaning_site(seed, np.random.default_rng(seed + 1000).normal(0, 0.08))
+        fit = site.fit(site.phone_errors_m(count), tilt_sigma_rad=0.1)
+        failed += fit is None or site.misses(fit) > 0.05
+    assert failed <= 5
+
+
+def test_ties_that_span_the_map_measure_its_distortion_and_others_leave_it_in_doubt():
+    def left_m(count, true_m, spread=1.0):
+        misses_m = np.hypot(*np.random.default_rng(0).normal(0, np.hypot(5, true_m), (2, count)))
+        return 22 * share_left(misses_m, np.full(count, 5.0**2), np.full(count, 22.0**2), spread) ** 0.5
+
+    assert left_m(8, 0) < 7 < 15 < left_m(8, 15) < 30
+    assert left_m(2, 0) == pytest.approx(22, rel=0.1)
+    assert left_m(8, 0, spread=0.05) > 18

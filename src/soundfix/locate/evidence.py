@@ -6,6 +6,7 @@ delivered a report by now and have not.
 
 import math
 
+from soundfix.locate.fuse import ground_row
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
 from soundfix.locate.memory import (
@@ -111,7 +112,7 @@ def agreement(scene: Scene, memory: Memory, track: Record) -> float:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         odds += log_odds(laws, track, heard, compare(laws, track, heard))
-    height_q = (track["source"][2] - track["ground_m"]) ** 2 / track["ground_var"]
+    height_q = ground_row(track).residual ** 2 / track["ground_var"]
     odds -= (height_q + math.log(2 * math.pi * track["ground_var"])) / 2
     track["sounds_hz_per_m2"] = _sounds_hz_per_m2(scene, memory, track)
     rate = laws["kind_share"][track["family"]] * track["sounds_hz_per_m2"]

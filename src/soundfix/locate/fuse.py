@@ -1,6 +1,6 @@
 """Fuses a track's reports into a source: recursive weighted least squares, and the robust fit behind it.
 
-The source is x, y, z and time. Its height has a prior from the heights of the arrays around it.
+The source is x, y, z and time. Its height has a prior from a plane through the arrays around it.
 These kernels change only the track that they are given, so they serve drafts too.
 """
 
@@ -24,6 +24,7 @@ from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import FAMILIES, Scene
 from soundfix.locate.singers import song_chance, song_var
 from soundfix.model.arrays import Floats
+from soundfix.model.ground import HEIGHT_SIGMA_M, gradient_covariance, plane_weight
 
 _MAX_ITERATIONS = 10
 # A step shorter than this, in squared sigmas, is not taken. A few reports need a much finer fit than many,
@@ -33,14 +34,10 @@ _CONVERGED, _CONVERGED_FEW, _FEW = 0.02, 1e-4, 4
 _ROUGHLY = 0.2
 # Keeps the fit solvable when the reports leave a direction free. No sound is heard much farther.
 _DAMPING_M = 700.0
-# A sound is made within a few metres of the ground, and arrays hang a few metres above it.
-_HEIGHT_SIGMA_M = 4.0
 # As the air's estimate ages, its variance grows at these rates to these limits: a degree in ten minutes
 # up to the swing of a day, and a metre a second in two minutes up to a stiff breeze.
 _SPEED_VAR_PER_S, _SPEED_VAR_LIMIT = 0.6**2 / 600, 6.0**2
 _WIND_VAR_PER_S, _WIND_VAR_LIMIT = 1.0 / 120, 3.0**2
-# Arrays within this range of a source count about equally toward the height of its ground.
-_SAME_GROUND_M = 10.0
 # A step may always be this long, or a source that starts beside an array could not leave it.
 _SAFE_STEP_M = 30.0
 
@@ -166,18 +163,7 @@ def _update(
 def settle(scene: Scene, memory: Memory, track: Record) -> None:
     """Set what the fit takes as given: the ground, the region and its air, and the kind of sound."""
     source = track["source"]
-    nearest_m2, heights, weights = math.inf, 0.0, 0.0
-    for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        range_m2 = (heard["x_m"] - source[0]) ** 2 + (heard["y_m"] - source[1]) ** 2
-        weight = 1 / (range_m2 + _SAME_GROUND_M**2) ** 2
-        heights, weights = heights + weight * heard["z_m"], weights + weight
-        if range_m2 < nearest_m2:
-            nearest_m2 = range_m2
-            track["region"], track["placement"] = heard["region"], heard["placement"]
-    track["nearest_m"] = math.sqrt(nearest_m2)
-    track["ground_m"] = heights / weights
-    track["ground_var"] = _HEIGHT_SIGMA_M**2 + scene.laws["ground_slope"] ** 2 * nearest_m2
+    _find_ground(scene.laws, memory, track)
     region = scene.regions[track["region"]]
     age_s = abs(source[3] - region["air_time_s"])
     track["speed_mps"] = region["speed_mps"]
@@ -187,6 +173,48 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     _judge_kind(scene.laws, memory, track)
     track["song"] = song_chance(scene.laws, memory, track)
     track["onset_var"] += song_var(track["song"])
+
+
+@kernel
+def _find_ground(laws: Record, memory: Memory, track: Record) -> None:
+    """Fit `model.ground`'s plane to the members, and note the nearest of them."""
+    source, nearest_m2, roughness = track["source"], math.inf, laws["ground_roughness"]
+    total = east_m = north_m = height_m = xx = xy = yy = xz = yz = 0.0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        x, y, z = heard["x_m"] - source[0], heard["y_m"] - source[1], heard["z_m"]
+        weight = plane_weight(x * x + y * y, roughness)
+        total, height_m = total + weight, height_m + weight * z
+        east_m, north_m = east_m + weight * x, north_m + weight * y
+        xx, xy, yy = xx + weight * x * x, xy + weight * x * y, yy + weight * y * y
+        xz, yz = xz + weight * x * z, yz + weight * y * z
+        if x * x + y * y < nearest_m2:
+            nearest_m2 = x * x + y * y
+            track["region"], track["placement"] = heard["region"], heard["placement"]
+    x, y = east_m / total, north_m / total
+    xx, xy, yy = gradient_covariance(
+        xx - x * east_m, xy - x * north_m, yy - y * north_m, laws["ground_slope"]
+    )
+    xz, yz, gradient = xz - x * height_m, yz - y * height_m, track["ground_gradient"]
+    gradient[0], gradient[1] = xx * xz + xy * yz, xy * xz + yy * yz
+    track["ground_at"][0], track["ground_at"][1] = source[0], source[1]
+    track["ground_m"] = height_m / total - gradient[0] * x - gradient[1] * y
+    track["nearest_m"] = math.sqrt(nearest_m2)
+    track["ground_var"] = (
+        HEIGHT_SIGMA_M**2 + roughness**2 * nearest_m2 + xx * x * x + 2 * xy * x * y + yy * y * y
+    )
+
+
+@kernel
+def ground_row(track: Record) -> Row:
+    """Return the prior that the source is on the ground."""
+    source, at_m, (east, north) = (
+        track["source"],
+        track["ground_at"],
+        (track["ground_gradient"][0], track["ground_gradient"][1]),
+    )
+    ground_m = track["ground_m"] + east * (source[0] - at_m[0]) + north * (source[1] - at_m[1])
+    return Row(ground_m - source[2], track["ground_var"], (-east, -north, 1.0, 0.0))
 
 
 @kernel
@@ -214,14 +242,13 @@ def _linearise(scene: Scene, memory: Memory, track: Record, trust_times: bool) -
     The information is summed where the covariance will be, and inverted there.
     From a first guess every time looks like an outlier, so unless `trust_times` they keep full weight.
     """
-    information, gradient, source = track["covariance"], memory.desk["gradient"], track["source"]
+    information, gradient, ground = track["covariance"], memory.desk["gradient"], ground_row(track)
     for i in range(4):
-        gradient[i] = 0.0
+        gradient[i] = ground.slopes[i] * ground.residual / ground.variance
         for j in range(4):
-            information[i, j] = 0.0
-    information[0, 0] = information[1, 1] = 1 / _DAMPING_M**2
-    information[2, 2] = 1 / track["ground_var"]
-    gradient[2] = (track["ground_m"] - source[2]) / track["ground_var"]
+            information[i, j] = ground.slopes[i] * ground.slopes[j] / ground.variance
+    information[0, 0] += 1 / _DAMPING_M**2
+    information[1, 1] += 1 / _DAMPING_M**2
     for k in range(track["count"]):
         seen = compare(scene.laws, track, at(memory.heard, track["members"][k]))
         time_weight, direction_weight = robust_weights(scene.laws, seen)

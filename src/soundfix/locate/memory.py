@@ -128,7 +128,9 @@ TRACK = np.dtype(
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
         ("song", "f8"),  # the chance that it is a bird's: see singers.py
         ("nearest_m", "f8"),
-        ("ground_m", "f8"),
+        ("ground_m", "f8"),  # at `ground_at`, from where it rises by `ground_gradient`
+        ("ground_at", "f8", 2),
+        ("ground_gradient", "f8", 2),
         ("ground_var", "f8"),
         ("speed_var", "f8"),
         ("wind_var", "f8"),

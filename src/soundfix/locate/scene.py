@@ -52,6 +52,7 @@ _SCALARS = (
     "forerunner_hz",
     "sounds_hz_per_km2",
     "ground_slope",
+    "ground_roughness",
 )
 _BY_RELIABILITY = ("azimuth_sigma_rad", "elevation_sigma_rad")
 _BY_RANGE = ("direction_by_range", "onset_by_range", "lag_s", "detection")

@@ -125,7 +125,6 @@ def likeliest_direction(reading: Reading) -> Vector:
 def aim(path: Path, reading: Reading) -> Aim:
     """Compare a reported direction with the path's, in as much as the array can measure."""
     apparent, doa, top, worth = _apparent(path), reading.doa, reading.top, 1.0
-    softening = 0.0
     if reading.sensing == Sensing.FOLDED:
         rise = dot(apparent, top)
         worth = rise * rise / (rise * rise + _GRAZING**2)
@@ -133,8 +132,8 @@ def aim(path: Path, reading: Reading) -> Aim:
             doa = mix(1.0, doa, -2 * dot(doa, top), top)
     elif reading.sensing == Sensing.AZIMUTH:
         apparent, doa = mix(1.0, apparent, -dot(apparent, top), top), cross(reading.across, top)
-        worth, softening = 0.0, _OVERHEAD**4
-    per_length = 1 / math.sqrt(dot(apparent, apparent) + softening)
+        worth = 0.0
+    per_length = 1 / math.sqrt(max(dot(apparent, apparent), _OVERHEAD**2))
     predicted = scaled(per_length, apparent)
     cosine = dot(doa, predicted)
     if cosine < _OPPOSITE:
@@ -142,12 +141,9 @@ def aim(path: Path, reading: Reading) -> Aim:
     # Stretching to the chord keeps a direction that points away from looking like one that points here.
     stretch = math.sqrt(2 / (1 + cosine))
     astray = mix(1.0, doa, -cosine, predicted)
-    return Aim(
-        _angle(reading.across, predicted, astray, stretch, per_length),
-        _angle(cross(doa, reading.across), predicted, astray, stretch, per_length),
-        worth,
-        cosine,
-    )
+    azimuth = _angle(reading.across, predicted, astray, stretch, per_length)
+    upward = cross(doa, reading.across) if reading.sensing != Sensing.AZIMUTH else (0.0, 0.0, 0.0)
+    return Aim(azimuth, _angle(upward, predicted, astray, stretch, per_length), worth, cosine)
 
 
 @inlined

@@ -64,6 +64,8 @@ class Noise:
     sounds_hz_per_km2: float = 0.2
     ground_slope: float = 0.15
     """The sigma of the ground's rise over a distance of some hundred metres, for each metre."""
+    ground_roughness: float = 0.15
+    """The part of that which a plane through the nearest arrays does not follow."""
     evidence: float = 0.0
     """How many reports these laws rest on. It weighs them against the next reports."""
 

@@ -12,11 +12,11 @@ from soundfix.model.measurement import Sensing
 SIDES = 3
 """A tally counts the directions below the array's plane, in it, and above it."""
 _IN_PLANE = 2e-3  # as a sine; above what rounding to three digits leaves
-# For each report. A side is forgotten 350 reports after its last, so a change of firmware is followed.
-_FADING, _SEEN = 0.998, 0.5
-# Reports that it takes. One in a thousand full arrays with a quarter of stray reports hides a side for 50,
-# and one in fifteen for 20. Until it shows that side, it loses little but the sign of its elevations.
-_TO_CALL_FOLDED, _TO_CALL_AZIMUTH = 20, 4
+# For each report. A side is forgotten 140 to 420 reports after its last, so a change of firmware is followed.
+_FADING, _SEEN = 0.995, 0.5
+# It takes this many reports. A full array that has shown only one side loses little but the sign of its
+# elevations until it shows the other, but a flat one that is believed bends the map.
+_ENOUGH = 4
 
 
 @inlined
@@ -24,14 +24,15 @@ def count_side(tally: Floats, doa_z: float) -> None:
     """Add one direction to an array's fading tally."""
     for side in range(SIDES):
         tally[side] *= _FADING
-    tally[int(doa_z >= -_IN_PLANE) + int(doa_z > _IN_PLANE)] += 1
+    side = int(doa_z >= -_IN_PLANE) + int(doa_z > _IN_PLANE)
+    tally[side] = min(tally[side] + 1, _ENOUGH)
 
 
 def judge_sensing(tallies: Floats, before: Ints | int = Sensing.FULL) -> Ints:
     """Return the `Sensing` that (..., SIDES) tallies show, or that from `before` where they are too few."""
     num_sides, count = (tallies[..., ::2] > _SEEN).sum(axis=-1), tallies.sum(axis=-1)
     return np.select(
-        [num_sides == 2, count > np.where(num_sides, _TO_CALL_FOLDED, _TO_CALL_AZIMUTH) - _SEEN],
+        [num_sides == 2, count > _ENOUGH - _SEEN],
         [Sensing.FULL, np.where(num_sides, Sensing.FOLDED, Sensing.AZIMUTH)],
         before,
     )

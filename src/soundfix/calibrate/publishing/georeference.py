@@ -6,7 +6,7 @@ Horizontal positions are complex numbers here, which makes a turn with a scale o
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import combinations
 
 import numpy as np
@@ -32,6 +32,7 @@ _GROSS = 64.0  # beyond this a tie is a blunder, and says nothing of the other p
 _MAX_JURY = 12  # ties among which every pair is tried; any others are then judged by those
 _MAX_HEADING_SIGMA_RAD = 0.3  # beyond it the error is an arc, which no ellipse describes
 _USUAL_TILT_SIGMA_RAD = 0.02  # of the mean top of a hundred arrays, from the vertical
+_LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
 _ORIGIN_DECIMALS = 2  # about a kilometre, so that the origin gives away no array
@@ -61,6 +62,8 @@ class Georeference:
     mirrored: bool = False
     doubt: float = 1.0
     """The factor on the ties' stated errors at which most of them agreed."""
+    misses_m: Floats = field(default_factory=lambda: np.zeros(0))
+    """Of each tie."""
     reach_m: float = 0.0
     """From the centre to the farthest tie."""
     bent_variance: float = 0.0
@@ -78,8 +81,8 @@ class Georeference:
 
     def covariance_m2(self, positions_m: Floats) -> Floats:
         """Return (n, 2, 2), east and north: the error that the ties and the scale add, with its margin."""
-        arm_m = (positions_m - self.centre_m) * (MIRROR if self.mirrored else 1.0)
-        arm = (arm_m[:, :2] @ [1, 1j] - self.traded * arm_m[:, 2]) * np.exp(1j * self.heading_rad)
+        arm_m = (positions_m - self.centre_m) @ self.rotation.T
+        arm = arm_m[:, :2] @ [1, 1j] - self.traded * arm_m[:, 2]
         outward, sideways = np.column_stack([arm.real, arm.imag]), np.column_stack([-arm.imag, arm.real])
         even_m2 = self.shift_variance_m2 + self.tilt_variance * arm_m[:, 2] ** 2
         arc = 2 * self.heading_variance**2  # a wrong heading also falls short of the tangent
@@ -145,30 +148,39 @@ class _Fits:
     map_sigma_m: Floats
 
     def fit(self, used: Mask) -> Georeference:
+        """A tilt also shortens what it lifts, so a great one is found in several steps."""
+        fit = self._step(used, 0j, 0.0)
+        for _ in range(_TILT_STEPS if abs(fit.tilt) > _LINEAR_TILT_RAD else 0):
+            fit = self._step(used, fit.tilt, fit.heading_rad)
+        return fit
+
+    def _step(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         weights = self.weights * used
         centre_m, tied_m = (weights @ points / weights.sum() for points in (self.positions_m, self.fixes_m))
-        arm_m, rise_m = (self.positions_m - centre_m)[:, :2] @ [1, 1j], self.positions_m[:, 2] - centre_m[2]
-        tilt_variance = 1 / (weights @ rise_m**2 + self.tilt_sigma_rad**-2)
-        traded = tilt_variance * (weights * rise_m) @ arm_m
+        east_m, north_m, rise_m = (
+            tied_axes((tilt.real, tilt.imag), heading_rad, False) @ (self.positions_m - centre_m).T
+        )
+        # The prior on the tilt is one more tie: straight above the centre, before the frame was leaned.
+        weights, rise_m = np.append(weights, self.tilt_sigma_rad**-2), np.append(rise_m, 1.0)
+        arm_m, fixes_m = np.append(east_m + 1j * north_m, tilt), np.append(self.fixes_m - tied_m, 0.0)
+        tilt_variance = 1 / (weights @ rise_m**2)
+        traded, leaning = tilt_variance * np.array([arm_m, fixes_m]) @ (weights * rise_m)
         left_m = arm_m - traded * rise_m
-        leverage = max((weights @ (left_m.conj() * arm_m)).real, 1e-12)
-        agreement = weights @ (left_m.conj() * (self.fixes_m - tied_m))
+        leverage, agreement = max(weights @ np.abs(left_m) ** 2, 1e-12), weights @ (left_m.conj() * fixes_m)
         scale_variance = self.scale_sigma**2 / (1 + leverage * self.scale_sigma**2)
-        scale, heading_rad = 1 + scale_variance * (abs(agreement) - leverage), np.angle(agreement)
-        tilt = tilt_variance * (weights * rise_m) @ (self.fixes_m - tied_m)
-        tilt -= scale * np.exp(1j * heading_rad) * traded
+        scale, turn = 1 + scale_variance * (abs(agreement) - leverage), np.exp(1j * np.angle(agreement))
         return Georeference(
             origin_lat_lon=self.origin,
             scale=float(scale),
-            heading_rad=float(heading_rad),
+            heading_rad=float(heading_rad + np.angle(turn)),
             centre_m=centre_m,
             tied_centre_m=np.array([tied_m.real, tied_m.imag, centre_m[2]]),
-            shift_variance_m2=float(1 / weights.sum()),
+            shift_variance_m2=float(1 / weights[:-1].sum()),
             scale_variance=float(scale_variance),
             heading_variance=float(1 / leverage),
-            tilt=complex(tilt),
+            tilt=complex(leaning / scale + turn * (tilt - traded)),
             tilt_variance=float(tilt_variance),
-            traded=complex(traded),
+            traded=complex(turn * traded),
         )
 
     def misses_m(self, fit: Georeference) -> Floats:
@@ -247,6 +259,7 @@ class _Fits:
             scale_variance=excess * fit.scale_variance,
             heading_variance=excess * fit.heading_variance,
             tilt_variance=min(excess * fit.tilt_variance, self.tilt_sigma_rad**2),
+            misses_m=misses_m,
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),

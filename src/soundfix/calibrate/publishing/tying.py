@@ -4,7 +4,6 @@ A frame keeps its name until its axes change: when it is tied or untied, merged,
 Names are never reused, since a new one is numbered above all that were published before.
 """
 
-import functools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -12,10 +11,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
+from soundfix.calibrate.publishing.distortion import possible_distortion, share_left
 from soundfix.calibrate.publishing.georeference import Georeference, georeference, sigmas_m
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.motion import Motion, tying_of
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import Frame
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
@@ -29,7 +29,11 @@ _MORE_TIES = "; two more ties, well off the line of the others, will settle it"
 # Three ties are also a mirror image if two of them were given each other's names. So a map is mirrored on the
 # word of this many, and this many more than agree with it as it stands.
 _MIRRORING_TIES, _MIRRORING_LEAD = 4, 2
-_SHARED_LEAN_RAD = 0.01  # of all a site's arrays, from how they are put up, which no number of them averages
+# Arrays share a lean, which no number of them averages away: this much from how they are put up, and this
+# share of the site's overall slope, since those on a hillside lean downhill.
+_SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
+_NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
+_SLIGHT_SHARE = 0.1  # of a tie's variance; a lesser distortion is not worth a second fit
 _RESTATED_TILT = 1e-3
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
 _RESTATED, _RESTATED_M = 0.15, 5.0
@@ -53,6 +57,7 @@ class Tying:
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
         self._ties: list[Tie] = []
+        self._explained: dict[int, tuple[object, Georeference | None, str]] = {}
         self._last_number = max(
             (int(frame.name[1:]) for frame in previous if frame.name[1:].isdigit()), default=0
         )
@@ -70,9 +75,12 @@ class Tying:
             own = placements[frame_of == frame]
             speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
             scale_sigma = on_the_earth(chart.sheets[frame].scale_sigma, speed_mps, self._thermometer_error_c)
-            fit, refused = self._georeference(frame, own, scale_sigma)
+            distortion = possible_distortion(own)
+            scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
+            fit, share, refused = self._georeference(frame, own, scale_sigma, distortion.variance_m2)
             motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0]) if fit else Motion()
-            added_m2 = fit.covariance_m2(own["position_m"]) if fit else 0.0
+            added_m2 = share * distortion.variance_m2[:, None, None] * np.eye(2)
+            added_m2 += fit.covariance_m2(own["position_m"]) if fit else 0.0
             if fit:
                 stated = Frame("", fit.origin_lat_lon, chart.sheets[frame].scale_sigma, fit.scale)
                 stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), mirrored=fit.mirrored)
@@ -90,30 +98,41 @@ class Tying:
         return Tied(tuple(frames), regions, placements, tuple(sorted(rejected)))
 
     def _georeference(
-        self, frame: int, own: Table, sigma: float
-    ) -> tuple[Georeference | None, list[tuple[int, str]]]:
-        sheet, pairs = self._chart.sheets[frame], self._tied_placements(own)
-        ties, tied = [tie for tie, _ in pairs], own[[row for _, row in pairs]]
-        covariance_m2 = tied["bending_covariance_m2"] + tied["position_sigma_m"][:, None, None] ** 2 * np.eye(
-            2
-        )
-        origin = sheet.published.origin_lat_lon if sheet.published else None
-        fit, cause = _explain(
-            functools.partial(
-                georeference,
-                tied["position_m"],
-                scale_sigma=sigma,
-                position_covariance_m2=covariance_m2,
-                origin_lat_lon=origin,
-                tilt_sigma_rad=_tilt_sigma_rad(own),
-            ),
-            ties,
-        )
+        self, frame: int, own: Table, scale_sigma: float, possible_m2: Floats
+    ) -> tuple[Georeference | None, float, list[tuple[int, str]]]:
+        """Return the ties' fit, the share of the possible distortion that they leave, and those refused."""
+        published, pairs = self._chart.sheets[frame].published, self._tied_placements(own)
+        ties, rows = [tie for tie, _ in pairs], [row for _, row in pairs]
         self._chart.placements["tie_sigma_m"][self._chart.frame_of_placements() == frame] = 0.0
+        if len(ties) < 2:
+            return None, 1.0, []
+        tied, possible_m2, tilt_sigma_rad = own[rows], possible_m2[rows], _tilt_sigma_rad(own)
+        origin = published.origin_lat_lon if published else None
+        map_m2 = np.trace(tied["bending_covariance_m2"], axis1=1, axis2=2) / 2 + tied["position_sigma_m"] ** 2
+
+        def fitting(ties: list[Tie], mirrored: bool = False, share: float = 1.0) -> Georeference | None:
+            covariance_m2 = (map_m2 + share * possible_m2)[:, None, None] * np.eye(2)
+            return georeference(
+                tied["position_m"], ties, scale_sigma, covariance_m2, origin, tilt_sigma_rad, mirrored
+            )
+
+        # Ties that disagree take most of a second to explain, and nothing but a solve moves their arrays.
+        asked = ties, tied["position_m"].tobytes(), round(math.log(scale_sigma * tilt_sigma_rad), 1)
+        if frame not in self._explained or self._explained[frame][0] != asked:
+            self._explained[frame] = asked, *_explain(fitting, ties)
+        _, fit, cause = self._explained[frame]
         if fit is None:
-            return None, [(array, cause) for array in tied["array"].tolist() if len(ties) > 1]
+            return None, 1.0, [(array, cause) for array in tied["array"].tolist()]
+        share, known_m2 = 1.0, sigmas_m(ties) ** 2 + map_m2
+        if (possible_m2 > _SLIGHT_SHARE * known_m2).any():
+            agreed = np.isin(np.arange(len(ties)), [index for index, _ in fit.rejected], invert=True)
+            spread = (
+                tied["position_m"][agreed, :2].var(axis=0).sum() / own["position_m"][:, :2].var(axis=0).sum()
+            )
+            share = share_left(fit.misses_m[agreed], known_m2[agreed], possible_m2[agreed], spread)
+            fit = fitting(ties, fit.mirrored, share) or fit
         self._note_agreed(ties, tied, fit)
-        return fit, [(int(tied["array"][index]), cause) for index, cause in fit.rejected]
+        return fit, share, [(int(tied["array"][index]), cause) for index, cause in fit.rejected]
 
     def _note_agreed(self, ties: list[Tie], tied: Table, fit: Georeference) -> None:
         """Leave the sound ties in the chart, for the next solve to straighten the map by."""
@@ -169,7 +188,10 @@ def _tilt_sigma_rad(placements: Table) -> float:
     leans = (
         np.square(placements["frame_from_array"][:, :2, 2]).mean(axis=1) + placements["tilt_sigma_rad"] ** 2
     )
-    return math.sqrt(leans.mean() / len(placements) + _SHARED_LEAN_RAD**2)
+    arm_m = placements["position_m"] - placements["position_m"].mean(axis=0)
+    gradient = np.linalg.lstsq(arm_m[:, :2], arm_m[:, 2], _NARROWEST)[0]
+    downhill = _DOWNHILL_SHARE**2 * gradient @ gradient
+    return math.sqrt(leans.mean() / len(placements) + _SHARED_LEAN_RAD**2 + downhill)
 
 
 def _explain(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> tuple[Georeference | None, str]:

@@ -107,12 +107,12 @@ def _eliminate(
                 weight * evidence.ground_share[i],
             )
             a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
-            wind, slow = _four(by_wind, i), _five(by_air, i)
+            wind, slow = _four(by_wind, i), _six(by_air, i)
             error = errors * rows.error[i, 0], errors * rows.error[i, 1], errors * rows.error[i, 2]
             for k in range(width):
                 u = error[0] + wind[0] * shared[width + k] + wind[1] * shared[2 * width + k]
                 v = error[1] + wind[2] * shared[width + k] + wind[3] * shared[2 * width + k]
-                w = error[2] + _dot5(slow, shared, k, width)
+                w = error[2] + _dot6(slow, shared, k, width)
                 s = _column(step, n, k, width)
                 u += a[0] * s[0] + a[1] * s[1] + a[2] * s[2] + (a[3] * s[3] + a[4] * s[4] + a[5] * s[5])
                 v += b[0] * s[0] + b[1] * s[1] + b[2] * s[2] + (b[3] * s[3] + b[4] * s[4] + b[5] * s[5])
@@ -141,7 +141,7 @@ def _eliminate(
                 weight * evidence.ground_share[i],
             )
             a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
-            wind, slow = _four(by_wind, i), _five(by_air, i)
+            wind, slow = _four(by_wind, i), _six(by_air, i)
             for k in range(width):
                 x, y, z, t = own[k], own[width + k], own[2 * width + k], own[3 * width + k]
                 u = left[_at(m, 0, k, width)] - a[0] * x - a[1] * y - a[2] * z
@@ -160,6 +160,7 @@ def _eliminate(
                 pull[2 * width + k] += slow[2] * w + wind[1] * u + wind[3] * v
                 pull[3 * width + k] += slow[3] * w
                 pull[4 * width + k] += slow[4] * w
+                pull[5 * width + k] += slow[5] * w
         for c in range(_NUM_SHARED):
             row = air + c if c < AIR_SIZE else first_term + c - AIR_SIZE
             for k in range(width):
@@ -188,9 +189,10 @@ def _column(step: Floats, n: int, k: int, width: int) -> tuple[float, ...]:
 
 
 @kernel
-def _dot5(by: tuple[float, ...], values: Floats, k: int, width: int) -> float:
+def _dot6(by: tuple[float, ...], values: Floats, k: int, width: int) -> float:
     air = by[0] * values[k] + by[1] * values[width + k] + by[2] * values[2 * width + k]
-    return float(air + by[3] * values[3 * width + k] + by[4] * values[4 * width + k])
+    late = by[3] * values[3 * width + k] + by[4] * values[4 * width + k] + by[5] * values[5 * width + k]
+    return float(air + late)
 
 
 @kernel
@@ -208,8 +210,8 @@ def _eight(by: Singles, i: int, k: int) -> tuple[float, ...]:
 
 
 @kernel
-def _five(by: Singles, i: int) -> tuple[float, ...]:
-    return by[i, 0], by[i, 1], by[i, 2], by[i, 3], by[i, 4]
+def _six(by: Singles, i: int) -> tuple[float, ...]:
+    return by[i, 0], by[i, 1], by[i, 2], by[i, 3], by[i, 4], by[i, 5]
 
 
 @kernel

@@ -90,7 +90,7 @@ RESIDUAL = np.dtype(
     align=True,
 )
 
-NUM_LATENESS_TERMS = 2
+NUM_LATENESS_TERMS = 3
 
 _DEFAULTS = {"gauge_weight": 1.0, "speed_sigma_mps": 2.0, "wind_sigma_mps": 4.0, "onset_sigma_s": 0.0}
 
@@ -119,7 +119,7 @@ class Problem:
     outdoors: bool = True
     """Sounds and arrays lie near one smooth ground, and most arrays are roughly upright."""
     lateness: Floats = field(default_factory=lambda: np.zeros(NUM_LATENESS_TERMS))
-    """How late faint onsets are noticed. Learned; pass on a solution's to start the next solve."""
+    """How late faint onsets and paths over ridges are. Learned; a solution's starts the next solve."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -1,9 +1,12 @@
-"""What is assumed of a sound beside its own measurements: where the ground is, and how faint it was.
+"""What is assumed of a sound beside its own measurements: where the ground is, and why it comes late.
 
 A detector notices a faint onset late. Left out, that delay passes for distance, and makes a site 0.2 to 0.3%
 too large. It is taken to grow as the intensity falls, with the square of range over the sound's reach.
 One term is the same for all sounds, and one is in proportion to how blurred the onsets of its kind are.
 A sound's own sigmas would not do for that: they grow with its ranges, and so would stand in for the scale.
+
+A path over a ridge is longer than the straight one, which pushes the ridge's two sides apart. The third term
+is in proportion to that detour. Its size is learned too, since wind and warm air may carry sound over.
 """
 
 import numpy as np
@@ -11,13 +14,15 @@ import numpy as np
 from soundfix.calibrate.solve.measurement import Evidence
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.measurement import MIN_RANGE_M
+from soundfix.model.ground import detours_m, measure_ground, plane_shares
+from soundfix.model.measurement import MIN_RANGE_M, Sensing
 
-# The ground under a sound is a mean of the arrays' heights, weighted to the nearest, give or take these.
-_HEIGHT_SIGMA_M = 3.0
-_SLOPE_SIGMA = 0.08
-_NEAR_M = 30.0  # arrays nearer than this count equally
-_TYPICAL_SIGMA_S = 0.015  # only keeps the two lateness terms of one size
+# Sounds from one place share the error of its ground, and each repeats it. So the ground's sigma is widened:
+# by the first factor where only flat arrays heard the sound, and by the second where only full ones did.
+_GROUND_MARGINS = 1.5, 5.0
+_RIDGED_SLOPE = 0.08  # on gentler ground the errors of the heights make up most of any detour
+_DETOUR_M = 3.4  # sound goes this far in one sigma of a term's prior
+_TYPICAL_SIGMA_S = 0.015  # only keeps the first two terms of one size
 
 
 def survey(
@@ -32,12 +37,16 @@ def survey(
     path_m = sounds["position_m"][sound] - nodes["position_m"][node]
     range_m = np.sqrt(np.einsum("ij,ij->i", path_m, path_m))
     reach_m = np.maximum(total(range_m) / count, MIN_RANGE_M)
-    nearness = 1 / (range_m**2 + _NEAR_M**2) ** 2
-    share = nearness / total(nearness)[sound]
-    ground_sigma_m = np.full(len(sounds), np.inf)
+    arrays_m = nodes["position_m"][np.unique(nodes["pose"], return_index=True)[1]]
+    slope, roughness = measure_ground(arrays_m)
+    share, ground_m2 = plane_shares(-path_m[:, :2], starts, roughness, slope)
+    margin = np.interp(total(nodes["sensing"][node] == Sensing.FULL) / count, (0, 1), _GROUND_MARGINS)
+    ground_sigma_m = margin * np.sqrt(ground_m2) if outdoors else np.full(len(sounds), np.inf)
     faintness = np.zeros((len(sound), NUM_LATENESS_TERMS), np.float32)
     if outdoors:
-        ground_sigma_m = np.hypot(_HEIGHT_SIGMA_M, _SLOPE_SIGMA * total(share * range_m))
         faintness[:, 0] = (range_m / reach_m[sound]) ** 2
         faintness[:, 1] = faintness[:, 0] * sounds["onset_sigma_s"][sound] / _TYPICAL_SIGMA_S
+    if outdoors and slope > _RIDGED_SLOPE:
+        ground_m, from_m = np.vstack([arrays_m, sounds["position_m"]]), nodes["position_m"][node]
+        faintness[:, 2] = detours_m(ground_m, from_m, path_m, roughness, slope) / _DETOUR_M
     return Evidence(sounds, starts, observations, node, reach_m, faintness, share, ground_sigma_m)

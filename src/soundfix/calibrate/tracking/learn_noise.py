@@ -13,6 +13,7 @@ from scipy.spatial import KDTree
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.ground import measure_ground
 from soundfix.model.measurement import Sensing
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
@@ -44,7 +45,6 @@ _OUTLIER_SIGMAS = 3.0
 _LATE_SHARE, _LATE_S = (0.02, 0.3), (0.02, 0.1)
 # Of reliability and of level in decibels. Firmware that always sends one value proves nothing by it.
 _LEAST_CUE_SIGMA = (0.05, 3.0)
-_LEAST_GROUND_SLOPE = 0.04
 
 
 def learn_noise(reports: Table, sounds: Sounds, calibration: Calibration) -> Calibration:
@@ -354,8 +354,7 @@ def _learn_ground(window: _Window, noise: Noise, placements: Table) -> Noise:
     """Learn how steep the site is and how many sounds are made on it, from each array's nearest others."""
     position_m = window.apart(placements[window.listening])
     flat_m = position_m[:, :2]
-    apart_m, nearest = KDTree(flat_m).query(flat_m, 4)
-    slopes = (position_m[nearest[:, 1], 2] - position_m[:, 2]) / np.maximum(apart_m[:, 1], 50.0)
+    apart_m, (slope, roughness) = KDTree(flat_m).query(flat_m, 4)[0], measure_ground(position_m)
     area_km2 = len(flat_m) * np.pi * np.median(apart_m[:, 3]) ** 2 / 3 / 1e6
     count = len(window.sounds)
     rate = count / window.duration_s / max(area_km2, 0.1)
@@ -366,6 +365,7 @@ def _learn_ground(window: _Window, noise: Noise, placements: Table) -> Noise:
     return replace(
         noise,
         forerunner_hz=forerunner_hz,
-        ground_slope=max(float(np.sqrt(np.mean(slopes**2))), _LEAST_GROUND_SLOPE),
+        ground_slope=slope,
+        ground_roughness=roughness,
         sounds_hz_per_km2=max(rate, _LEAST_SOUNDS_HZ_PER_KM2),
     )

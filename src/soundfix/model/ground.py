@@ -1,0 +1,106 @@
+"""The ground under a point, as a plane through the arrays round it. Sounds are made on the ground.
+
+A mean of the arrays' heights would do on level ground. On a slope it is tens of metres out, always toward the
+middle of the arrays, so a solve that believed it would flatten the mountains and spread the map.
+"""
+
+from typing import TypeVar
+
+import numpy as np
+from scipy import sparse
+from scipy.spatial import KDTree
+
+from soundfix.model.arrays import Floats, Ints
+from soundfix.model.jit import inlined
+
+HEIGHT_SIGMA_M = 4.0
+"""A sound is made within a few metres of the ground, and arrays hang a few metres above it."""
+LEAST_ROUGHNESS = 0.04  # however smooth the arrays' heights, there are gullies and knolls between them
+# Roughness is measured at about this range. The ground leaves a plane with the square of the range.
+_USUAL_RANGE_M = 250.0
+_NUM_NEIGHBOURS = 8
+_CRESTS = 0.3, 0.5, 0.7  # the shares of a path at which a ridge is sought
+_CLOSEST_M = 50.0  # between nearer arrays a difference in height is mostly that of their masts
+
+_Value = TypeVar("_Value", float, Floats)
+
+
+@inlined
+def plane_weight(range_m2: _Value, roughness: float) -> _Value:
+    """Return the precision with which an array at this squared range lies on the point's plane."""
+    return 1 / (HEIGHT_SIGMA_M**2 + (roughness / _USUAL_RANGE_M * range_m2) ** 2)
+
+
+@inlined
+def gradient_covariance(xx: _Value, xy: _Value, yy: _Value, slope: float) -> tuple[_Value, _Value, _Value]:
+    """Return xx, xy and yy from the arrays' weighted scatter, and the sigma of the site's slopes."""
+    xx, yy = xx + 1 / slope**2, yy + 1 / slope**2
+    scale = 1 / (xx * yy - xy * xy)
+    return yy * scale, -xy * scale, xx * scale
+
+
+def plane_shares(offset_m: Floats, starts: Ints, roughness: float, slope: float) -> tuple[Floats, Floats]:
+    """Return each array's share in the height of its point's ground, and the variance of each height.
+
+    The (n, 2) offsets of the arrays round point j are offset_m[starts[j]:starts[j + 1]].
+    """
+    point = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
+
+    def total(values: Floats) -> Floats:
+        return np.add.reduceat(values, starts[:-1])
+
+    range_m2 = np.vecdot(offset_m, offset_m)
+    weight = plane_weight(range_m2, roughness)
+    mean_share = weight / total(weight)[point]
+    east_m, north_m = (total(mean_share * column) for column in offset_m.T)
+    x, y = offset_m[:, 0] - east_m[point], offset_m[:, 1] - north_m[point]
+    xx, xy, yy = gradient_covariance(
+        total(weight * x * x), total(weight * x * y), total(weight * y * y), slope
+    )
+    by_x, by_y = xx * east_m + xy * north_m, xy * east_m + yy * north_m
+    variance_m2 = HEIGHT_SIGMA_M**2 + roughness**2 * np.minimum.reduceat(range_m2, starts[:-1])
+    shares = mean_share - weight * (x * by_x[point] + y * by_y[point])
+    return shares, variance_m2 + east_m * by_x + north_m * by_y
+
+
+def neighbours_plane(positions_m: Floats, roughness: float, slope: float) -> tuple[sparse.csr_array, Floats]:
+    """Return the matrix that gives the ground under each array from the others' heights, and its variance."""
+    xy_m, count = positions_m[:, :2], min(_NUM_NEIGHBOURS, len(positions_m) - 1)
+    nearest, starts = KDTree(xy_m).query(xy_m, range(2, count + 2))[1], count * np.arange(len(xy_m) + 1)
+    shares, variance_m2 = plane_shares(
+        (xy_m[nearest] - xy_m[:, None]).reshape(-1, 2), starts, roughness, slope
+    )
+    return sparse.csr_array((shares, nearest.ravel(), starts), shape=(len(xy_m),) * 2), variance_m2
+
+
+def detours_m(ground_m: Floats, from_m: Floats, span_m: Floats, roughness: float, slope: float) -> Floats:
+    """Return how much longer each path is if it bends over the ground in its way. All three are (n, 3).
+
+    `ground_m` holds points on the ground, such as arrays and located sounds.
+    """
+    tree, count = KDTree(ground_m[:, :2]), min(_NUM_NEIGHBOURS, len(ground_m))
+    range_m, longest_m = np.linalg.norm(span_m, axis=1), np.zeros(len(span_m))
+    for along in _CRESTS:
+        point_m = from_m + along * span_m
+        near_m = ground_m[tree.query(point_m[:, :2], range(1, count + 1))[1].ravel()]
+        near_m -= np.repeat(point_m, count, axis=0)
+        starts = count * np.arange(len(point_m) + 1)
+        shares = plane_shares(near_m[:, :2], starts, roughness, slope)[0]
+        blocked_m = np.add.reduceat(shares * near_m[:, 2], starts[:-1]).clip(0)
+        bent_m = np.hypot(along * range_m, blocked_m) + np.hypot((1 - along) * range_m, blocked_m)
+        longest_m = np.maximum(longest_m, bent_m - range_m)
+    return longest_m
+
+
+def measure_ground(positions_m: Floats) -> tuple[float, float]:
+    """Return the slope and the roughness of the ground under some arrays, each for a metre of distance.
+
+    The slope is the rise from one array to the next. The roughness is what a plane leaves of that.
+    """
+    if len(positions_m) < 2:
+        return LEAST_ROUGHNESS, LEAST_ROUGHNESS
+    apart_m, nearest = KDTree(positions_m[:, :2]).query(positions_m[:, :2], [2])
+    z_m, apart_m = positions_m[:, 2], np.maximum(apart_m[:, 0], _CLOSEST_M)
+    slope = max(float(np.sqrt(np.mean(((z_m[nearest[:, 0]] - z_m) / apart_m) ** 2))), LEAST_ROUGHNESS)
+    left_m = neighbours_plane(positions_m, slope / 2, slope)[0] @ z_m - z_m
+    return slope, float(np.clip(np.sqrt(np.mean((left_m / apart_m) ** 2)), LEAST_ROUGHNESS, slope))

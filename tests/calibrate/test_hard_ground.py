@@ -1,0 +1,90 @@
+"""Flat arrays, steep ground, warm thermometers and left-handed axes, from reports to ellipses."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from soundfix.model.calibration import MIRROR
+from soundfix.model.measurement import Sensing
+from soundfix.simulator.truth import make_world
+from tests.calibrate.driving import Drive, calibrated, grove, present
+from tests.calibrate.test_calibrator import tied_errors_m
+from tests.model.test_measurement import as_reported
+from tests.simulator.trial import replay_and_score, run_trial
+
+SMALL = {"num_arrays": 60, "duration_s": 240}
+
+
+def test_each_arrays_kind_is_learned_and_survives_a_restart_in_silence():
+    world = grove()
+    reports, kinds = world.reports.copy(), np.arange(len(world.roster.arrays)) % len(Sensing)
+    for sensing in Sensing:
+        own = kinds[reports["array"]] == sensing
+        reports["doa"][own] = as_reported(reports["doa"][own], sensing)
+    learned = Drive(world, reports).until(200).last
+    arrays = calibrated(learned)
+    assert len(arrays) >= 57
+    assert present(learned, arrays)["sensing"].tolist() == kinds[arrays].tolist()
+    restarted = Drive(world, reports[:0], previous=learned, start_s=200, ties=world.ties).until(220).last
+    assert present(restarted, arrays)["sensing"].tolist() == kinds[arrays].tolist()
+
+
+@pytest.mark.parametrize(("scenario", "seed"), [("flat", 3), ("flat", 9), ("mountains", 2), ("slope", 1)])
+def test_ellipses_hold_with_and_without_ties(tmp_path, scenario, seed):
+    assert run_trial(tmp_path, scenario, seed, **SMALL).failures == {}
+    assert replay_and_score(tmp_path, tied=True).failures == {}
+
+
+def test_mountains_keep_their_height(tmp_path):
+    figures = run_trial(tmp_path, "mountains", 1, **SMALL).figures
+    assert figures["arrays.height_median_m"] < 4
+    assert figures["arrays.shape_median_m"] < 2
+
+
+def test_boxed_thermometers_are_covered_unless_the_operator_vouches_for_them(tmp_path):
+    covered = run_trial(tmp_path, "boxed", 2, num_arrays=150, duration_s=200)
+    assert covered.figures["arrays.scale_error"] > 0.005
+    assert covered.failures == {}
+    vouched = replay_and_score(tmp_path, options=["--thermometer-error", 1]).figures
+    assert vouched["final.semi_major_m"] < 0.7 * covered.figures["final.semi_major_m"]
+
+
+@pytest.fixture(scope="module")
+def left_handed():
+    world = make_world("grove", 1, duration_s=420.0)
+    world.reports["doa"] *= MIRROR
+    return world
+
+
+def test_ties_mirror_the_map_of_left_handed_arrays_and_that_survives_a_restart(left_handed):
+    tied = Drive(left_handed, ties=left_handed.ties).until(250).last
+    restarted = Drive(left_handed, previous=tied, start_s=250, ties=left_handed.ties).until(400).last
+    assert tied.frames[0].name == restarted.frames[0].name
+    for found in (tied, restarted):
+        assert found.frames[0].mirrored
+        assert found.rejected_ties == ()
+        assert len(calibrated(found)) >= 59
+        assert tied_errors_m(found).max() < 20
+
+
+def test_three_ties_name_the_cause_and_tie_nothing(left_handed):
+    found = Drive(left_handed, ties=left_handed.ties[:3]).until(150).last
+    assert found.frames[0].origin_lat_lon is None
+    assert ["left-handed" in cause for _, cause in found.rejected_ties] == [True] * 3
+
+
+def test_two_ties_that_disagree_are_both_named_and_tie_nothing():
+    first, second = grove().ties[:2]
+    swapped = msgspec.structs.replace(first, lat=first.lon / 2, lon=first.lat)
+    found = Drive(grove(), ties=[swapped, second]).until(150).last
+    assert found.frames[0].origin_lat_lon is None
+    assert len(found.rejected_ties) == 2
+    assert len({cause for _, cause in found.rejected_ties}) == 1
+
+
+def test_a_mirrored_site_gets_right_latitudes_and_its_lines_say_so(tmp_path):
+    trial = run_trial(tmp_path, "mirrored", 1, tied=True, **SMALL)
+    assert trial.failures == {}
+    placed = [line for line in trial.lines("calibration") if line.get("lat") is not None]
+    assert placed
+    assert all(line["mirrored"] for line in placed)
