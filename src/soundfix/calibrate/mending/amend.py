@@ -18,7 +18,7 @@ from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s
 from soundfix.calibrate.state.evidence import Evidence
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
@@ -74,8 +74,8 @@ class Amender:
                 self._splice(np.array(ended[-1:]), clock)
         chart.start_clocks(clock)
 
-    def step_clocks(self, rows: Ints, step_s: float, sigma_s: Floats) -> None:
-        """Carry on some clock rows that have just been withdrawn, set forward by a step with these errors."""
+    def step_clocks(self, rows: Ints, step_s: float, sigma_s: float) -> None:
+        """Carry on some clock rows that have just been withdrawn, set forward by a step with this error."""
         clocks = self._chart.clocks[rows]
         clocks["from_array_time_s"], clocks["fresh"] = clocks["until_array_time_s"], False
         for name in ("from_array_time_s", "reference_array_time_s", "offset_s"):

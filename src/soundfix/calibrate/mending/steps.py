@@ -178,19 +178,18 @@ class StepFinder:
         if certain and len(group) >= _LEAST_GROUP and votes.for_step.sum() < _STEP_VOTES:
             votes = self._vote(group, reports[in_run], self._if_alike(group, reports[in_run], effort), effort)
         measured = votes.stepped or votes.step_s == self._common_s
-        alike = voted = measured & (votes.for_step > votes.for_old)
+        alike = measured & (votes.for_step > votes.for_old)
         # One delivery alone may only have been held up.
         stepped = ~acquitted & (alike | (certain or measured) & (proven | (scores >= _SUSPECT_SCORE)))
         if not stepped.any():
             return False
         if measured and votes.unanimous:
-            alike = voted | stepped & (np.abs(self._shifts_s(group) - votes.step_s) < jumps.tolerance_s)
+            # One that has not stepped alike after all matches nothing, and is audited.
+            alike |= stepped & (np.abs(self._shifts_s(group) - votes.step_s) < jumps.tolerance_s)
         steps_s = np.where(alike, votes.step_s, self._shifts_s(group))
         ended = chart.arrays["clock"][group].astype(np.int64)
         until_s = self._withdraw(group[stepped], steps_s[stepped], reports)
-        # Without a sound of its own, an array's step is known only as well as its receipts tell.
-        sigmas_s = np.where(voted, votes.scatter_s, chart.radio.sigma_s)
-        self._amender.step_clocks(ended[alike], votes.step_s, sigmas_s[alike])
+        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s)
         if measured:
             self._common_s, self._common_at_s = votes.step_s, float(until_s.max())
         if stepped.sum() >= _LEAST_GROUP:
@@ -222,6 +221,9 @@ class StepFinder:
         """Return the sounds that the reports of some runs make, if all those runs are of one step."""
         chart, rows = self._chart, self._intake.jumps.rows
         shift_s, draft = float(np.median(self._shifts_s(group))), replace(chart, clocks=chart.clocks.copy())
+        # These sounds bear out any step at all. Two groups that each took their own receipts' would disagree.
+        if self._follow_common_step(group).any():
+            shift_s = self._common_s
         stepped = np.flatnonzero((rows["score"] > 0) & (chart.arrays["clock"] != NO_ROW))
         for name in ("offset_s", "reference_array_time_s"):
             draft.clocks[name][chart.arrays["clock"][stepped]] += shift_s
