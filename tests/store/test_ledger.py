@@ -4,11 +4,14 @@ import math
 import random
 
 import msgspec
+import numpy as np
 import pytest
 
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import Ellipse
+from soundfix.model.report import REPORT
 from soundfix.site.history import Batch, Revision
+from soundfix.site.repeats import NEW, Repeats
 from soundfix.store import ledger
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import MAX_RECORD_BYTES
@@ -74,6 +77,17 @@ def test_each_report_counts_once_as_with_a_set_of_all_of_them(store, seed, monke
         if draw.random() < 0.03:
             store.restart()
     assert stored_keys(store) == list(expected)
+
+
+@pytest.mark.parametrize("leaps_s", [(-6e8,), (3e8, -3e8)])
+def test_a_clock_that_goes_back_by_years_needs_no_search_of_the_archive(leaps_s):
+    reports = np.zeros(200 * (1 + len(leaps_s)), REPORT)
+    reports["seq"] = np.arange(len(reports))
+    reports["array_time_s"] = START_S + reports["seq"] + np.repeat(np.cumsum([0, *leaps_s]), 200)
+    repeats = Repeats()
+    assert (repeats.note(reports[:-50]) == NEW).all()
+    restarted = Repeats(repeats.marks(1))
+    assert (restarted.note(reports[-50:]) == NEW).all() and (restarted.peek(reports) != NEW).all()
 
 
 def test_the_same_counters_with_another_time_are_a_new_report(store):

@@ -1,9 +1,11 @@
 """Tells repeated deliveries from new reports, in memory that is fixed for each array.
 
 A delivery is a repeat if its array, boot, seq and time have all been seen before. Each array's last
-few reports are kept whole. Of the older ones only two high-water marks remain: the latest time, and
-the latest time of the highest boot. A report beyond either mark cannot be among them. What is left,
-a report from far back, is `UNSURE`, and the caller settles it against history with `among`.
+few reports are kept whole. Of the older ones only marks remain: the latest time, the latest time of the
+highest boot, and two gaps in which there is none. A report beyond a mark or in a gap cannot be among them.
+What is left, a report from far back, is `UNSURE`, and the caller settles it against history with `among`.
+
+The gaps are for a clock that goes back by years, whose every report would otherwise be unsure for good.
 
 `NEW` and `REPEAT` are never wrong, so the final answer does not depend on what happens to be in memory.
 """
@@ -21,7 +23,17 @@ NEW, REPEAT, UNSURE = 0, 1, 2
 _KEPT = 64
 _LEAST_ROOM = 1024  # arrays
 _KEY = np.dtype([("boot", "i8"), ("seq", "i8"), ("array_time_s", "f8")])
-MARK = np.dtype([("count", "i8"), ("time_s", "f8"), ("boot", "i8"), ("boot_time_s", "f8")])
+MARK = np.dtype(
+    [
+        ("count", "i8"),
+        ("time_s", "f8"),
+        ("boot", "i8"),
+        ("boot_time_s", "f8"),
+        # Open spans with no report: before its first, and in its longest leap. Each shrinks from below.
+        ("gap_from_s", "f8", 2),
+        ("gap_until_s", "f8", 2),
+    ]
+)
 _IDENTITY = ["array", "boot", "seq", "array_time_s"]
 
 
@@ -114,6 +126,9 @@ def _beyond(marks: Table, array: int, boot: int, time_s: float) -> bool:
     mark = marks[array]
     if mark["count"] == 0 or time_s > mark["time_s"] or boot > mark["boot"]:
         return True
+    for gap in range(2):
+        if mark["gap_from_s"][gap] < time_s < mark["gap_until_s"][gap]:
+            return True
     return bool(boot == mark["boot"] and time_s > mark["boot_time_s"])
 
 
@@ -121,6 +136,14 @@ def _beyond(marks: Table, array: int, boot: int, time_s: float) -> bool:
 def _raise_mark(marks: Table, array: int, boot: int, time_s: float) -> None:
     mark = marks[array]
     first = mark["count"] == 0
+    from_s, until_s = mark["gap_from_s"], mark["gap_until_s"]
+    for gap in range(2):
+        if from_s[gap] < time_s < until_s[gap]:
+            from_s[gap] = time_s
+    if first:
+        from_s[0], until_s[0] = -np.inf, time_s
+    elif time_s - mark["time_s"] > until_s[1] - from_s[1]:
+        from_s[1], until_s[1] = mark["time_s"], time_s
     if first or time_s > mark["time_s"]:
         mark["time_s"] = time_s
     if first or boot > mark["boot"] or (boot == mark["boot"] and time_s > mark["boot_time_s"]):
