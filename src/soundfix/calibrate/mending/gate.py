@@ -27,7 +27,7 @@ _SHOWN_BENDING_M, _SHOWN_BENDING_SHARE = 10.0, 1e-3
 _BESIDE_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
 _USUAL_BENDING_RATIO = 2.5  # to the shown placements' median; a map that hinges moves most at the hinge
 _MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
-# Of 3,000 placements that were first shown on ten distinct spots or more, none was 30 m out. With the second
+# Of 2,000 placements that were first shown on ten distinct spots or more, none was 30 m out. With the second
 # number no rival place need be sought.
 _CONFIRMING_SPOTS, PLAIN_SPOTS = 10, 16
 _SPOT_RAD, _SPOT_LOG_RANGE = 0.4, 0.6  # sounds in one such cell round an array check each other little

@@ -52,8 +52,11 @@ class Mender:
         return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
 
     def find_steps(self, effort: Effort) -> bool:
-        """Withdraw or mend the clocks that receipts show to have stepped. Return whether there were any."""
-        return self._steps.find(effort)
+        """Withdraw or mend the clocks that receipts show to have stepped. Return whether a round is due.
+
+        It also is after a reboot, which need not wait for the next.
+        """
+        return self._steps.find(effort) or self.awaits_clocks
 
     def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""

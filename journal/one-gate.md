@@ -1,0 +1,56 @@
+# One gate for an array
+
+## The problem
+
+One cold start in ten or twenty called an array `calibrated` while it was 50 to 110 m out, with a sigma of 3 to 6 m. A solve published a placement
+by its count of observations and its sigma. A resection had other limits, and alone asked about rival places. The guess was that a solve should ask too.
+
+## What tells a wrong placement
+
+We logged every placement as it was first published in 42 cold starts of `camps` and `quiet` (first generator, seeds 1 to 20 and 6211), and fitted its best rival.
+Spots are counted from the array, by bearing and range.
+
+| Distinct spots | Placements | Error: median, 99%, worst (m) | A rival within 14 nats |
+|---|---|---|---|
+| 5 | 723 | 5, 26, 49 | 1.2% |
+| 6 | 1,029 | 4, 22, 46 | 0.8% |
+| 7 | 891 | 4, 17, 26 | 0.3% |
+| 8 to 10 | 1,125 | 3, 16, 29 | 0.2% |
+| 10 to 13 | 788 | 2, 13, 23 | 0 |
+| 13 to 20 | 357 | 2, 8, 10 | 0 |
+
+In 21 more, mostly of the second generator and some with flat arrays, the worst with ten spots or more was 27 m out, of 801.
+
+**The guess was wrong for the case that prompted it.** The array of `camps` 6211, 56 m out in 0.3.0, had no rival at all: the next place scored -33 against its 45. It had six spots,
+and matched 91% of what it should. An earlier look (`churn.md`) had found the same of the shares. So nothing shows such a placement when it is first
+published. Only the number of spots says which ones can be wrong.
+
+## The options
+
+| Way | Wrong arrays | Cost |
+|---|---|---|
+| Seek rivals before publishing | Misses the case above | 15 ms an array, before the first epoch |
+| Widen each sigma by a factor | The errors reach 6.4 sigmas, and 9 for that array | Every fix beside a young array is then vaguer, for one array in thousands |
+| Publish only from ten spots | None | Four in five placements are first published with fewer, so a cold start among camps would take far longer. Not built. |
+| **Publish as before, with a wide ellipse until ten spots and no rival, or sixteen spots, confirm it** | None outside its ellipse, up to 120 m | 5% of the calibrator's time among camps |
+
+The wide ellipse is the array's own. Fixes do not inherit it, since a wrong array's reports misfit and are weighed down: with that array in it, `camps` 6211 missed 0.9%.
+This does not make a rare wrong placement right. It stops the service from vouching for it, and has it reviewed whenever its reports double.
+
+## One rule in place of two
+
+A resection had been held to a sigma of 6 m and to the map's upper quartile of bending, and a solve to 7.5 m and three other tests of bending. Both now take the solve's.
+`camps`, seeds 1001 and 1002 of both generators, without ties:
+
+| | Cold start, s | Misses, % | Recall, % | Median semi-major, m |
+|---|---|---|---|---|
+| 0.3.0 | 249, 260, 304, 260 | 0.9, 0.6, 0.9, 1.0 | 99.8-99.9 | 89, 83, 46, 66 |
+| One gate | 247, 251, 305, 258 | 1.0, 0.5, 0.7, 0.9 | 99.8-99.9 | 92, 86, 48, 68 |
+
+## Young maps
+
+In the first ten hours of `rollout`, 0.3.0 missed over 10% in some stretches of two hours. Its docs put that down to a small frame's error of scale.
+With the ellipse's allowance for thermometers, the worst of 45 such stretches (seeds 1 to 9, without ties) missed 5.0%, and the next 3.5%. No array was wrong. The gate has no part in that.
+
+## Flags
+
