@@ -18,7 +18,7 @@ from tests.calibrate.test_mend import CHANGE_S, spoiled
 
 def test_reboots_never_push_out_a_move_and_the_record_stays_bounded():
     log = ChangeLog()
-    log.add(7, Reason.MOVED, 0.0, moved_m=120.0)
+    log.add(7, Reason.MOVED, 0.0)
     for night in range(1, 100):
         log = ChangeLog(log.table)
         log.add(7, Reason.REBOOTED, float(night))
@@ -37,7 +37,7 @@ def test_a_move_a_turn_a_step_and_a_reboot_are_named_and_outlast_a_restart():
     reports["boot"][rows[rebooted]] += 1
     last = spoiled(reports, CHANGE_S + 110).last
     block = pack_calibration(last, None)
-    stored = unpack_calibration(block, unpack_tables(block, {}))
+    stored = unpack_calibration(block, unpack_tables([block], {}))
     lines = calibration_lines(
         1, 0.0, Drive(world, reports, stored, CHANGE_S + 115).until(420).last, world.roster
     )

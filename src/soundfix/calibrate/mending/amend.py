@@ -138,14 +138,9 @@ class Amender:
                 placed[name] = old[name]
             began_s = found.guess.site_time_s(_first_match_s(found))
             old["until_s"] = placed["from_s"] = max(began_s, old["from_s"])
-            chart.changes.add(
-                array,
-                Reason.TURNED if stayed else Reason.MOVED,
-                old["until_s"],
-                watched["since_id"],
-                moved_m=same_frame * math.dist(found.guess.position_m[:2], old["position_m"][:2]),
-                turned_rad=same_frame * turn_rad(found.guess.frame_from_array, old["frame_from_array"]),
-            )
+            chart.changes.add(array, Reason.TURNED if stayed else Reason.MOVED, began_s, watched["since_id"])
+            if same_frame:
+                self._measure_change(old, found)
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
         # Errors add up from one newcomer to the next, so one beyond the solved map waits for a solve.
@@ -163,6 +158,11 @@ class Amender:
         chart.clear_watch(array)
         watched["review_reports"] = 0
         if not refusal_of(found):
+            # A short move can pass for a turn at first, and a turn for a move.
+            past = chart.placements[chart.placements["until_s"] == placed["from_s"]]
+            for old in past[(past["array"] == array) & (chart.regions["frame"][past["region"]] == frame)]:
+                found = _on_the_spot(old, found) if _is_same_spot(old, found) else found
+                self._measure_change(old, found)
             among_shown = bool(chart.placements["shown"][chart.members(frame)].any())
             held = guess_of(placed[0], clock[0]).about(found.guess.reference_array_time_s)
             self._evidence.retime_reports(placed["id"][0], found.guess.offset_s - held.offset_s)
@@ -176,6 +176,11 @@ class Amender:
         placement["provisional"] = True
         self.correct(array, frame, case, start)
 
+    def _measure_change(self, old: Table, found: Fit) -> None:
+        moved_m = math.dist(found.guess.position_m[:2], old["position_m"][:2])
+        turned_rad = turn_rad(found.guess.frame_from_array, old["frame_from_array"])
+        self._chart.changes.measure(int(old["array"]), moved_m, turned_rad)
+
     def _write_placement(self, array: int, found: Fit, checked: bool) -> None:
         chart, widened, watched = self._chart, _OVERFIT * found.sigmas, self._chart.arrays[array]
         rows = np.array([watched["placement"]], np.int64)
@@ -188,8 +193,8 @@ class Amender:
         placed["num_observations"] = found.support
         if widened[0]:
             placed["position_sigma_m"], placed["height_sigma_m"] = widened[:2].max(), widened[2]
-            if found.support < YOUNG_SUPPORT:
-                watched["review_reports"] = watched["num_reports"] + len(found.verdict.scores)
+        if found.support < YOUNG_SUPPORT:
+            watched["review_reports"] = watched["num_reports"] + len(found.verdict.scores)
         admit(chart, rows, np.array([True]), placed["bending_covariance_m2"], np.array([checked]))
         confirm(chart, rows, found.spots.number)
 

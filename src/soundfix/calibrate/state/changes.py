@@ -27,7 +27,7 @@ class ChangeLog:
         self._rows: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         """By array and kind, oldest first."""
         for row in np.argsort(self._table["number"]).tolist():
-            self._rows[self._table[["array", "what"]][row].item()].append(row)
+            self._rows[_key(*self._table[["array", "what"]][row].item())].append(row)
 
     @property
     def table(self) -> Table:
@@ -37,21 +37,13 @@ class ChangeLog:
         return self._table
 
     def add(
-        self,
-        array: int,
-        what: Reason,
-        time_s: float,
-        first_id: int = NO_ROW,
-        *,
-        step_s: float = 0.0,
-        moved_m: float = 0.0,
-        turned_rad: float = 0.0,
+        self, array: int, what: Reason, time_s: float, first_id: int = NO_ROW, step_s: float = 0.0
     ) -> None:
-        """Record a change. The arguments are the fields of `CHANGE`."""
+        """Record a change. The arguments are fields of `CHANGE`."""
         if what == Reason.CLOCK_STEPPED and abs(step_s) < _LEAST_STEP_S:
             return
-        record = (self._next_number, array, int(what), time_s, first_id, step_s, moved_m, turned_rad)
-        rows = self._rows[int(array), int(what)]
+        record = (self._next_number, array, int(what), time_s, first_id, step_s, 0.0, 0.0)
+        rows = self._rows[_key(array, what)]
         if len(rows) < _KEPT_OF_A_KIND:
             rows.append(len(self._records))
             self._records.append(record)
@@ -59,3 +51,16 @@ class ChangeLog:
             rows.append(rows.pop(0))
             self._records[rows[-1]] = record
         self._next_number, self._table = self._next_number + 1, None
+
+    def measure(self, array: int, moved_m: float, turned_rad: float) -> None:
+        """State how far an array went in its last move or turn. It is a turn if it has not moved at all."""
+        for row in self._rows[_key(array, Reason.MOVED)][-1:]:
+            number, _, _, time_s, first_id, *_ = self._records[row]
+            what = int(Reason.MOVED if moved_m else Reason.TURNED)
+            self._records[row] = (number, array, what, time_s, first_id, 0.0, moved_m, turned_rad)
+            self._table = None
+
+
+def _key(array: int, what: int) -> tuple[int, int]:
+    """Moves and turns are one kind, since either may turn out to be the other."""
+    return int(array), int(Reason.MOVED if what == Reason.TURNED else what)
