@@ -17,7 +17,7 @@ waits until the median array has sent 42 reports, and the median array was junk.
 | Now, before | | 258 | 310 | 229 | 4% |
 | After it | 25,000 | 278 | 319 | 295 | 2% |
 
-With the flood at 1 s, 0.3.0 had no map after 200 s, given only 25,000 names. Now it has one by 72 s. The 9 s stall of
+With the flood at 1 s, 0.3.0 had no map after 200 s, given only 25,000 names. Now it has one by 77 s, against 83 s in the run with no flood until then, and a core of 297 MB. The 9 s stall of
 the review did not show: the feed's longest gap was 2.5 s in both, which is a gap between sounds.
 
 ## Names for admins only
@@ -57,6 +57,9 @@ The calibrator is told of a name at its second delivery, so an honest array lose
 calibration. Junk that delivers twice does reach it, up to the quota, until the token is revoked or a day has passed.
 The calibrator then starts again without it. `replay` has no such filter.
 
+That was not enough. When real arrays were numbered after the junk, the core still grew from 270 to 430 MB, since a
+locator keeps 5.7 kB for each number. Locators and the backfill now use numbers without gaps too (`model/numbering.py`).
+
 A day is long because lapsing frees the quota, and each name leaves rows behind. With an hour, one token could leave
 600,000 a day. The table of repeats was also turned on its side, so that a name with one report touches 24 bytes and not 1,536.
 
@@ -76,9 +79,13 @@ crash it, but an array whose heartbeats then stop is taken for unreachable. Only
 ## A slow reader
 
 0.3.0 timed a whole drain. Timing the event loop's buffer is no better, since the kernel takes more only when a third of
-its megabytes have gone. Progress is now read from the kernel's queue. Even that moves in steps. At 4 kB/s over loopback the longest
-was 32 s for a bare socket, 115 s once fast reading had grown its buffer, and 132 s for aiohttp. We had guessed that 120 s would do;
-the limit is 180 s. A client that has stopped is therefore held for nine times as long, at a bounded cost.
+its megabytes have gone. Progress is now what the client's machine has acknowledged. Even that moves in steps. At 4 kB/s over loopback the longest
+was 32 s for a bare socket, 115 s once fast reading had grown its buffer, and 132 s for aiohttp. We guessed 120 s, then
+180 s, and on a real node that too dropped a reader after 376 s. No fixed time is safe, so the wait is now
+what a client has ever taken, divided by 4 kB/s: its buffers cannot hold more.
+
+Four aiohttp clients read at 0, 4, 16 and 128 kB/s. 0.3.0 dropped three of them after 21 s. In three runs of 560 s, one over TLS, at most one
+was now dropped, after 357 s or more. So one that has stopped is held far longer than before, at a bounded cost.
 
 ## The blank line after a keep-alive
 
