@@ -1,13 +1,19 @@
 """Turns a stream of reports into calibrations. No I/O and no clock: the same calls give the same results.
 
-Each round follows the site as it stands, founds or firms up frames if that is due, mends the arrays that
-are not in order, refines one frame if it has enough new evidence, and publishes if that is worth an epoch.
+Each round goes once through the same loop:
+
+1. Listen: locate the new sounds, and follow the clocks and the air by them.
+2. Register: link unplaced arrays into frames, or place and time them one by one.
+3. Adjust: solve the frames that have enough new evidence.
+4. Merge: join frames that have come to share sounds.
+5. Filter: take out whatever fresh sounds do not bear out, and publish the rest.
 """
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor
@@ -69,7 +75,8 @@ class Calibrator:
         self._chart = chart
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
-        self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers)
+        self._checker = Checker(chart, intake, evidence)
+        self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, intake, evidence)
         self._mender = Mender(chart, intake, evidence)
@@ -98,47 +105,64 @@ class Calibrator:
         num_new, self._last_id = self._intake.last_id - self._last_id, self._intake.last_id
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
-            self._listen_s = now_s + _PAUSE_S
-            steps = self._listen(now_s, effort)
-        if not self._refiner.busy:
-            self._merger.merge(effort)
-        self._mender.mend(self._tracker.newest, now_s, effort)
-        self._recruiter.recruit(self._tracker.newest, effort)
-        self._surveyor.welcome_newcomers(now_s, self._recruiter.behind)
-        calibration = self._publisher.publish(now_s, self._merger.on_probation(now_s))
+            self._listen(now_s, effort)
+            steps += self._register_frames(now_s, effort)
+            steps += self._adjust(now_s, effort)
+        self._merge(effort)
+        self._register_arrays(now_s, effort)
+        self._filter(now_s, effort)
+        calibration = self._publisher.publish(
+            now_s, self._checker.in_doubt() | self._merger.on_probation(now_s)
+        )
         pause_s = self._pause_s(num_new)
         if pause_s == _PAUSE_S and self._chart.frames():
             # Clocks that step together publish every sound twice, so receipts are read between rounds too.
             self._due_s, pause_s = now_s + effort.spent_s + pause_s, _EAGER_PAUSE_S
         return Round(calibration, effort.spent_s, pause_s, tuple(steps))
 
-    def _listen(self, now_s: float, effort: Effort) -> list[Step]:
-        steps: list[Step] = []
+    def _listen(self, now_s: float, effort: Effort) -> None:
+        self._listen_s = now_s + _PAUSE_S
         if self._chart.frames():
-            self._tracker.advance(now_s, effort)
-        if self._reshape(now_s, effort, steps):
-            self._tracker.skip_to_now()
-            self._publisher.geometry_changed()
+            self._checker.note(self._tracker.advance(now_s, effort), effort)
+
+    def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
+        return [] if self._refiner.busy or self._surveyor.due else self._founder.link(now_s, effort)
+
+    def _adjust(self, now_s: float, effort: Effort) -> list[Step]:
+        """Do the most pressing piece of work on whole frames."""
+        steps: list[Step] = []
+        if self._refiner.busy:
+            if (frame := self._refiner.collect(now_s)) is not None:
+                self._surveyor.follow_up(frame, now_s)
+                self._reshaped()
+        elif self._surveyor.due:
+            steps = self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
+            self._reshaped()
+        elif not self._mender.awaits_clocks:
+            if (frame := self._upkeep.frame_to_refine(now_s)) is not None:
+                self._surveyor.refine(frame, now_s, effort)
+            if frame is not None or self._upkeep.check_clocks(now_s):
+                self._reshaped()
         return steps
 
-    def _reshape(self, now_s: float, effort: Effort, steps: list[Step]) -> bool:
-        """Do the most pressing piece of work on whole frames. Return whether the map changed."""
-        if self._refiner.busy:
-            frame = self._refiner.collect(now_s)
-        else:
-            if not self._surveyor.due:
-                steps += self._founder.link(now_s, effort)
-            if self._surveyor.due:
-                steps += self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
-                return True
-            if self._mender.awaits_clocks:
-                return False
-            if (frame := self._upkeep.frame_to_refine(now_s)) is None:
-                return self._upkeep.check_clocks(now_s)
-            self._refiner.refine(frame, now_s, effort)
-        if frame is not None and not self._refiner.busy:
-            self._surveyor.follow_up(frame, now_s)
-        return frame is not None
+    def _merge(self, effort: Effort) -> None:
+        if not self._refiner.busy:
+            self._merger.merge(effort)
+
+    def _register_arrays(self, now_s: float, effort: Effort) -> None:
+        self._mender.mend(self._tracker.newest, now_s, effort)
+        self._recruiter.recruit(self._tracker.newest, effort)
+        self._surveyor.welcome_newcomers(now_s, self._recruiter.behind)
+
+    def _filter(self, now_s: float, effort: Effort) -> None:
+        if self._checker.check(now_s, not self._refiner.busy, effort):
+            self._reshaped()
+
+    def _reshaped(self) -> None:
+        """Tell those who remember the map that it has moved, or that its rows have new numbers."""
+        self._tracker.skip_to_now()
+        self._checker.note_solve()
+        self._publisher.geometry_changed()
 
     def _pause_s(self, num_new: int) -> float:
         if self._surveyor.due and not self._refiner.busy:

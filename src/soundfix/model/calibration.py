@@ -42,6 +42,13 @@ class Reason(IntEnum):
     TURNED = 6
     RESIDUALS = 7
     SHARED_NAME = 8
+    DETACHED = 20
+    DOUBLED = 21
+    UNEXPLAINED = 22
+
+
+MAP_FAULTS = (Reason.DETACHED, Reason.DOUBLED, Reason.UNEXPLAINED)
+"""The faults of a whole district. Each is also a region's reason, by the same name."""
 
 
 class Refusal(IntEnum):
@@ -139,6 +146,7 @@ REGION = np.dtype(
         ("air_time_s", "f8"),  # the site time of that estimate; it grows stale on either side
         ("speed_sigma_mps", "f8"),  # against the frame's metres, so without the frame's unknown scale
         ("wind_sigma_mps", "f8"),
+        ("fault", "i4"),  # a Reason, while the calibrator has taken arrays here out of use for it
     ],
     align=True,
 )

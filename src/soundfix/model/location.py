@@ -99,6 +99,12 @@ class RegionReason(StrEnum):
     """Most of its arrays cannot deliver."""
     DEAFENED = "deafened"
     """Most of its arrays are swamped by false reports, as in heavy rain."""
+    DETACHED = "detached"
+    """Sounds no longer hold some of its arrays to the rest of their frame."""
+    DOUBLED = "doubled"
+    """Sounds came out double along a crack in its map."""
+    UNEXPLAINED = "unexplained"
+    """Its map does not explain what a district of its arrays reports."""
 
 
 class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):

@@ -3,7 +3,7 @@
 import numpy as np
 
 from soundfix.model.arrays import Floats, Mask
-from soundfix.model.calibration import Frame
+from soundfix.model.calibration import Frame, Reason
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.site.epoch import Epoch, geolocate
 
@@ -25,6 +25,10 @@ class Regions:
         placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
         self._rows = placements["region"]
         self._sizes = np.bincount(self._rows, minlength=len(calibration.regions))
+        self._faults = [
+            RegionReason[Reason(fault).name].value if fault else None
+            for fault in calibration.regions["fault"]
+        ]
         self._lows_m = np.full((len(self._sizes), 2), np.inf)
         self._highs_m = -self._lows_m
         np.minimum.at(self._lows_m, self._rows, placements["position_m"][:, :2])
@@ -40,8 +44,8 @@ class Regions:
         sizes = np.bincount(self._rows[present[epoch.placed]], minlength=len(self._sizes))
         counts = np.bincount(self._rows, reachable[epoch.placed], len(self._sizes))
         reasons: list[str | None] = [
-            RegionReason.UNREACHABLE.value if 2 * count < size else None
-            for count, size in zip(counts, sizes, strict=True)
+            RegionReason.UNREACHABLE.value if 2 * count < size else fault
+            for count, size, fault in zip(counts, sizes, self._faults, strict=True)
         ]
         states = [
             RegionState(

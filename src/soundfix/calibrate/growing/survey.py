@@ -5,12 +5,12 @@ heard. The first pass of a linked frame takes the method's three steps. Passes a
 and when many arrays have joined, since those bring sounds that could not be located before.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.growing.cracks import find_loose_part
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
@@ -44,11 +44,15 @@ _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on th
 
 
 @dataclass(frozen=True, slots=True)
-class _Area:
-    """The ground round a frame's unsurveyed arrays. Methods take any table with positions."""
+class Area:
+    """The ground round some arrays. Methods take any table with positions."""
 
     arrays: KDTree
     half_range_m: float
+
+    @classmethod
+    def around(cls, placements: Table, half_range_m: float) -> "Area":
+        return cls(KDTree(placements["position_m"][:, :2]), half_range_m)
 
     def holds(self, sounds: Table) -> Mask:
         return self._within(sounds, _AREA_HALF_RANGES)
@@ -67,8 +71,16 @@ class Surveyor:
     """Runs the passes that frames are due."""
 
     def __init__(
-        self, chart: Chart, intake: Intake, evidence: Evidence, refiner: Refiner, workers: Workers
+        self,
+        chart: Chart,
+        intake: Intake,
+        evidence: Evidence,
+        refiner: Refiner,
+        workers: Workers,
+        witness: Callable[[Hearing, Hearing, Effort], None],
     ) -> None:
+        """`witness` is given the reports that each survey's last pass has heard, and its trusted sounds."""
+        self._witness = witness
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._refiner, self._workers = refiner, workers
         self._rested_s = -np.inf
@@ -130,19 +142,16 @@ class Surveyor:
         self._rested_s = now_s + _REST_RATIO * effort.spent_s
         return steps
 
+    def refine(self, frame: int, now_s: float, effort: Effort) -> None:
+        """Solve a frame from the sounds that are kept, without hearing any again."""
+        self._refiner.refine(frame, now_s, effort)
+        if not self._refiner.busy:
+            self.follow_up(frame, now_s)
+
     def follow_up(self, frame: int, now_s: float) -> None:
-        """After any solve: unless more passes are due, end the frame's survey and see that it is whole."""
-        chart, evidence = self._chart, self._evidence
-        if chart.sheets[frame].passes_due:
-            return
-        self._conclude(frame, now_s)
-        if frame in chart.frames() and len(loose := find_loose_part(frame, chart, evidence)):
-            area = _Area(KDTree(chart.placements["position_m"][loose, :2]), chart.half_range_m)
-            self._drop(loose, now_s)
-            evidence.forget_landmarks(frame, area.holds)
-            members = chart.members(frame)
-            chart.placements["unsurveyed"][members] = area.holds(chart.placements[members])
-            chart.sheets[frame].passes_due = 1
+        """After any solve: end the frame's survey, unless more passes are due."""
+        if not self._chart.sheets[frame].passes_due:
+            self._conclude(frame, now_s)
 
     def _wants_sigmas(self, frame: int) -> bool:
         chart, sheet = self._chart, self._chart.sheets[frame]
@@ -151,12 +160,12 @@ class Surveyor:
         cheap = len(shown) <= _CHEAP_FRAME_ARRAYS or (self._is_young(frame) and not shown.all())
         return not only_grown or cheap or np.sum(~shown) > min(_WAITING_SHARE * len(shown), _MANY_WAITING)
 
-    def _area(self, frame: int) -> _Area:
+    def _area(self, frame: int) -> Area:
         chart = self._chart
         placements = chart.placements[chart.members(frame)]
-        return _Area(KDTree(placements["position_m"][placements["unsurveyed"], :2]), chart.half_range_m)
+        return Area.around(placements[placements["unsurveyed"]], chart.half_range_m)
 
-    def _window(self, frame: int, area: _Area, now_s: float) -> Table:
+    def _window(self, frame: int, area: Area, now_s: float) -> Table:
         chart, intake, sheet = self._chart, self._intake, self._chart.sheets[frame]
         listeners = chart.frame_of_arrays() == frame
         listeners[listeners] = area.hears(chart.placements[chart.members(frame)])
@@ -168,27 +177,29 @@ class Surveyor:
 
     def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
-        chart, area = self._chart, self._area(frame)
+        chart, sheet, area = self._chart, self._chart.sheets[frame], self._area(frame)
         hearing = Hearing.of(self._window(frame, area, now_s), chart, effort, self._workers)
-        hearing = hearing.part(hearing.settled(settled_s) & (hearing.matches["clock"] != NO_ROW))
+        heard = hearing = hearing.part(hearing.settled(settled_s) & (hearing.matches["clock"] != NO_ROW))
         sent = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
         # In part of a frame, the sounds from outside would pass for clutter.
         whole = area.hears(chart.placements[chart.members(frame)]).all()
         lesson = hearing.part(np.arange(len(hearing.reports))[::-1] < _MAX_LESSON_REPORTS)
         if not len((hearing := hearing.trusted()).sounds):
             return np.zeros(0, np.int64)
-        if whole and chart.sheets[frame].published is None:
+        if whole and sheet.published is None and sheet.window_id is not None:
             learn(lesson, chart, effort)
         matched = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
-        self._replace_evidence(frame, area, hearing)
+        inside = hearing.part(area.holds(hearing.sounds)[hearing.matches["sound"]])
+        self._evidence.forget_span(frame, float(hearing.sounds["time_s"][0]), area.holds)
+        self._keep_evidence(inside)
+        if sheet.passes_due == 1:
+            self._witness(heard, inside, effort)
         members = chart.members(frame)
         outcast = matched < _OUTCAST_SHARE * matched.sum() / sent.sum() * sent
         return np.asarray(members[outcast[members] & (chart.placements["num_observations"][members] == 0)])
 
-    def _replace_evidence(self, frame: int, area: _Area, trusted: Hearing) -> None:
+    def _keep_evidence(self, inside: Hearing) -> None:
         chart, evidence = self._chart, self._evidence
-        evidence.forget_span(frame, float(trusted.sounds["time_s"][0]), area.holds)
-        inside = trusted.part(area.holds(trusted.sounds)[trusted.matches["sound"]])
         landmarks = inside.landmarks(chart)
         evidence.weigh(landmarks)
         evidence.remember(landmarks, chart)

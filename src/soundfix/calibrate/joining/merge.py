@@ -17,7 +17,7 @@ from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Mask, Table
 
 # A frame is tried again when its reports have grown by this share, within these bounds for each array.
 _WAIT_SHARE, _WAIT_REPORTS = 0.15, (10.0, 100.0)
@@ -57,16 +57,17 @@ class Merger:
         for frame in waiting:
             self._withhold(frame)
 
-    def on_probation(self, now_s: float) -> list[int]:
-        """Return the frames that are not to be published yet."""
+    def on_probation(self, now_s: float) -> Mask:
+        """Return the placements whose frames are not to be published yet."""
         chart = self._chart
-        return [
+        waiting = [
             frame
             for frame in chart.frames()[1:]
             if chart.sheets[frame].published is None
             and now_s < chart.sheets[frame].founded_s + _PROBATION_S
             and len(chart.members(frame)) < _FRAGMENT_ARRAYS
         ]
+        return np.isin(chart.frame_of_placements(), waiting)
 
     def _is_due(self, frame: int) -> bool:
         sent, last = self._chart.mean_reports(frame), self._tried.get(frame, _Try())
@@ -143,9 +144,12 @@ class Merger:
         chart, rows = self._chart, self._chart.members(frame)
         xy_m = chart.placements["position_m"][:, :2]
         away_m = KDTree(xy_m[chart.members(host)]).query(xy_m[rows])[0]
-        rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * chart.half_range_m]
-        chart.placements["unsurveyed"][rows] = True
-        chart.placements["position_sigma_m"][rows] += sigma_m
-        chart.clocks["offset_sigma_s"][np.isin(chart.clocks["placement"], rows)] += (
-            sigma_m / chart.speed_mps(host) / 2
-        )
+        loosen(rows[away_m < away_m.min() + _SEAM_HALF_RANGES * chart.half_range_m], sigma_m, chart)
+
+
+def loosen(rows: Ints, sigma_m: float, chart: Chart) -> None:
+    """Have a pass hear some placements again, and match their sounds across a misfit of this size."""
+    speed_mps = chart.regions["speed_mps"][chart.placements["region"][rows]].mean()
+    chart.placements["unsurveyed"][rows] = True
+    chart.placements["position_sigma_m"][rows] += sigma_m
+    chart.clocks["offset_sigma_s"][np.isin(chart.clocks["placement"], rows)] += sigma_m / speed_mps / 2

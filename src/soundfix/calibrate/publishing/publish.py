@@ -17,6 +17,7 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import (
     ARRAY,
     CLOCK,
+    MAP_FAULTS,
     NO_ROW,
     PLACEMENT,
     REGION,
@@ -65,17 +66,18 @@ class Publisher:
         """Have the next round look at every row."""
         self._checked_s = -np.inf
 
-    def publish(self, now_s: float, hidden_frames: Sequence[int]) -> Calibration | None:
-        """Return a new calibration, if one is worth its epoch."""
+    def publish(self, now_s: float, hidden: Mask) -> Calibration | None:
+        """Return a new calibration, if one is worth its epoch. It leaves out the `hidden` placements."""
         chart = self._chart
-        shown = chart.placements["shown"] & ~chart.placements["withheld"]
-        shown &= ~np.isin(chart.frame_of_placements(), hidden_frames)
+        shown = chart.placements["shown"] & ~chart.placements["withheld"] & ~hidden
         sheets = [chart.sheets[frame] for frame in chart.frames()]
-        if not shown.any() or any(sheet.seamed and sheet.published is None for sheet in sheets):
+        renaming = any(sheet.seamed and sheet.published is None for sheet in sheets)
+        if renaming or not (shown.any() or len(self._last.placements)):
             return None
         timed = shown[chart.clocks["placement"]]
         arrays = self._arrays(shown, timed, now_s)
         urgent = self._states_changed(arrays, timed)
+        urgent |= bool((chart.regions["fault"][: len(self._air)] != self._air["fault"]).any())
         urgent |= now_s - self._published_s >= _WEATHER_GAP_S and self._weather_changed()
         if not urgent and now_s - self._checked_s < _ROUTINE_GAP_S:
             return None
@@ -87,7 +89,7 @@ class Publisher:
         clocks, num_clocks = _refreshed(
             self._clocks, clocks, lambda old, new: _clocks_differ(old, new, now_s)
         )
-        urgent |= tied.frames != self._last.frames or tied.rejected != self._last.rejected_ties
+        urgent |= tied.frames not in ((), self._last.frames) or tied.rejected != self._last.rejected_ties
         heard = self._intake.last_id - self._published_id > _ROUTINE_REPORTS * len(arrays)
         stale = num_placements > _STALE_SHARE * len(placements)
         stale |= num_clocks > (_STALE_SHARE if heard else _VERY_STALE_SHARE) * len(clocks)
@@ -95,7 +97,7 @@ class Publisher:
             return None
         noise = chart.calibration.noise
         self._last = Calibration(
-            tied.frames,
+            tied.frames or self._last.frames,  # with no frame left, the names must still not be reused
             recast(tied.regions, REGION),
             arrays,
             recast(placements, PLACEMENT),
@@ -115,7 +117,7 @@ class Publisher:
         arrays["clock"] = renumbering(timed)[arrays["clock"]]
         arrays["boot"] = arrays["boot"].clip(0)
         placed = arrays["placement"] != NO_ROW
-        arrays["reason"][weak & ~placed] = Reason.WEAK_GEOMETRY
+        arrays["reason"][weak & ~placed & ~np.isin(arrays["reason"], MAP_FAULTS)] = Reason.WEAK_GEOMETRY
         arrays["state"] = np.select(
             [arrays["clock"] != NO_ROW, placed & (arrays["reason"] != Reason.REBOOTED)],
             [np.where(self._intake.silent(now_s), State.SILENT, State.CALIBRATED), State.SUSPECT],

@@ -11,6 +11,7 @@ class Task(Enum):
     ROUND_ARRAY = 1e-5
     ASSOCIATE_REPORT = 2.2e-5
     LEARN_REPORT = 5e-6
+    TRIAL = 1.5e-6
     JOINT_SOUND = 3e-3
     LINK_ARRAY = 7e-3
     LINK_PAIR = 2.5e-7

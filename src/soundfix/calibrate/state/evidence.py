@@ -131,10 +131,10 @@ class Evidence:
         """Forget a frame's landmarks in an area where they may be wrong."""
         self.landmarks = self.landmarks.compress((self.landmarks["frame"] != frame) | ~within(self.landmarks))
 
-    def forget_reports(self, placement_id: int, from_s: float) -> None:
-        """Forget what an array reported after it changed."""
+    def forget_reports(self, placement_ids: Ints | int, from_s: float) -> None:
+        """Forget what some arrays reported after they changed."""
         for reports in (self.reports, *(reports for _, reports in self._arrivals)):
-            after = (reports["placement_id"] == placement_id) & (reports["site_time_s"] >= from_s)
+            after = np.isin(reports["placement_id"], placement_ids) & (reports["site_time_s"] >= from_s)
             reports["placement_id"][after] = NO_ROW
 
     def retime_reports(self, placement_id: int, earlier_s: float) -> None:
@@ -152,6 +152,14 @@ class Evidence:
             table["time_s"][rows] += shift_s
             table["frame"][rows] = frame if into is None else into
         self.landmarks = merged_landmarks(self.landmarks)
+
+    def part(self, placement_ids: Ints, into: int) -> None:
+        """Give another frame the kept sounds that mostly these placements heard. No report crosses over."""
+        self._gather()
+        sound, parted = self.reports["sound"], np.isin(self.reports["placement_id"], placement_ids)
+        theirs = np.bincount(sound, np.where(parted, 1.0, -1.0), len(self.sounds)) > 0
+        self.sounds["frame"][theirs] = into
+        self._keep(parted == theirs[sound])
 
     def warp(self, frame: int, warp: Warp) -> None:
         """Let a frame's sounds follow its arrays."""

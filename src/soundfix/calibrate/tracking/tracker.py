@@ -52,18 +52,20 @@ class Tracker:
         """How long after a report the rest of its sound has arrived."""
         return _FLIGHT_SPREAD_S + max(self._chart.radio.slow_s, _LEAST_RADIO_WAIT_S)
 
-    def advance(self, now_s: float, effort: Effort) -> None:
-        """Settle what can be settled. Frames with fresh clocks are left to their survey."""
+    def advance(self, now_s: float, effort: Effort) -> list[Hearing]:
+        """Settle what can be settled, and return it. Frames with fresh clocks are left to their survey."""
         chart = self._chart
         followed = np.append(~chart.clocks["fresh"], False)[chart.arrays["clock"]]
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
+        settled = []
         while True:
             received_s = reports["received_s"]
             count = int(np.searchsorted(received_s, received_s[:1].sum() + _LONGEST_STRIDE_S))
-            self._stride(reports[:count], float(received_s[count]) if count < len(reports) else now_s, effort)
+            until_s = float(received_s[count]) if count < len(reports) else now_s
+            settled.append(self._stride(reports[:count], until_s, effort))
             if not len(reports := reports[count:]):
-                return
+                return settled
 
     def skip_to_now(self) -> None:
         """Forget what was heard with a map that has since changed, or whose rows were renumbered.
@@ -78,7 +80,7 @@ class Tracker:
     def _rows(self) -> tuple[Ints, Ints]:
         return self._chart.clocks["id"].copy(), self._chart.regions["frame"].copy()
 
-    def _stride(self, reports: Table, now_s: float, effort: Effort) -> None:
+    def _stride(self, reports: Table, now_s: float, effort: Effort) -> Hearing:
         chart, evidence = self._chart, self._evidence
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         timely, late = read_receipts(reports, chart, 2 * self.wait_s)
@@ -103,6 +105,7 @@ class Tracker:
         self._rivals.carry(moved, now_s)
         evidence.remember(landmarks, chart)
         self._learn(settled, effort)
+        return settled
 
     def _learn(self, settled: Hearing, effort: Effort) -> None:
         if len(settled.reports):
