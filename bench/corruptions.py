@@ -3,8 +3,8 @@
     python -m bench.corruptions --arrays 300 --seeds 1000 1001
 
 An array is wrong while it is called calibrated and is over 25 m or 60 ms out against most of its frame.
-`stop_s` is when fewer than four were wrong for good, `reason_s` when a region first gave a reason, and `back_s`
-when 95% of the arrays were right in one frame. `lost` is the most sound arrays that were out of use at once.
+`stop_s` is when fewer than four were wrong for good, `reason_s` when a region first gave a reason, and
+`back_s` when 95% were right in one frame. `lost` is the most sound arrays that were out of use at once.
 """
 
 import argparse

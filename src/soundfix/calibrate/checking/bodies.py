@@ -10,6 +10,8 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.growing.survey import Area
+from soundfix.calibrate.state.chart import Chart, Sheet
 from soundfix.calibrate.state.evidence import Evidence, spots
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
@@ -40,3 +42,22 @@ def rigid_bodies(placements: Table, proven: Mask, evidence: Evidence) -> Ints:
         if num_bodies == size[0]:
             return np.asarray(body, np.int64)
         body = merged[body]
+
+
+def part(rows: Ints, chart: Chart, evidence: Evidence, now_s: float) -> None:
+    """Make some placements of one frame a frame of their own, which a survey has yet to bear out."""
+    region = np.bincount(chart.placements["region"][rows]).argmax()
+    old = int(chart.regions["frame"][region])
+    sheet = Sheet(
+        chart.sheets[old].scale_sigma, founded_s=now_s, passes_due=1, lateness=chart.sheets[old].lateness
+    )
+    chart.placements["region"][rows] = chart.add_frame(sheet, chart.regions[[region]])
+    for name in ("shown", "withheld", "inherited"):
+        chart.placements[name][rows] = False
+    chart.placements["unsurveyed"][rows], chart.placements["tie_sigma_m"][rows] = True, 0.0
+    evidence.part(chart.placements["id"][rows], len(chart.sheets) - 1)
+    # Nothing says which side located a landmark, so the old frame hears that ground again.
+    area, left = Area.around(chart.placements[rows], chart.half_range_m), chart.members(old)
+    evidence.forget_landmarks(old, area.holds)
+    chart.placements["unsurveyed"][left] |= (beside := area.holds(chart.placements[left]))
+    chart.sheets[old].passes_due = max(chart.sheets[old].passes_due, int(beside.any()))

@@ -79,7 +79,7 @@ def hold_trials(heard: Hearing, trusted: Hearing, chart: Chart) -> Table:
 
 
 class Window:
-    """The trials of each array's newest sounds. They age by count and not by time, so silence changes nothing."""
+    """The trials of each array's newest sounds. They age by count, so silence changes nothing."""
 
     def __init__(self, depth: int, rounds_between: int) -> None:
         """It holds about `depth` sounds of each array, and is worth a look after so many additions."""
@@ -103,7 +103,7 @@ class Window:
         return at_once or self._num_unseen >= self._rounds_between
 
     def trials(self, placement_ids: Ints) -> Table:
-        """Return the trials of some placements, with their sounds numbered from 0. The others' are forgotten."""
+        """Return some placements' trials, with their sounds numbered from 0, and forget the others'."""
         trials = joined(*self._batches)
         trials = _renumbered(trials.compress(find_rows(placement_ids, trials["placement_id"]) != NO_ROW))
         self._batches, self._num_unseen = [_renumbered(trials.compress(self._is_fresh(trials)))], 0

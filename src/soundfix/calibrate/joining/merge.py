@@ -5,14 +5,16 @@ arrays that hear them are withheld.
 """
 
 import bisect
+import math
 from typing import NamedTuple
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
-from soundfix.calibrate.joining.bridge import Bridger
-from soundfix.calibrate.joining.seam import MAX_LAGS_S, Seam, coincide_often, find_seam, shared_places_m
+from soundfix.calibrate.joining.aligner import Aligner, Unaligned
+from soundfix.calibrate.joining.overlap import coincide_often, shared_places_m
+from soundfix.calibrate.joining.rigid_fit import RigidFit
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence
@@ -23,7 +25,11 @@ from soundfix.model.arrays import Ints, Mask, Table
 _WAIT_SHARE, _WAIT_REPORTS = 0.15, (10.0, 100.0)
 _WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
 _SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
-_BRIDGED_HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
+_HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
+# Of each frame, in one try: at least so many, and more as its rim grows, with the root of its arrays.
+_PROBES, _PROBES_A_ROOT = 8, 0.5
+_OVERLAP_ODDS = 10.0  # an array near sounds that both frames locate is this much likelier to be of use
+_BENT_RIM_M = 8.0  # frames are least true at their rims, which a rigid fit cannot follow
 _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
@@ -38,11 +44,14 @@ class _Try(NamedTuple):
 
 
 class Merger:
-    """Looks for seams between the frames of one chart."""
+    """Owns the schedule of aligning the frames of one chart."""
 
     def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
-        self._chart, self._evidence = chart, evidence
-        self._bridger = Bridger(chart, intake)
+        self._chart, self._intake, self._evidence = chart, intake, evidence
+        self._probed = np.zeros(0, np.int64)
+        """By array: how often it has been a probe, so that in time all are."""
+        self.refusals: dict[int, Unaligned] = {}
+        """By frame: why its last try did not join it to a larger one."""
         self._tried: dict[int, _Try] = {}
 
     def merge(self, effort: Effort) -> None:
@@ -86,21 +95,31 @@ class Merger:
         return coincide_often(landmarks["time_s"][own], landmarks["time_s"][~own])
 
     def _try(self, frame: int, effort: Effort) -> bool:
-        for host in self._larger(frame):
-            if seam := self._find_seam(frame, host, effort):
-                self._absorb(frame, host, seam)
+        chart = self._chart
+        for host in self._larger(frame)[:_HOSTS]:
+            aligner = Aligner(frame, host, chart, self._intake, self._evidence.landmarks, effort)
+            own, other = (self._probes(aligner.timed(each)) for each in (frame, host))
+            found = aligner.align(own, other, self._scale(frame, host))
+            if not isinstance(found, Unaligned):
+                self._absorb(frame, host, found)
                 return True
+            self.refusals[frame] = found
         return False
 
-    def _find_seam(self, frame: int, host: int, effort: Effort) -> Seam | None:
-        scale = self._scale(frame, host)
-        for max_lag_s in MAX_LAGS_S:
-            if seam := find_seam(self._sounds(frame), self._sounds(host), scale, max_lag_s, effort):
-                return seam
-        sheets = self._chart.sheets
-        if sheets[frame].rough or sheets[host].rough or host not in self._chart.frames()[:_BRIDGED_HOSTS]:
-            return None
-        return self._bridger.find(frame, host, scale, self._evidence.landmarks, effort)
+    def _probes(self, arrays: Ints) -> Ints:
+        """Choose arrays that have few neighbours, and have seldom been tried."""
+        chart = self._chart
+        self._probed = np.pad(self._probed, (0, len(chart.arrays) - len(self._probed)))
+        placements = chart.placements[chart.arrays["placement"][arrays]]
+        xy_m = placements["position_m"][:, :2]
+        crowd = KDTree(xy_m).query_ball_point(xy_m, chart.half_range_m, return_length=True)
+        promise = np.where(placements["withheld"], _OVERLAP_ODDS, 1.0) / (
+            crowd**2 * (1 + self._probed[arrays])
+        )
+        count = max(_PROBES, int(_PROBES_A_ROOT * math.sqrt(len(arrays))))
+        probes = arrays[np.argsort(-promise, kind="stable")[:count]]
+        self._probed[probes] += 1
+        return probes
 
     def _scale(self, frame: int, host: int) -> float:
         """Return the host's metres for each of the frame's: by the air, unless both know their own better."""
@@ -124,12 +143,13 @@ class Merger:
     def _sounds(self, frame: int) -> Table:
         return self._evidence.landmarks.compress(self._evidence.landmarks["frame"] == frame)
 
-    def _absorb(self, frame: int, host: int, seam: Seam) -> None:
+    def _absorb(self, frame: int, host: int, found: RigidFit) -> None:
+        motion, shift_s = found.alignment
         chart, guest, sheet = self._chart, self._chart.sheets[frame], self._chart.sheets[host]
-        chart.transform(frame, seam.motion)
-        chart.shift_time(frame, seam.shift_s)
-        self._evidence.transform(frame, seam.motion, seam.shift_s, into=host)
-        self._open_seam(frame, host, seam.sigma_m)
+        chart.transform(frame, motion)
+        chart.shift_time(frame, shift_s)
+        self._evidence.transform(frame, motion, shift_s, into=host)
+        self._open_seam(frame, host, found)
         placements = chart.frame_of_placements() == frame
         chart.placements["inherited"][placements], chart.placements["withheld"][placements] = False, True
         chart.regions["frame"][chart.regions["frame"] == frame] = host
@@ -139,17 +159,14 @@ class Merger:
             chart.regroup(host, anew=True)
         sheet.passes_due, sheet.seamed = NEW_FRAME_PASSES, True
 
-    def _open_seam(self, frame: int, host: int, sigma_m: float) -> None:
+    def _open_seam(self, frame: int, host: int, found: RigidFit) -> None:
         """Loosen the guest's arrays beside the host, so that a pass matches sounds across the misfit."""
         chart, rows = self._chart, self._chart.members(frame)
         xy_m = chart.placements["position_m"][:, :2]
         away_m = KDTree(xy_m[chart.members(host)]).query(xy_m[rows])[0]
-        loosen(rows[away_m < away_m.min() + _SEAM_HALF_RANGES * chart.half_range_m], sigma_m, chart)
-
-
-def loosen(rows: Ints, sigma_m: float, chart: Chart) -> None:
-    """Have a pass hear some placements again, and match their sounds across a misfit of this size."""
-    speed_mps = chart.regions["speed_mps"][chart.placements["region"][rows]].mean()
-    chart.placements["unsurveyed"][rows] = True
-    chart.placements["position_sigma_m"][rows] += sigma_m
-    chart.clocks["offset_sigma_s"][np.isin(chart.clocks["placement"], rows)] += sigma_m / speed_mps / 2
+        rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * chart.half_range_m]
+        sigmas_m = np.zeros(len(chart.placements))
+        sigmas_m[rows] = np.hypot(found.sigmas_m(chart.placements["position_m"][rows]), _BENT_RIM_M)
+        chart.placements["unsurveyed"][rows] = True
+        chart.placements["position_sigma_m"] += sigmas_m
+        chart.clocks["offset_sigma_s"] += sigmas_m[chart.clocks["placement"]] / chart.speed_mps(host) / 2

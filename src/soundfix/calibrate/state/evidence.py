@@ -203,17 +203,6 @@ def merged_landmarks(*tables: Table) -> Table:
     return landmarks.take(np.argsort(landmarks["time_s"], kind="stable"))
 
 
-def coincidences(guest: Table, host: Table, max_lag_s: float, most: float = np.inf) -> tuple[Ints, Ints]:
-    """Return the rows of each pair of sounds close in time; if too many, of the guest's outer sounds."""
-    first, stop = np.searchsorted(host["time_s"], [guest["time_s"] - max_lag_s, guest["time_s"] + max_lag_s])
-    rows = np.argsort(-guest["sigma_m"] * guest["weight"], kind="stable")
-    rows = rows[np.cumsum((stop - first)[rows]) <= most]
-    counts = (stop - first)[rows]
-    return np.repeat(rows, counts), np.arange(counts.sum()) + np.repeat(
-        stop[rows] - np.cumsum(counts), counts
-    )
-
-
 def spot_weights(landmarks: Table, *crowds: Table, per_spot: int = _SOUNDS_PER_SPOT) -> Floats:
     """Return each landmark's weight, by how many sounds of the crowds, which include it, are on its spot."""
     own, crowd = spots(landmarks), np.sort(np.concatenate([spots(table) for table in crowds]))

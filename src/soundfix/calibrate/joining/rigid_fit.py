@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.joining.seam import Seam
 from soundfix.calibrate.resect.case import DRIFT, NUM_UNKNOWNS, OFFSET, POSITION, TURN, Case, Guess
 from soundfix.calibrate.resect.fit import Fit, judge, weigh
 from soundfix.calibrate.solve.stitch import similarity_modes
@@ -23,7 +22,14 @@ from soundfix.model.tables import joined
 _COOLING, _NUM_STEPS = 0.5, 9  # a step passes on this share of the blur's variance, so 40 m cools to 2 m
 
 
-class Pier(NamedTuple):
+class Alignment(NamedTuple):
+    """What takes the guest's places and times into the host's."""
+
+    motion: Motion
+    shift_s: float
+
+
+class Witness(NamedTuple):
     """An array as its own frame has it, about the present, with its reports and the other frame's sounds."""
 
     own: Guess
@@ -34,15 +40,15 @@ class Pier(NamedTuple):
 
 
 @dataclass(frozen=True, eq=False)
-class Span:
-    """A seam that has settled."""
+class RigidFit:
+    """An alignment that has settled."""
 
-    seam: Seam
+    alignment: Alignment
     pivot_m: Floats
     sigmas: Floats
     """Of the guest's pose and clock in the host, at the pivot, in a resection's order."""
     fits: list[Fit]
-    """Of each pier, in the host's axes."""
+    """Of each witness, in the host's axes."""
 
     @property
     def score(self) -> float:
@@ -60,44 +66,46 @@ class Span:
         )
         return len(np.unique(spots(matched[matched["time_s"] >= since_s])))
 
-    def swing_m(self, guest_m: Floats) -> float:
-        """Return how far one sigma of the turn moves (n, 3) points of the guest, as a root mean square."""
-        arm_m = self.seam.motion.apply(guest_m) - self.pivot_m
-        return float(self.sigmas[TURN][-1] * np.sqrt(np.square(arm_m).sum(axis=1).mean()))
+    def sigmas_m(self, places_m: Floats) -> Floats:
+        """Return how badly the two frames may fit at (n, 3) places in the host's axes."""
+        swing_m = self.sigmas[TURN][-1] * np.linalg.norm((places_m - self.pivot_m)[:, :2], axis=1)
+        return np.asarray(np.hypot(swing_m, self.sigmas[POSITION][:2].max()))
 
 
-def fit_span(piers: list[Pier], seam: Seam, pivot_m: Floats, prior: Floats, blur: Floats) -> Span:
-    """Settle a seam. `prior` and `blur` are as in `resect.fit`, for the guest as a body about the pivot.
+def fit_rigidly(
+    witnesses: list[Witness], alignment: Alignment, pivot_m: Floats, prior: Floats, blur: Floats
+) -> RigidFit:
+    """Settle an alignment. `prior` and `blur` are as in `resect.fit`, for the guest about the pivot.
 
-    The seam's lag is the present one. A drift only lets older reports be matched, and is left to the tracker.
+    Its lag is the present one. A drift only lets older reports be matched, and is left to the tracker.
     """
     moved, passing = np.zeros(NUM_UNKNOWNS), np.diag(blur**2)
     for _ in range(_NUM_STEPS):
         normal, gradient = np.diag(prior**-2.0), -moved / prior**2
-        for pier in piers:
-            case, guess = _in_host(pier, seam, moved[DRIFT])
-            moves, lasting = _moves(guess.position_m - pivot_m, pier.of_guest), np.diag(pier.blur**2)
+        for witness in witnesses:
+            case, guess = _in_host(witness, alignment, moved[DRIFT])
+            moves, lasting = _moves(guess.position_m - pivot_m, witness.of_guest), np.diag(witness.blur**2)
             _, own_normal, own_gradient = weigh(case, guess, lasting + moves @ passing @ moves.T)
-            # The pier's own error takes up part of any move, and its reports feel only the rest.
+            # The witness's own error takes up part of any move, and its reports feel only the rest.
             felt = np.linalg.solve(np.eye(NUM_UNKNOWNS) + lasting @ own_normal, moves).T
             normal += felt @ own_normal @ moves
             gradient += felt @ own_gradient
         covariance = np.linalg.inv(normal)
         step = covariance @ gradient
-        seam, moved = _stepped(seam, step, pivot_m), moved + step
+        alignment, moved = _stepped(alignment, step, pivot_m), moved + step
         passing = _COOLING * passing + (1 - _COOLING) * covariance
     fits = []
-    for pier in piers:
-        case, guess = _in_host(pier, seam, moved[DRIFT])
-        fits.append(Fit(case, guess, pier.blur, judge(case, guess, pier.blur)))
-    return Span(seam, pivot_m, np.sqrt(covariance.diagonal()), fits)
+    for witness in witnesses:
+        case, guess = _in_host(witness, alignment, moved[DRIFT])
+        fits.append(Fit(case, guess, witness.blur, judge(case, guess, witness.blur)))
+    return RigidFit(alignment, pivot_m, np.sqrt(covariance.diagonal()), fits)
 
 
-def _in_host(pier: Pier, seam: Seam, drift: float) -> tuple[Case, Guess]:
-    """Return a pier's case and pose in the host's axes, on the clock of its sounds."""
-    own, case, motion, side = pier.own, pier.case, seam.motion, 1 if pier.of_guest else -1
-    own = own._replace(offset_s=own.offset_s - side * seam.shift_s, drift=own.drift + side * drift)
-    if not pier.of_guest:
+def _in_host(witness: Witness, alignment: Alignment, drift: float) -> tuple[Case, Guess]:
+    """Return a witness's case and pose in the host's axes, on the clock of its sounds."""
+    own, case, motion, side = witness.own, witness.case, alignment.motion, 1 if witness.of_guest else -1
+    own = own._replace(offset_s=own.offset_s - side * alignment.shift_s, drift=own.drift + side * drift)
+    if not witness.of_guest:
         return replace(case, landmarks=motion.sounds(case.landmarks)), own
     frame_from_array = motion.rotation @ own.frame_from_array
     return case, own._replace(position_m=motion.apply(own.position_m), frame_from_array=frame_from_array)
@@ -110,7 +118,7 @@ def _moves(arm_m: Floats, of_guest: bool) -> Floats:
     return moves if of_guest else -moves
 
 
-def _stepped(seam: Seam, step: Floats, pivot_m: Floats) -> Seam:
-    turn, motion = Rotation.from_rotvec(step[TURN]).as_matrix(), seam.motion
+def _stepped(alignment: Alignment, step: Floats, pivot_m: Floats) -> Alignment:
+    turn, motion = Rotation.from_rotvec(step[TURN]).as_matrix(), alignment.motion
     shift_m = turn @ (motion.shift_m - pivot_m) + pivot_m + step[POSITION]
-    return Seam(Motion(motion.scale, turn @ motion.rotation, shift_m), seam.shift_s - step[OFFSET])
+    return Alignment(Motion(motion.scale, turn @ motion.rotation, shift_m), alignment.shift_s - step[OFFSET])

@@ -1,0 +1,142 @@
+"""Reads a window of trials for the signs of a wrong map, whatever its cause.
+
+Two groups of arrays are in conflict if each locates sounds that the other misses. Where they are neighbours,
+those sounds come out double. A district is deaf if its arrays miss sounds and locate none of their own.
+Everything here works on pairs that share a sound, so it costs in proportion to the arrays in the window.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.checking.grouping import Grouping, group_arrays
+from soundfix.calibrate.state.evidence import spot_weights
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.tables import ranks
+
+# Where the map is right, an array hears about four in five near sounds. The window's own share is used,
+# within these bounds. Across a crack it hears this part of that, since a saw's vague onset still matches.
+_WHOLE_SHARES, _BROKEN_PART = (0.6, 0.8), 0.3
+_FAR_HIT_NATS = 0.05  # far sounds match across a crack too often to be evidence, but they link a thin window
+_SEVERED_SHARE = 0.25  # of the near sounds; a group that hears fewer of its neighbours' is not held by them
+_BANK_ARRAYS = 20  # on each side of a conflict; they locate enough sounds to be aligned by
+_SAME_CONFLICT_M = 1500.0  # two conflicts that are nearer have banks in common
+_HELD_LEAD = 10.0  # of hits over misses, which only a map that is right there reaches
+_NUM_NEIGHBOURS = 6  # the ring round an array
+
+
+class Banks(NamedTuple):
+    """The placements on either side of a conflict, nearest to it first."""
+
+    smaller: Ints
+    larger: Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Findings:
+    """A window's trials, with `row` giving each one's row among the placements."""
+
+    trials: Table
+    row: Ints
+    places_m: Floats
+    """(placements, 3), with the frames far apart along the last axis."""
+    miss_weights: Floats
+    """By placement: below 1 for one that is known to miss sounds where it stands, as behind a ridge."""
+
+    def conflicts(self) -> Iterator[Banks]:
+        """Yield each place where two groups miss each other's sounds, the worst first."""
+        seen_m = np.full((1, 3), np.inf)
+        for one, other in self._grouping.conflicts():
+            against = self._nats @ other + other @ self._nats
+            worst_m = self.places_m[np.where(one, against, np.inf).argmin()]
+            if np.linalg.norm(seen_m - worst_m, axis=1).min() > _SAME_CONFLICT_M:
+                seen_m, away_m = np.vstack([seen_m, worst_m]), np.linalg.norm(self.places_m - worst_m, axis=1)
+                rows = np.argsort(away_m, kind="stable")
+                yield Banks(rows[one[rows]][:_BANK_ARRAYS], rows[other[rows]][:_BANK_ARRAYS])
+
+    def groups(self, cracks: Sequence[Banks]) -> Ints:
+        """Return a number for each placement, which differs between groups that end up in conflict.
+
+        The banks of a crack are kept apart, so a crack that ends inside a frame is carried on through the
+        weakest ground. A placement with no such evidence has the number of the nearest that has.
+        """
+        grouping = group_arrays(self._nats, cracks) if cracks else self._grouping
+        if not len(known := np.flatnonzero(grouping.parted())):
+            return np.zeros(len(self.places_m), np.int64)
+        return np.asarray(grouping.group[known[KDTree(self.places_m[known]).query(self.places_m)[1]]])
+
+    def is_severed(self, group: Mask) -> bool:
+        """Return whether a group and the other arrays hear each other's sounds little more than by chance."""
+        across = self._across(group)
+        heard, weights = self.trials["heard"][across], self._weights[across]
+        return bool(weights @ heard < _SEVERED_SHARE * weights.sum())
+
+    def held_until_s(self, group: Mask) -> float | None:
+        """Return until when a group and the other arrays heard each other's sounds, if they ever did here."""
+        trials, across = self.trials, self._across(group)
+        across = across[np.argsort(trials["time_s"][across], kind="stable")]
+        lead = np.cumsum(np.where(trials["heard"][across], 1.0, -1.0) * self._weights[across])
+        return float(trials["time_s"][across[lead.argmax()]]) if lead.max(initial=0) >= _HELD_LEAD else None
+
+    @cached_property
+    def missed_lately(self) -> tuple[Floats, Floats]:
+        """How many near sounds each placement has missed since it last heard one, and when the first was."""
+        near, count = np.flatnonzero(self.trials["near"])[::-1], len(self.places_m)
+        row, age, heard = self.row[near], ranks(self.row[near]), self.trials["heard"][near]
+        run, first_s = np.full(count, len(near)), np.full(count, np.inf)
+        np.minimum.at(run, row[heard], age[heard])
+        lately = near[age < run[row]]
+        np.minimum.at(first_s, self.row[lately], self.trials["time_s"][lately])
+        return np.bincount(self.row[lately], self._weights[lately], count) * self.miss_weights, first_s
+
+    def _across(self, group: Mask) -> Ints:
+        """Return the near trials of a group's arrays with the others' sounds, and the other way round."""
+        own = (group @ self._shares > 1 / 2)[self.trials["sound"]]
+        return np.flatnonzero(self.trials["near"] & (own != group[self.row]))
+
+    @cached_property
+    def _grouping(self) -> Grouping:
+        return group_arrays(self._nats)
+
+    @cached_property
+    def _nats(self) -> sparse.csr_array:
+        """(placements, placements): the evidence that the second hears the sounds of the first."""
+        heard, near = self.trials["heard"], self.trials["near"]
+        whole = np.clip(heard[near].sum() / max(near.sum(), 1), *_WHOLE_SHARES)
+        miss_nats = np.log((1 - _BROKEN_PART * whole) / (1 - whole)) * self.miss_weights[self.row]
+        nats = np.select([~heard, near], [-miss_nats, -np.log(_BROKEN_PART)], _FAR_HIT_NATS)
+        return (self._shares @ self._matrix(nats * self._weights).T).tocsr()
+
+    @cached_property
+    def _shares(self) -> sparse.csr_array:
+        """(placements, sounds): each hearer's part of a sound."""
+        sound, heard = self.trials["sound"], self.trials["heard"]
+        return self._matrix(heard / np.bincount(sound, heard).clip(1)[sound])
+
+    @cached_property
+    def _weights(self) -> Floats:
+        """By trial. A path that is blocked stays blocked, so the sounds of one spot count as one."""
+        sounds = self.trials[np.flatnonzero(np.diff(self.trials["sound"], prepend=-1))]
+        return np.asarray(spot_weights(sounds, sounds, per_spot=1)[self.trials["sound"]])
+
+    def _matrix(self, values: Floats) -> sparse.csr_array:
+        """Return (placements, sounds), given a value for each trial."""
+        used, sound = np.flatnonzero(values), self.trials["sound"]
+        return sparse.csr_array(
+            (values[used], (self.row[used], sound[used])), (len(self.places_m), sound[-1] + 1)
+        )
+
+
+def districts(places_m: Floats, chosen: Mask) -> Ints:
+    """Return a number for each place, the same for chosen ones that are joined through chosen neighbours."""
+    rows, count = np.flatnonzero(chosen), len(places_m)
+    nearest = KDTree(places_m).query(places_m[rows], range(1, min(_NUM_NEIGHBOURS + 1, count) + 1))[1]
+    one, rank = np.nonzero(chosen[nearest])
+    links = sparse.coo_array((np.ones(len(one)), (rows[one], nearest[one, rank])), (count, count))
+    return np.asarray(connected_components(links, directed=False)[1], np.int64)

@@ -1,0 +1,106 @@
+"""Groups arrays by greedy contraction, given the evidence that each hears each other's sounds.
+
+The evidence between two groups is the sum over their arrays, so a few chance matches cannot hold a long
+crack together. Strong joints are made first, so a loop that cannot be closed opens where it is weakest.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components
+
+from soundfix.model.arrays import Floats, Ints, Mask
+
+MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the mender
+# Two groups are in conflict on this much evidence in both directions together, and this much in each. An
+# array that matches nothing misses sounds in one direction only, and so parts no groups.
+_CONFLICT_NATS, _EACH_WAY_NATS = 24.0, 6.0
+_JOINT_NATS = (240.0, 120.0, 60.0, 30.0, 0.0)  # groups that are not small are joined at each of these in turn
+_SMALL_ARRAYS = 12  # about as many as hear one sound
+_BOUND_NATS, _BARRED_NATS = 1e5, 1e9  # outweigh all evidence, and then all bonds
+
+
+@dataclass(frozen=True, eq=False)
+class _Stage:
+    group: Ints
+    """By array."""
+    one: Ints
+    """This and the rest are by conflict. It is the smaller of the two groups."""
+    other: Ints
+    nats: Floats
+
+
+@dataclass(frozen=True, eq=False)
+class Grouping:
+    """The stages of a contraction that had conflicts, and its last."""
+
+    stages: list[_Stage]
+
+    @property
+    def group(self) -> Ints:
+        """Each array's group in the end."""
+        return self.stages[-1].group
+
+    def parted(self) -> Mask:
+        """Return the arrays whose groups are still in conflict in the end."""
+        return np.isin(self.group, [self.stages[-1].one, self.stages[-1].other])
+
+    def conflicts(self) -> Iterator[tuple[Mask, Mask]]:
+        """Yield the arrays of the smaller and the larger group of every conflict, the worst first."""
+        found = [(nats, k, i) for k, stage in enumerate(self.stages) for i, nats in enumerate(stage.nats)]
+        for _, k, i in sorted(found):
+            stage = self.stages[k]
+            yield stage.group == stage.one[i], stage.group == stage.other[i]
+
+
+def group_arrays(nats: sparse.csr_array, apart: Sequence[tuple[Ints, Ints]] = ()) -> Grouping:
+    """`nats[i, j]` is for array j hearing the sounds of array i. Each two sets `apart` are never joined."""
+    group, stages = np.arange(nats.shape[0]), list[_Stage]()
+    for sides in apart:
+        firsts = [side[0] for side in sides]
+        rows = np.concatenate([*sides, firsts])
+        columns = np.concatenate([*(np.full(len(side), side[0]) for side in sides), firsts[::-1]])
+        values = np.append(np.full(len(rows) - 2, _BOUND_NATS), [-_BARRED_NATS] * 2)
+        nats = nats + sparse.csr_array((values, (rows, columns)), nats.shape)
+    for joint_nats in _JOINT_NATS:
+        while True:
+            sizes, both = np.bincount(group), (nats + nats.T).tocoo()
+            stage = _stage(group, sizes, nats, both)
+            if (merged := _merged(sizes, both, joint_nats)) is None:
+                break
+            if len(stage.nats):
+                stages.append(stage)
+            into = sparse.csr_array((np.ones(len(merged)), (merged, np.arange(len(merged)))))
+            group, nats = merged[group], (into @ nats @ into.T).tocsr()
+    return Grouping([*stages, stage])
+
+
+def _stage(group: Ints, sizes: Ints, nats: sparse.csr_array, both: sparse.coo_array) -> _Stage:
+    rows = np.flatnonzero((both.data < -_CONFLICT_NATS) & (both.row < both.col))
+    rows = rows[np.minimum(sizes[both.row[rows]], sizes[both.col[rows]]) >= MIN_GROUP_ARRAYS]
+    if len(rows):
+        one_way = nats[both.row[rows], both.col[rows]]
+        rows = rows[np.maximum(one_way, both.data[rows] - one_way) < -_EACH_WAY_NATS]
+    one, other = both.row[rows], both.col[rows]
+    swap = sizes[one] > sizes[other]
+    return _Stage(group, np.where(swap, other, one), np.where(swap, one, other), both.data[rows])
+
+
+def _merged(sizes: Ints, both: sparse.coo_array, joint_nats: float) -> Ints | None:
+    """Return each group's new number after one round of joins, or None if there are none to make."""
+    least = np.where(np.minimum(sizes[both.row], sizes[both.col]) < _SMALL_ARRAYS, 0.0, joint_nats)
+    wanted = (both.row != both.col) & (both.data > least)
+    one, other, strength = both.row[wanted], both.col[wanted], both.data[wanted]
+    strongest, barred = np.zeros(len(sizes)), np.zeros(len(sizes), bool)
+    np.maximum.at(strongest, one, strength)
+    # Only the smaller of a pair chooses, or a finished group would take in a stranger for want of better.
+    rows = np.flatnonzero((strength == strongest[one]) & (sizes[one] <= sizes[other]))
+    if not len(rows := rows[np.unique(one[rows], return_index=True)[1]]):
+        return None
+    # Groups that must stay apart from others choose one at a time, so that no two of them choose the same.
+    barred[both.row[both.data < -_BARRED_NATS / 2]] = True
+    rows = free if len(free := rows[~barred[one[rows]]]) else rows[[strength[rows].argmax()]]
+    links = sparse.coo_array((strength[rows], (one[rows], other[rows])), both.shape)
+    return np.asarray(connected_components(links, directed=False)[1], np.int64)

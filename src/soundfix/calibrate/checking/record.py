@@ -1,0 +1,84 @@
+"""What the checker remembers of each array, and what it tells the chart of those that are out of use."""
+
+import numpy as np
+
+from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.tables import joined
+
+_RELAPSE_REPORTS = 300  # a fault this soon after the last shows that the last answer was wrong
+_FAULTY_SHARE = 0.05  # of a region's arrays; while more are out, the region says why
+
+_ENTRY = np.dtype(
+    [
+        ("fault", "i4"),  # a Reason, until the array is published again
+        ("regions", "i4", 2),  # the one that it was in, and that of the nearest array that stayed in use
+        ("num_failures", "i4"),  # in a row, each soon after the last
+        ("failed_reports", "i8"),  # how many reports it had sent at the last
+        ("examined_reports", "i8"),  # and when it was last on the bank of a conflict that proved no crack
+        ("num_ridges", "i4"),  # how often a ridge has explained its misses
+        ("num_strays", "i8"),  # its newest reports that no sound explains
+    ]
+)
+
+
+class Record:
+    """One entry for each array of a chart."""
+
+    def __init__(self, chart: Chart) -> None:
+        self._chart, self._entries = chart, np.zeros(0, _ENTRY)
+        self.proven_ids = chart.placements["id"].copy()
+        """The placements that passed the last check, and so may have been published."""
+
+    @property
+    def entries(self) -> Table:
+        if (num_new := len(self._chart.arrays) - len(self._entries)) > 0:
+            self._entries = joined(self._entries, np.zeros(num_new, _ENTRY))
+        return self._entries
+
+    def count_strays(self, heard: Hearing, trusted: Hearing) -> None:
+        num_strays, array = self.entries["num_strays"], heard.reports["array"]
+        matched_id = np.full(len(num_strays), -1)
+        np.maximum.at(matched_id, trusted.reports["array"], trusted.reports["id"])
+        num_strays[matched_id >= 0] = 0
+        num_strays += np.bincount(array[heard.reports["id"] > matched_id[array]], minlength=len(num_strays))
+
+    def num_failures(self, arrays: Ints) -> int:
+        """Return how often in a row most of these arrays have lately failed."""
+        entries = self.entries[arrays]
+        lately = self._chart.arrays["num_reports"][arrays] - entries["failed_reports"] < _RELAPSE_REPORTS
+        return int(np.median(lately * entries["num_failures"])) if len(arrays) else 0
+
+    def note_failure(self, arrays: Ints) -> None:
+        entries = self.entries
+        entries["num_failures"][arrays], entries["num_strays"][arrays] = self.num_failures(arrays) + 1, 0
+        entries["failed_reports"][arrays] = self._chart.arrays["num_reports"][arrays]
+
+    def note_fault(self, arrays: Ints, fault: Reason) -> None:
+        """Remember why some arrays are out of use. Those that were never published are no region's loss."""
+        chart, placement = self._chart, self._chart.arrays["placement"]
+        in_use = np.append(np.isin(chart.placements["id"], self.proven_ids), False)[placement]
+        arrays = arrays[in_use[arrays]]
+        in_use[arrays] = False
+        beside = chart.nearest(arrays, np.flatnonzero(in_use), 1)[:, 0] if in_use.any() else arrays
+        self.entries["fault"][arrays] = fault
+        self.entries["regions"][arrays] = chart.placements["region"][
+            placement[np.column_stack([arrays, beside])]
+        ]
+
+    def restate(self, usable: Mask) -> None:
+        """Given the placements that may be published, give the chart's arrays and regions their reasons."""
+        chart, fault = self._chart, self.entries["fault"]
+        self.proven_ids = chart.placements["id"][usable]
+        back = np.append(usable, False)[chart.arrays["placement"]] & (chart.arrays["clock"] != NO_ROW)
+        concerned = fault != Reason.NONE
+        fault[back] = Reason.NONE
+        chart.arrays["reason"][concerned] = fault[concerned]
+        out, count = self.entries[fault != Reason.NONE], len(chart.regions)
+        num_out = np.bincount(out["regions"].ravel(), minlength=count) / 2
+        sizes = np.bincount(chart.placements["region"][usable], minlength=count)
+        chart.regions["fault"][out["regions"]] = out["fault"][:, None]
+        chart.regions["fault"][num_out < np.maximum(MIN_GROUP_ARRAYS, _FAULTY_SHARE * sizes)] = Reason.NONE

@@ -1,0 +1,68 @@
+"""Tells whether two frames locate the same sounds, and where, without knowing how they lie to each other."""
+
+import math
+
+import numpy as np
+
+from soundfix.model.arrays import Floats, Ints, Table
+
+# Frames are on the service's clock to within the first. With no times of receipt, it is the second.
+_USUAL_LAG_S, _LONGEST_LAG_S = 0.4, 3.5
+_SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also too early
+_MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
+_SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500  # about one earshot; and the guest's newest
+_MIN_SHARED, _SHARED_SURPRISE = 4, 14.0  # in one pair of squares at one lag; in nats
+_CHANCE_LAGS = 10  # chance is counted over lags this many times those of doubles
+_SHARED_SHARE = (
+    0.03  # with fewer doubles than this, setting arrays aside would lose more sounds than it saves
+)
+
+
+def shared_places_m(guest: Table, host: Table) -> Floats:
+    """Return (n, 2): where the guest locates sounds that the host does too, if those are more than a few.
+
+    It counts near coincidences by the square that each frame puts the sound in.
+    """
+    in_guest, in_host = _coincidences(guest := guest[-_MAX_SHARED_SOUNDS:], host)
+    squares = (
+        np.column_stack([guest["position_m"][in_guest, :2], host["position_m"][in_host, :2]]) // _SQUARE_M
+    )
+    pair = np.unique(squares.astype(np.int64) @ (1 << 15) ** np.arange(4), return_inverse=True)[1]
+    lag_s, doubled = host["time_s"][in_host] - guest["time_s"][in_guest], np.zeros(len(pair), bool)
+    num_bins = _LONGEST_LAG_S / _SAME_LAG_S
+    for phase in (0.0, 0.5):
+        bins = pair * 4 * math.ceil(num_bins) + np.floor(lag_s / (2 * _SAME_LAG_S) + phase).astype(np.int64)
+        _, of_pair, counts = np.unique(bins, return_inverse=True, return_counts=True)
+        count = counts[of_pair]
+        chance = (np.bincount(pair)[pair] - count + 1) / num_bins
+        doubled |= (count >= _MIN_SHARED) & (_surprise(count, chance) > _SHARED_SURPRISE)
+    rows = np.unique(in_guest[doubled])
+    return np.asarray(guest["position_m"][rows if len(rows) > _SHARED_SHARE * len(guest) else [], :2])
+
+
+def coincide_often(guest_s: Floats, host_s: Floats) -> bool:
+    """Whether two rising series of times meet far more often than they do when one is shifted."""
+    lags_s = np.array(
+        [[-_CHANCE_LAGS * _USUAL_LAG_S], [-_USUAL_LAG_S], [_USUAL_LAG_S], [_CHANCE_LAGS * _USUAL_LAG_S]]
+    )
+    before, count, after = np.diff(np.searchsorted(host_s, guest_s + lags_s).sum(axis=1))
+    chance = (before + after + 1) / (_CHANCE_LAGS - 1)
+    return bool(count > chance and _surprise(count, chance) > _SHARED_SURPRISE)
+
+
+def _surprise(count: Ints, chance: Floats) -> Floats:
+    """In nats, of a Poisson count."""
+    return np.asarray(count * np.log(count / chance) - count + chance)
+
+
+def _coincidences(guest: Table, host: Table) -> tuple[Ints, Ints]:
+    """Return the rows of each pair of sounds close in time; if too many, of the guest's outer sounds."""
+    first, stop = np.searchsorted(
+        host["time_s"], [guest["time_s"] - _LONGEST_LAG_S, guest["time_s"] + _LONGEST_LAG_S]
+    )
+    rows = np.argsort(-guest["sigma_m"] * guest["weight"], kind="stable")
+    rows = rows[np.cumsum((stop - first)[rows]) <= _MAX_COINCIDENCES]
+    counts = (stop - first)[rows]
+    return np.repeat(rows, counts), np.arange(counts.sum()) + np.repeat(
+        stop[rows] - np.cumsum(counts), counts
+    )
