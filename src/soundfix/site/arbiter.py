@@ -145,15 +145,20 @@ def _is_news(proposal: Proposal, event: Revision) -> bool:
 
 
 def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
-    """Whether it corrects the time, or more reports give a much smaller ellipse or a position outside it."""
+    """Whether a new calibration corrects the time or the place, or more reports give a much better fix."""
     old, fix = event.location, proposal.fix
     if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
         return len(proposal.report_ids) >= len(event.report_ids)
-    if fix is None or len(proposal.report_ids) <= len(event.report_ids):
+    if fix is None or len(proposal.report_ids) < len(event.report_ids):
         return False
     assert old.ellipse is not None and old.x is not None and old.y is not None
-    new = Ellipse.from_covariance(*fix.covariance_m2)
-    if new.semi_major_m * new.semi_minor_m < _SHARPER * old.ellipse.semi_major_m * old.ellipse.semi_minor_m:
+    new, more = Ellipse.from_covariance(*fix.covariance_m2), len(proposal.report_ids) > len(event.report_ids)
+    if (
+        more
+        and new.semi_major_m * new.semi_minor_m
+        < _SHARPER * old.ellipse.semi_major_m * old.ellipse.semi_minor_m
+    ):
         return True
     same_frame = old.frame == solved.region_frames[proposal.region].name
-    return same_frame and math.hypot(fix.x_m - old.x, fix.y_m - old.y) > old.ellipse.semi_major_m
+    outside = same_frame and math.hypot(fix.x_m - old.x, fix.y_m - old.y) > old.ellipse.semi_major_m
+    return outside and (more or old.solved_epoch != solved.number)

@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Frame
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame
 
 
 class Epoch:
@@ -62,6 +62,11 @@ class Epoch:
                 then = earlier._frames_of(known)
                 absorbed.append(np.setdiff1d(members, known[then == np.bincount(then).argmax()]))
         return np.concatenate(absorbed)
+
+    def discredited_since(self, earlier: "Epoch") -> Ints:
+        """Return the arrays that have been taken out of use for a fault of the map."""
+        faulty = (np.isin(epoch.calibration.arrays["reason"], MAP_FAULTS) for epoch in (self, earlier))
+        return np.setdiff1d(*map(np.flatnonzero, faulty))
 
     def misreadings_s(self, reports: Table) -> list[float]:
         """Return how much too early some reports may have been read, before a step back was noticed.

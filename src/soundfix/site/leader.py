@@ -39,6 +39,7 @@ OPEN_S = 5.0
 # A `delayed` event is retracted once its region has been healthy this long and its backlog is swept.
 _BACKLOG_WAIT_S = 60.0
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
+_FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
 _RETRACT_STEP_S = 30.0  # of sound time, each second
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
@@ -146,6 +147,7 @@ class Leader:
             self.backfill.owe(absorbed.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id)
         if epoch is not self._epoch:
             self._owe_changed(epoch)
+            self._owe_discredited(epoch)
         self._epoch, self._pen.epoch, self._now_s = epoch, epoch.number, now_s
         if now_s is not None:
             self._pen.advance(now_s)
@@ -159,6 +161,13 @@ class Leader:
             stop_id = self._history.head().next_report_id
             for array, first_id in new[["array", "first_id"]].tolist():
                 self.backfill.owe([array], first_id, stop_id)
+
+    def _owe_discredited(self, epoch: Epoch) -> None:
+        """Until a fault of the map was noticed, sounds there came out double, misplaced or not at all."""
+        if len(arrays := epoch.discredited_since(self._epoch)):
+            stop_id = self._history.head().next_report_id
+            num_reports = _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays)
+            self.backfill.owe(arrays.tolist(), max(0, stop_id - num_reports), stop_id)
 
     def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
         """Inherit the recent tracks of a core that begins to speak."""

@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.joining.seam import Seam
-from soundfix.calibrate.joining.span import Pier, fit_span
+from soundfix.calibrate.joining.rigid_fit import Alignment, Witness, fit_rigidly
 from soundfix.calibrate.resect.case import HEARD, LANDMARK, Case, Guess, sigmas
 from soundfix.calibrate.state.motion import Motion
 
@@ -18,7 +17,7 @@ def turn(heading_rad):
 HOST_FROM_GUEST = Motion(1.0, turn(2.0), np.array([900.0, -400.0, 5.0]))
 
 
-def pier(rng, of_guest, own_sigma_m):
+def witness(rng, of_guest, own_sigma_m):
     """An array 200 m to one side of the host's origin, which hears 15 sounds from the other side."""
     side = np.array([1 if of_guest else -1, 1, 1])
     position_m = side * rng.uniform([150, -150, 0], [250, 150, 5])
@@ -42,28 +41,28 @@ def pier(rng, of_guest, own_sigma_m):
     else:
         landmarks = back.sounds(landmarks)
         landmarks["time_s"] -= LAG_S
-    return Pier(own, sigmas(own_sigma_m, own_sigma_m), Case(heard, landmarks, 0.0), of_guest)
+    return Witness(own, sigmas(own_sigma_m, own_sigma_m), Case(heard, landmarks, 0.0), of_guest)
 
 
-def span_from(heading_rad, shift_m, own_sigma_m=0.5, late_s=0.05):
+def fit_from(heading_rad, shift_m, own_sigma_m=0.5, late_s=0.05):
     rng = np.random.default_rng(0)
-    piers = [pier(rng, of_guest, own_sigma_m) for of_guest in (True, True, False, False)]
+    witnesses = [witness(rng, of_guest, own_sigma_m) for of_guest in (True, True, False, False)]
     rotation = turn(heading_rad)
     start = Motion(1.0, rotation @ HOST_FROM_GUEST.rotation, rotation @ HOST_FROM_GUEST.shift_m + shift_m)
-    return fit_span(piers, Seam(start, LAG_S + late_s), np.zeros(3), PRIOR, BLUR)
+    return fit_rigidly(witnesses, Alignment(start, LAG_S + late_s), np.zeros(3), PRIOR, BLUR)
 
 
-def test_without_noise_a_rough_span_settles_on_the_truth():
-    span = span_from(0.07, [35, -30, 5])
+def test_without_noise_a_rough_alignment_settles_on_the_truth():
+    found = fit_from(0.07, [35, -30, 5])
     far_m = HOST_FROM_GUEST.inverse().apply(np.array([3000.0, 0, 0]))
-    assert span.seam.motion.apply(far_m) == pytest.approx([3000, 0, 0], abs=1)
-    assert span.seam.shift_s == pytest.approx(LAG_S, abs=1e-3)
-    assert span.score > 200
+    assert found.alignment.motion.apply(far_m) == pytest.approx([3000, 0, 0], abs=1)
+    assert found.alignment.shift_s == pytest.approx(LAG_S, abs=1e-3)
+    assert found.score > 200
 
 
 def test_reports_of_other_sounds_score_less_than_chance():
-    assert span_from(0.0, [0, 0, 0], late_s=7.0).score < 0
+    assert fit_from(0.0, [0, 0, 0], late_s=7.0).score < 0
 
 
-def test_the_piers_own_errors_do_not_average_out_over_their_reports():
-    assert span_from(0.0, [0, 0, 0], own_sigma_m=10.0).sigmas[0] > 10.0 / np.sqrt(4)
+def test_the_witnesses_own_errors_do_not_average_out_over_their_reports():
+    assert fit_from(0.0, [0, 0, 0], own_sigma_m=10.0).sigmas[0] > 10.0 / np.sqrt(4)

@@ -1,0 +1,103 @@
+import functools
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from bench.corruptions import corrupted, judge, resume
+from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
+from soundfix.simulator.laws import DIRECT
+from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
+
+START_S = 130.0
+
+
+@functools.cache
+def calibrated_site():
+    world = grove(2, 480.0, num_arrays=160)
+    return world, Drive(world).until(START_S).last
+
+
+def faults(drive):
+    return {Reason(fault) for _, found in drive.epochs for fault in found.regions["fault"] if fault}
+
+
+def fewest_in_use(drive):
+    return min(len(calibrated(found)) for _, found in drive.epochs)
+
+
+@pytest.mark.parametrize(
+    "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "stretch 30%", "mirror", "shuffle"]
+)
+def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
+    world, good = calibrated_site()
+    previous, touched = corrupted(good, name, seed=1)
+    assert len(judge(world, previous, START_S)[0]) > len(touched) / 2
+    drive = resume(world, previous, START_S).until(START_S + 150)
+    time_s, told = next(epoch for epoch in drive.epochs if epoch[1].regions["fault"].any())
+    assert time_s < START_S + 30
+    assert len(judge(world, told, time_s)[0]) < len(touched) / 4
+    assert np.isin(told.arrays["reason"][touched], MAP_FAULTS).mean() > 0.5
+    wrong, right = judge(world, drive.last, drive.now_s)
+    assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
+    assert not drive.last.regions["fault"].any()
+
+
+def test_clocks_that_step_too_little_for_receipts_to_show_keep_their_past():
+    world, good = calibrated_site()
+    reports, stepped = world.reports.copy(), central(world, 40)
+    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.2
+    drive = Drive(world, reports, good, START_S).until(START_S + 120)
+    for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
+        rows = after(world, reports, calibrated(good), since_s) & ~after(
+            world, reports, calibrated(good), until_s
+        )
+        error_s = ClockIndex(drive.last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
+        assert np.mean(np.abs(error_s - np.nanmedian(error_s)) < 0.03) > 0.95
+
+
+def test_a_ridge_is_no_crack():
+    world, good = calibrated_site()
+    sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]
+    array, middle = true_xy(world, world.reports["array"]), true_xy(world, calibrated(good)).mean()
+    crossing = ((sound - middle).real > 0) != ((array - middle).real > 0)
+    shadowed = (
+        crossing & (world.origins["path"] == DIRECT) & (np.random.default_rng(0).random(len(array)) < 0.6)
+    )
+    reports = world.reports[~(shadowed & (world.origins["time_s"] > world.header.start + START_S - 60))]
+    drive = Drive(
+        world, reports[reports["received_s"] > world.header.start + START_S - 60], good, START_S
+    ).until(START_S + 150)
+    assert drive.calibrator._checker._record.entries["num_ridges"].any()
+    assert not faults(drive) and fewest_in_use(drive) > 0.95 * len(calibrated(good))
+
+
+def test_an_outage_across_the_site_and_a_silence_part_nothing():
+    world, good = calibrated_site()
+    x_m = true_xy(world, np.arange(160)).real
+    band = np.flatnonzero(np.abs(x_m - np.median(x_m)) < 900)
+    silent = after(world, world.reports, np.arange(160), 300) & (world.origins["path"] == DIRECT)
+    drive = Drive(
+        world, world.reports[~after(world, world.reports, band, START_S) & ~silent], good, START_S
+    ).until(480)
+    assert not faults(drive)
+    assert all(
+        found.frames[0].name == good.frames[0].name and len(found.frames) == 1 for _, found in drive.epochs
+    )
+    assert (drive.last.arrays["clock"][calibrated(good)] >= 0).mean() > 0.95
+
+
+def test_a_district_that_was_saved_adrift_is_put_back():
+    world, previous = calibrated_site()
+    arrays = calibrated(previous)
+    x_m = true_xy(world, arrays).real
+    adrift = previous.arrays[arrays[x_m > np.quantile(x_m, 0.75)]]
+    placements, clocks = previous.placements.copy(), previous.clocks.copy()
+    placements["position_m"][adrift["placement"], 0] += 75
+    clocks["offset_s"][adrift["clock"]] += 0.6
+    cracked = replace(previous, placements=placements, clocks=clocks)
+    assert np.abs(errors_m(world, cracked)).max() > 50
+    last = Drive(world, previous=cracked, start_s=130).until(300).last
+    assert len(set(last.regions["frame"][present(last, calibrated(last))["region"]])) == 1
+    assert len(calibrated(last)) > 144
+    assert np.abs(errors_m(world, last)).max() < 25

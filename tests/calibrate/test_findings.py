@@ -1,0 +1,126 @@
+"""The signs of a wrong map, on a lattice of arrays whose trials are made up."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.checking.bodies import rigid_bodies
+from soundfix.calibrate.checking.findings import Findings
+from soundfix.calibrate.checking.trials import TRIAL, Window
+from soundfix.calibrate.state.chart import PLACED
+from soundfix.calibrate.state.evidence import KEPT_REPORT, KEPT_SOUND, Evidence
+
+SIDE, SPACING_M, EARSHOT_M, NEAR_M = 20, 270.0, 600.0, 420.0
+ARRAYS = (SPACING_M * (np.arange(SIDE)[:, None] + 1j * np.arange(SIDE))).ravel()
+MIDDLE = ARRAYS.mean()
+
+
+def lattice(side_of, num_sounds=1500, dead=None):
+    """Where `side_of(sound, places)` differs among a sound's arrays, each side locates its own copy.
+
+    One report in ten is still matched across. The `dead` arrays report, and match nothing.
+    """
+    rng, parts = np.random.default_rng(0), []
+    for time_s, place in enumerate(rng.uniform(0, SIDE * SPACING_M, (num_sounds, 2)) @ [1, 1j]):
+        sides, range_m = side_of(place, ARRAYS), np.abs(ARRAYS - place)
+        for side in (False, True):
+            heard = (range_m < EARSHOT_M) & (rng.random(len(ARRAYS)) < np.where(sides == side, 0.8, 0.08))
+            heard &= True if dead is None else ~dead
+            if (heard & (sides == side)).sum() >= 3:
+                rows = np.flatnonzero(heard | (range_m < NEAR_M))
+                part = np.zeros(len(rows), TRIAL)
+                part["sound"], part["time_s"], part["position_m"] = (
+                    len(parts),
+                    time_s,
+                    (place.real, place.imag),
+                )
+                part["placement_id"], part["heard"], part["near"] = rows, heard[rows], range_m[rows] < NEAR_M
+                parts.append(part)
+    trials, places_m = (
+        np.concatenate(parts, dtype=TRIAL),
+        np.column_stack([ARRAYS.real, ARRAYS.imag, 0 * ARRAYS.real]),
+    )
+    return Findings(trials, trials["placement_id"], places_m, np.ones(len(ARRAYS)))
+
+
+def whole(_, places):
+    return places.real < 0
+
+
+def island(_, places):
+    return np.abs(places - MIDDLE) < 700
+
+
+def scattered(_, places):
+    return np.random.default_rng(1).random(len(places)) < 0.4
+
+
+def slit(sound, places):
+    """From the middle to the eastern rim."""
+    return (places.imag > MIDDLE.imag) & (sound.real > MIDDLE.real)
+
+
+def smallest(group):
+    sizes = np.bincount(group)
+    return group == np.flatnonzero(sizes)[sizes[sizes > 0].argmin()]
+
+
+def test_a_whole_map_has_no_conflict():
+    found = lattice(whole)
+    assert not list(found.conflicts()) and not found.groups([]).any()
+
+
+def test_arrays_that_match_nothing_part_no_groups_but_have_runs_of_misses():
+    found = lattice(whole, dead=island(0, ARRAYS))
+    assert not list(found.conflicts())
+    assert (
+        found.missed_lately[0][island(0, ARRAYS)].mean()
+        > 10 * found.missed_lately[0][~island(0, ARRAYS)].mean()
+    )
+
+
+@pytest.mark.parametrize("side_of", [island, scattered])
+def test_a_loose_group_is_found_whole_in_spite_of_chance_matches(side_of):
+    found = lattice(side_of)
+    group = smallest(found.groups([]))
+    assert np.mean(group != side_of(0, ARRAYS)) < 0.01 and found.is_severed(group)
+
+
+def test_a_slit_is_found_and_carried_on_until_its_banks_are_apart():
+    found = lattice(slit)
+    banks = next(found.conflicts())
+    assert {frozenset(ARRAYS[side].imag > MIDDLE.imag) for side in banks} == {
+        frozenset([False]),
+        frozenset([True]),
+    }
+    group = found.groups([banks])
+    assert len(set(group)) == 2 and set(group[banks.smaller]).isdisjoint(group[banks.larger])
+
+
+def test_a_window_keeps_the_newest_sounds_of_each_array_however_old():
+    trials, window = lattice(whole).trials, Window(7, 1)
+    west = trials["position_m"][:, 0] < MIDDLE.real
+    for batch in (trials[west], *[trials[~west]] * 3):
+        window.add(batch)
+    kept = window.trials(np.arange(len(ARRAYS)))
+    counts = np.bincount(kept["placement_id"][kept["heard"]], minlength=len(ARRAYS))
+    assert 5 < np.median(counts[ARRAYS.real < MIDDLE.real]) < 10 and counts.max() < 20
+
+
+@pytest.mark.parametrize(
+    ("num_spots", "apart_m", "proven", "num_bodies"),
+    [(2, 1000, False, 2), (3, 1000, False, 1), (0, 1000, True, 1), (0, 15_000, True, 2)],
+)
+def test_two_bodies_are_one_if_three_spots_hold_them_or_only_silence_parts_them(
+    num_spots, apart_m, proven, num_bodies
+):
+    placements, evidence = np.zeros(8, PLACED), Evidence()
+    placements["id"], placements["position_m"][4:, 0] = np.arange(8), apart_m
+    hearers = [range(4)] * 3 + [range(4, 8)] * 3 + [range(2, 6)] * 5 * num_spots
+    evidence.sounds = np.zeros(len(hearers), KEPT_SOUND)
+    evidence.sounds["position_m"][:, 1] = 100 * np.append(np.arange(6), 6 + np.arange(5 * num_spots) // 5)
+    evidence.reports = np.zeros(4 * len(hearers), KEPT_REPORT)
+    evidence.reports["placement_id"], evidence.reports["sound"] = (
+        np.ravel(hearers),
+        np.arange(4 * len(hearers)) // 4,
+    )
+    assert len(set(rigid_bodies(placements, np.full(8, proven), evidence))) == num_bodies
