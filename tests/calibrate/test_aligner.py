@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.joining import merge
-from soundfix.calibrate.joining.aligner import Aligner, Refusal
+from soundfix.calibrate.joining.aligner import Aligner, Unaligned
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.calibration import ClockIndex, State
 from soundfix.model.tables import joined
@@ -70,7 +70,7 @@ def test_frames_that_share_no_sound_are_not_aligned(later_s):
         landmarks["time_s"] += later_s
         return landmarks
 
-    assert aligned(of_other_times) in (Refusal.NO_CONTACT, Refusal.UNSURE)
+    assert aligned(of_other_times) in (Unaligned.NO_CONTACT, Unaligned.UNSURE)
 
 
 def test_one_shared_spot_gives_no_alignment():
@@ -83,7 +83,7 @@ def test_one_shared_spot_gives_no_alignment():
         away_m = landmarks["position_m"] - chart.placements["position_m"][chart.arrays["placement"][array]]
         return landmarks[(landmarks["frame"] == guest) & (np.linalg.norm(away_m, axis=1) < 60)]
 
-    assert isinstance(aligned(near_the_gap), Refusal)
+    assert isinstance(aligned(near_the_gap), Unaligned)
 
 
 def test_an_alignment_waits_while_its_sounds_are_too_old_for_the_next_solve_to_hear():
@@ -95,8 +95,8 @@ def test_an_alignment_waits_while_its_sounds_are_too_old_for_the_next_solve_to_h
 
         return aligned(with_a_late_sound)
 
-    assert not isinstance(after_quiet(600.0), Refusal)
-    assert after_quiet(2 * 3600.0) == Refusal.STALE
+    assert not isinstance(after_quiet(600.0), Unaligned)
+    assert after_quiet(2 * 3600.0) == Unaligned.STALE
 
 
 def test_two_frames_become_one_with_a_new_name_when_arrays_fill_the_gap():

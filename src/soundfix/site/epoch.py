@@ -65,8 +65,8 @@ class Epoch:
 
     def discredited_since(self, earlier: "Epoch") -> Ints:
         """Return the arrays that have been taken out of use for a fault of the map."""
-        faulty = (np.isin(epoch.calibration.arrays["reason"], MAP_FAULTS) for epoch in (self, earlier))
-        return np.setdiff1d(*map(np.flatnonzero, faulty))
+        now, then = (np.isin(epoch.calibration.arrays["reason"], MAP_FAULTS) for epoch in (self, earlier))
+        return np.setdiff1d(np.flatnonzero(now), np.flatnonzero(then))
 
     def misreadings_s(self, reports: Table) -> list[float]:
         """Return how much too early some reports may have been read, before a step back was noticed.

@@ -5,6 +5,7 @@
 | A group was held to its frame, and is not   | It has changed. Its clocks are withdrawn, for the mender. |
 | A group was never held, or soon fails again | It becomes a frame of its own, for the aligner.           |
 | A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
+| A frame explains nothing that can be linked | Its clocks are withdrawn.                                 |
 | It fails a third time, or is not mended     | Its placements are dropped, and found afresh.             |
 
 The arrays concerned stop being published at once. An answer that moves or renumbers placements waits until
@@ -21,6 +22,7 @@ from soundfix.calibrate.checking.findings import Banks, Findings, districts
 from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
+from soundfix.calibrate.checking.second_opinion import hear_the_same_sounds
 from soundfix.calibrate.checking.trials import Window, apart_by_frame, hold_trials
 from soundfix.calibrate.growing.survey import Area
 from soundfix.calibrate.state.chart import Chart
@@ -28,6 +30,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import find_rows
@@ -44,6 +47,9 @@ _USUAL_MISSES, _DEAF_MISSES, _MOVED_MISSES, _MOVED_LATELY_S = 1.5, 14.0, 4.0, 60
 _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to miss
 _UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
+# A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
+# reports an array, and each time that they double, if they came this many times as fast as its false ones.
+_IDLE_SHARE, _IDLE_REPORTS, _IDLE_RATE = 0.1, 45, 1.5
 
 
 class Checker:
@@ -53,6 +59,8 @@ class Checker:
         self._chart, self._intake, self._evidence, self._record = chart, intake, evidence, Record(chart)
         self._short, self._long = Window(_SHORT_SOUNDS, 1), Window(_LONG_SOUNDS, _LONG_ROUNDS)
         self._reshaped = True
+        self._idle: dict[int, tuple[float, int, int]] = {}
+        """By frame: since when it has been idle, its reports since, and how many an array must send."""
         self._loose: list[Ints] = []
         """The ids of each group of placements that is to be parted from its frame."""
 
@@ -62,6 +70,7 @@ class Checker:
             trusted = heard.trusted()
             self._add(hold_trials(heard, trusted, self._chart), effort)
             self._record.count_strays(heard, trusted)
+            self._count_idleness(heard, trusted)
 
     def note_survey(self, heard: Hearing, trusted: Hearing, effort: Effort) -> None:
         """Take a survey's last hearing, in place of what its arrays had heard with an earlier map."""
@@ -81,6 +90,7 @@ class Checker:
         for window in (self._short, self._long):
             if window.is_due(thorough) and (found := self._look(window, effort)):
                 self._answer(found, effort)
+        self._doubt_idle_frames(now_s, effort)
         reshaped = may_reshape and self._reshape(now_s)
         self._record.restate(chart.placements["shown"] & ~chart.placements["withheld"] & ~self.in_doubt())
         return reshaped
@@ -182,6 +192,32 @@ class Checker:
             rows = np.flatnonzero((district == each) & ailing & self._is_busy(since_s))
             if len(rows) >= MIN_GROUP_ARRAYS:
                 self._withdraw(rows, since_s, Reason.UNEXPLAINED)
+
+    def _count_idleness(self, heard: Hearing, trusted: Hearing) -> None:
+        frames, count = self._chart.frame_of_arrays() + 1, len(self._chart.sheets) + 1
+        calm = heard.reports[~swamped(heard, self._chart)]
+        sent, matched = (
+            np.bincount(frames[each["array"]], minlength=count)[1:] for each in (calm, trusted.reports)
+        )
+        for frame in np.flatnonzero(sent).tolist():
+            since_s, num_sent, wanted = self._idle.pop(frame, (calm["received_s"][0], 0, _IDLE_REPORTS))
+            if matched[frame] < _IDLE_SHARE * sent[frame]:
+                self._idle[frame] = since_s, num_sent + sent[frame], wanted
+
+    def _doubt_idle_frames(self, now_s: float, effort: Effort) -> None:
+        chart = self._chart
+        for frame, (since_s, num_sent, wanted) in self._idle.items():
+            rows = chart.members(frame)
+            if num_sent > wanted * len(rows) > 0:
+                self._idle[frame], first_id = (
+                    (since_s, num_sent, 2 * wanted),
+                    self._intake.first_id_after(since_s),
+                )
+                busy = num_sent > _IDLE_RATE * chart.placements["clutter_hz"][rows].sum() * (now_s - since_s)
+                if busy and hear_the_same_sounds(
+                    self._arrays_of(rows), first_id, chart, self._intake, effort
+                ):
+                    self._withdraw(rows, since_s, Reason.UNEXPLAINED)
 
     def _is_busy(self, since_s: float) -> Mask:
         """Return the placements that have sent more since this time than their usual false reports."""
