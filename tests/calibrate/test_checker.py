@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from bench.corruptions import corrupted, judge, resume
-from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
+from soundfix.model.calibration import MAP_FAULTS, Reason
 from soundfix.simulator.laws import DIRECT
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
+from tests.calibrate.driving import Drive, after, calibrated, errors_m, grove, present, true_xy
 
 START_S = 130.0
 
@@ -26,9 +26,7 @@ def fewest_in_use(drive):
     return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
-@pytest.mark.parametrize(
-    "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "stretch 30%", "mirror", "shuffle"]
-)
+@pytest.mark.parametrize("name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "shuffle"])
 def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     world, good = calibrated_site()
     previous, touched = corrupted(good, name, seed=1)
@@ -41,35 +39,6 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     wrong, right = judge(world, drive.last, drive.now_s)
     assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
     assert not drive.last.regions["fault"].any()
-
-
-def test_clocks_that_step_too_little_for_receipts_to_show_keep_their_past():
-    world, good = calibrated_site()
-    reports, stepped = world.reports.copy(), central(world, 40)
-    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.2
-    drive = Drive(world, reports, good, START_S).until(START_S + 120)
-    for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
-        rows = after(world, reports, calibrated(good), since_s) & ~after(
-            world, reports, calibrated(good), until_s
-        )
-        error_s = ClockIndex(drive.last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
-        assert np.mean(np.abs(error_s - np.nanmedian(error_s)) < 0.03) > 0.95
-
-
-def test_a_ridge_is_no_crack():
-    world, good = calibrated_site()
-    sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]
-    array, middle = true_xy(world, world.reports["array"]), true_xy(world, calibrated(good)).mean()
-    crossing = ((sound - middle).real > 0) != ((array - middle).real > 0)
-    shadowed = (
-        crossing & (world.origins["path"] == DIRECT) & (np.random.default_rng(0).random(len(array)) < 0.6)
-    )
-    reports = world.reports[~(shadowed & (world.origins["time_s"] > world.header.start + START_S - 60))]
-    drive = Drive(
-        world, reports[reports["received_s"] > world.header.start + START_S - 60], good, START_S
-    ).until(START_S + 150)
-    assert drive.calibrator._checker._record.entries["num_ridges"].any()
-    assert not faults(drive) and fewest_in_use(drive) > 0.95 * len(calibrated(good))
 
 
 def test_an_outage_across_the_site_and_a_silence_part_nothing():

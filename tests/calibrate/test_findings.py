@@ -103,7 +103,7 @@ def test_a_window_keeps_the_newest_sounds_of_each_array_however_old():
         window.add(batch)
     kept = window.trials(np.arange(len(ARRAYS)))
     counts = np.bincount(kept["placement_id"][kept["heard"]], minlength=len(ARRAYS))
-    assert 5 < np.median(counts[ARRAYS.real < MIDDLE.real]) < 10 and counts.max() < 20
+    assert counts[ARRAYS.real < MIDDLE.real].min() > 0 and 7 / 2 < counts.mean() <= 7
 
 
 @pytest.mark.parametrize(
