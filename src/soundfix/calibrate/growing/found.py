@@ -40,7 +40,11 @@ _VAST_SITE_ARRAYS, _VAST_SITE_REPORTS = 15_000, 110
 # More strangers outrank each true partner on a site this large. A noisy one is in pieces with fewer reports.
 _PARK_ARRAYS, _PARK_REPORTS = 20_000, 130
 _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
-_FLOODING_SHARE, _LINKED_SHARE = 0.55, 0.9  # of the reports under one label, and of the arrays in one frame
+_FLOODING_SHARE = 0.55  # of all reports, under one label
+_SEED_SHARE, _LINKED_SHARE = (
+    0.15,
+    0.9,
+)  # of the arrays, in a frame worth having and in one that needs no rival
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
 _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
@@ -107,19 +111,20 @@ class Founder:
         A label that has most of the reports may be birds or insects, which no two arrays hear alike, or a
         ranger's horn. Only linking can tell, so a try that leaves most arrays out is repeated without it.
         """
-        by_kind, best = np.bincount(reports["kind"], minlength=1), list[Table]()
-        choices = [reports]
-        if by_kind.max() > _FLOODING_SHARE * len(reports):
-            choices.append(reports.compress(reports["kind"] != by_kind.argmax()))
-        for chosen in choices:
-            count = int(np.count_nonzero(np.bincount(chosen["array"]) >= MIN_REPORTS))
-            if best and len(best[0]) > _LINKED_SHARE * count:
-                break
-            effort.spend(Task.LINK_ARRAY, count)
-            effort.spend(Task.LINK_PAIR, count**2 / 2)
-            linked = [frame.arrays for frame in link_arrays(chosen, speed_mps, map_jobs=self._map_jobs)]
-            best = max(best, linked, key=lambda frames: len(frames[0]) if frames else 0)
-        return best
+        by_kind = np.bincount(reports["kind"], minlength=1)
+        whole, count = self._link(reports, speed_mps, effort)
+        if by_kind.max() <= _FLOODING_SHARE * len(reports) or _largest(whole) > _LINKED_SHARE * count:
+            return whole
+        rest, _ = self._link(reports.compress(reports["kind"] != by_kind.argmax()), speed_mps, effort)
+        # A few arrays that hang close together do share birds, but nothing can be grown from their map.
+        return whole if _largest(whole) > max(_largest(rest), _SEED_SHARE * count) else rest
+
+    def _link(self, reports: Table, speed_mps: float, effort: Effort) -> tuple[list[Table], int]:
+        """Return the arrays of each linked frame, and how many arrays had enough reports."""
+        count = int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS))
+        effort.spend(Task.LINK_ARRAY, count)
+        effort.spend(Task.LINK_PAIR, count**2 / 2)
+        return [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)], count
 
     def _fragments_due(self, wanting: Mask, waited_s: float) -> int:
         """Return how many small frames a try may found now. With none, no try is due."""
@@ -218,6 +223,10 @@ def _heard_enough(sent: Ints) -> Mask:
     counts = np.sort(sent.clip(0, MAX_REPORTS))
     usual = counts[np.searchsorted(np.cumsum(counts**2), np.sum(counts**2) / 2) :][:1].sum()
     return np.asarray(sent > _FAINT_SHARE * usual)
+
+
+def _largest(frames: list[Table]) -> int:
+    return len(frames[0]) if frames else 0
 
 
 def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int) -> bool:
