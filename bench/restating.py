@@ -151,11 +151,14 @@ def compare(scenario, seeds, **size):
         )
 
 
-def long_history(path, days, epochs_an_hour=110):
-    """800 arrays in an untied frame, with one event a second, and then the first ties."""
+def long_history(path, days, copies=1, epochs_an_hour=110):
+    """Copies of 800 arrays in an untied frame, with one event a second, and then the first ties."""
     calibration = true_calibration(make_world("fernmoor", 1, duration_s=30))
     calibration.placements["position_m"] -= calibration.placements["position_m"].min(axis=0)
-    calibration = dataclasses.replace(calibration, frames=(Frame("f1"),))
+    placements = np.tile(calibration.placements, copies)
+    placements["array"] = np.arange(len(placements))
+    placements["position_m"][:, 0] += 8000 * (placements["array"] // len(calibration.placements))
+    calibration = dataclasses.replace(calibration, frames=(Frame("f1"),), placements=placements)
     state, draw, base = State(cursor_base=BASE, cursor=BASE), np.random.default_rng(1), None
 
     def add_epoch(changes, new):
@@ -222,11 +225,12 @@ if __name__ == "__main__":
     parser.add_argument("--arrays", type=int, default=60)
     parser.add_argument("--duration", type=float, default=420)
     parser.add_argument("--days", type=int, default=7)
+    parser.add_argument("--copies", type=int, default=1, help="of 800 arrays, for speed")
     arguments = parser.parse_args()
     for scenario in arguments.scenarios:
         seeds = range(arguments.seeds[0], arguments.seeds[1] + 1)
         compare(scenario, seeds, num_arrays=arguments.arrays, duration_s=arguments.duration)
     if arguments.what == "speed":
         with tempfile.TemporaryDirectory() as scratch:
-            long_history(Path(scratch) / "archive", arguments.days)
+            long_history(Path(scratch) / "archive", arguments.days, arguments.copies)
             time_searches(Path(scratch) / "archive", arguments.days)

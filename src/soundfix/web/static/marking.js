@@ -44,10 +44,10 @@ export class Marking {
     const row = (mark) =>
       item({
         tone: TONES[mark.verdict],
-        title: capital(mark.verdict) + (mark.by ? ` by ${mark.by}` : ""),
+        title: capital(mark.verdict),
         tags: [incident && !incident.isCoveredBy(mark) && "new sounds since"],
         aside: moment(mark.time),
-        text: mark.note,
+        text: [mark.by, mark.note].filter(Boolean).join(": "),
       });
     fill(byId("marks"), store.marksOf(this.#id).map(row).reverse());
   }

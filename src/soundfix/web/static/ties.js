@@ -13,7 +13,7 @@ const ATTEMPTS = 5;
 const LINGER_MS = 2500;
 
 export class Ties {
-  #set = { version: -1, ties: [], unheard: [], undo: null };
+  #set = { version: 0, ties: [], unheard: [], undo: null };
   /** The rows as they stood before the removals that are under way, and those that are going. */
   #held = null;
   #edits = Promise.resolve();
@@ -41,7 +41,9 @@ export class Ties {
   }
 
   async refresh() {
-    this.#take(await get("ties"));
+    const [before, set] = [this.#set, await get("ties")];
+    // The answer may arrive after that of a later edit.
+    if (this.#set === before) this.#set = set;
   }
 
   /** `arrays` are the calibration's lines. */
@@ -112,7 +114,7 @@ export class Ties {
   #queue(edit) {
     this.#edits = this.#edits.then(async () => {
       try {
-        this.#take(await edit());
+        this.#set = await edit();
         say(byId("tie-error"), "");
       } catch (error) {
         const overtaken = "somebody else has just changed the ties. Look at them, and try again.";
@@ -120,11 +122,6 @@ export class Ties {
       }
       this.#page.render();
     });
-  }
-
-  /** A poll's answer may arrive after that of a later edit. */
-  #take(set) {
-    if (set.version >= this.#set.version) this.#set = set;
   }
 }
 
