@@ -115,6 +115,14 @@ def test_edits_of_the_ties_cannot_cross(node, visit):
     assert tied(node) == ["a3", "a4"]
 
 
+def test_a_vehicle_is_shown_where_it_was_last_heard(node, visit):
+    (first,) = node.publish(node.line(100, 100, sort="moving"), regions=[region()])
+    page = visit(node.url)
+    expect(rows(page)).to_contain_text(["54.00100"])
+    node.publish(node.line(100, 400, sort="moving", incident=first.incident))
+    expect(rows(page)).to_contain_text(["54.00400"])
+
+
 def test_an_incident_that_ages_out_of_the_span_is_not_called_withdrawn(node, visit):
     (line,) = node.publish(node.line(time=time.time() - 1800), regions=[region()])
     page = visit(node.url)
@@ -145,7 +153,7 @@ def test_after_tying_the_page_moves_to_the_earth_with_its_earlier_incidents(node
     expect(page.locator("#coordinates")).to_have_value("{:.5f}, {:.5f}".format(*nudged.degrees(400 + 600j)))
 
 
-def test_silent_arrays_show_and_their_outage_is_on_the_chart_after_a_reload(node, visit, monkeypatch):
+def test_silent_arrays_show_and_their_outage_is_on_the_chart_after_a_reload(node, visit):
     beat(node)
     changes = ChangeLog()
     changes.add(3, Reason.MOVED, time.time(), moved_m=42.0)

@@ -230,6 +230,7 @@ function facts({ id, place, count, firstS, lastS, delayed, summary }, mark) {
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
+    Moving: place.sort === "moving" && "This is where it was last heard",
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
     Corrected:

@@ -21,8 +21,11 @@ class Incident {
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
     const sharper = (a, b) =>
       b.frame !== a.frame || b.ellipse.semi_major_m < a.ellipse.semi_major_m ? b : a;
+    // A vehicle is where it was last heard.
+    const later = (a, b) => (b.time >= (a.time ?? a.last_time) ? b : a);
+    const better = (a, b) => (a.sort === "moving" || b.sort === "moving" ? later : sharper)(a, b);
     const times = newer.map((event) => event.time);
-    this.place = [...(summary ? [summary] : []), ...newer].reduce(sharper);
+    this.place = [...(summary ? [summary] : []), ...newer].reduce(better);
     this.kind = this.place.kind;
     this.firstS = Math.min(summary?.first_time ?? Infinity, ...times);
     this.lastS = Math.max(summary?.last_time ?? -Infinity, ...times);
