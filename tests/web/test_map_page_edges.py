@@ -11,9 +11,8 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.cluster.errors import Unavailable
-from soundfix.model.calibration import Reason
+from soundfix.model.calibration import CHANGE, Reason
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import RegionReason
 from soundfix.site.leader import Checkpoint
@@ -155,9 +154,9 @@ def test_after_tying_the_page_moves_to_the_earth_with_its_earlier_incidents(node
 
 def test_silent_arrays_show_and_their_outage_is_on_the_chart_after_a_reload(node, visit):
     beat(node)
-    changes = ChangeLog()
-    changes.add(3, Reason.MOVED, time.time(), moved_m=42.0)
-    node.calibrate(dataclasses.replace(calibration(Axes("f1")), changes=changes.table))
+    changes = np.zeros(1, CHANGE)
+    changes[["array", "what", "time_s", "moved_m"]] = 3, Reason.MOVED, time.time(), 42.0
+    node.calibrate(dataclasses.replace(calibration(Axes("f1")), changes=changes))
     page = visit(node.url, OPERATOR)
     expect(page.locator("#figures")).to_contain_text("25/25")
     expect(page.locator("#changes")).to_contain_text(re.compile("a3.*42 m"))

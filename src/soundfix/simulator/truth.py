@@ -75,7 +75,8 @@ def _regions(world: World, event_region: Ints, count: int) -> Table:
         events = world.events[event_region == number]
         speed_mps, wind_mps = events["speed_mps"], events["wind_mps"]
         air = (speed_mps.mean(), wind_mps.mean(axis=0), events["time_s"].mean())
-        regions[number] = (number, 0, *air, speed_mps.std(), wind_mps.std(axis=0).mean())
+        sigmas_mps = speed_mps.std(), wind_mps.std(axis=0).mean()
+        regions[number] = (number, 0, *air, *sigmas_mps, model.Reason.NONE)
     return regions
 
 

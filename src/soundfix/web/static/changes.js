@@ -28,7 +28,7 @@ export function groupChanges(lines) {
 
 export function describeChange({ what, step_s: stepS, moved_m: movedM, turned_deg: turnedDeg }) {
   if (what === "moved") return movedM === undefined ? "Moved." : `Moved by ${metres(movedM)}.`;
-  if (what === "turned") return `Turned by ${Math.round(turnedDeg)}°.`;
+  if (what === "turned") return turnedDeg === undefined ? "Turned." : `Turned by ${Math.round(turnedDeg)}°.`;
   if (what === "shared_name") return "Found to be the name of two devices.";
   if (what === "rebooted") return "Rebooted.";
   const size = Math.abs(stepS) < 10 ? `${Math.abs(stepS)} s` : duration(Math.abs(stepS));
