@@ -94,6 +94,16 @@ def test_a_radio_that_slows_and_recovers_costs_no_clock(arrays, late_s):
     assert all((found.arrays["state"] != State.SUSPECT).all() for _, found in drive.epochs)
 
 
+@pytest.mark.parametrize(("arrays", "step_s"), [(HALF, -1.0), (ALL, 3600.0), (ALL, -3600.0)])
+def test_a_backlog_that_spans_a_step_is_read_rightly_on_both_sides(arrays, step_s):
+    world, reports, cut_off = grove(), stepped(arrays, step_s), np.arange(0, 60, 6)
+    held = after(world, reports, cut_off, CHANGE_S - 15) & ~after(world, reports, cut_off, CHANGE_S + 40)
+    reports["received_s"][held] = world.header.start + CHANGE_S + 40
+    last = spoiled(in_order_of_receipt(reports), CHANGE_S + 80).last
+    errors_s = ClockIndex(last.clocks).read(reports)[1] - world.origins["time_s"]
+    assert np.mean(np.abs(errors_s[held] - np.nanmedian(errors_s)) < 0.06) > 0.85
+
+
 def test_a_leap_while_the_calibrator_is_down_is_found_and_recorded_once():
     reports, before = stepped(ALL, 3600.0), spoiled(grove().reports, CHANGE_S - 10).last
     mended = Drive(grove(), reports, before, start_s=CHANGE_S + 30).until(CHANGE_S + 70).last

@@ -16,9 +16,9 @@ from soundfix.calibrate.mending.resector import blur_of, guess_of
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
-from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s
+from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
@@ -32,7 +32,7 @@ _STEP_SIGMAS = 2.0  # two clocks that differ by less are one clock, found again
 # Receipts tell the two sides of a step apart if it is this many times the radio's spread. The clocks then
 # overlap by so much on either side, which is a report or two at peak.
 _PLAIN_STEP_SIGMAS, _OVERLAP_S = 3.0, 2.0
-_TICK_S = 1e-6  # a clock's end is exclusive, and Unix times are no finer
+_TICK_S = 1e-5  # a clock's end is exclusive, and is rounded on its way through site time
 
 
 class Amender:
@@ -47,24 +47,20 @@ class Amender:
         placement, clock = chart.placements[watched["placement"]], chart.clocks[watched["clock"]]
         held, times_s = guess_of(placement, clock), before.heard["array_time_s"]
         until_s = float(times_s[-1] + _TICK_S if len(times_s) else after["array_time_s"][0])
-        clock["until_array_time_s"] = max(until_s, clock["from_array_time_s"])
         if len(times_s) >= _REFIT_REPORTS:
             free = sigmas(offset_s=_REFIT_BLUR_S)
             found = fit(before, held, free, free, blur_of(placement))
             clock["offset_s"] = found.guess.about(held.reference_array_time_s).offset_s
             clock["offset_sigma_s"] = max(clock["offset_sigma_s"], found.sigmas[OFFSET])
         self._evidence.forget_reports(placement["id"], held.site_time_s(until_s))
-        watched["clock"], watched["reason"] = NO_ROW, reason
-        chart.begin_again(np.array([array]), after["id"].min(initial=watched["last_id"] + 1), after)
+        since_id, ended_s = after["id"].min(initial=watched["last_id"] + 1), site_time_s(clock, until_s)
+        chart.withdraw_clocks(np.array([array]), ended_s, since_id, after, reason)
 
     def retime(self, array: int, found: Fit) -> None:
         """Give the array a new clock: for all its boot, or from the change if it has had another."""
         chart, clock = self._chart, np.zeros(1, TRACKED)
-        clock["array"], clock["boot"], clock["from_array_time_s"] = (
-            array,
-            chart.arrays["boot"][array],
-            -np.inf,
-        )
+        clock["array"], clock["boot"] = array, chart.arrays["boot"][array]
+        clock["from_array_time_s"] = -np.inf
         _write_clock(clock, found)
         earlier = np.flatnonzero((chart.clocks["array"] == array) & (chart.clocks["boot"] == clock["boot"]))
         spans_s = chart.clocks[["from_array_time_s", "until_array_time_s"]][earlier].tolist()
@@ -74,21 +70,23 @@ class Amender:
                 self._splice(np.array(ended[-1:]), clock)
         chart.start_clocks(clock)
 
-    def step_clocks(self, rows: Ints, step_s: float, sigma_s: float) -> None:
-        """Carry on some clock rows that have just been withdrawn, set forward by a step with this error."""
+    def step_clocks(self, rows: Ints, step_s: float, sigma_s: float, doubts_s: Floats) -> None:
+        """Carry on some clock rows that have just been withdrawn, set forward by a step with this error.
+
+        Each step may have been up to `doubts_s` from the end of its row.
+        """
         clocks = self._chart.clocks[rows]
         clocks["from_array_time_s"], clocks["fresh"] = clocks["until_array_time_s"], False
         for name in ("from_array_time_s", "reference_array_time_s", "offset_s"):
             clocks[name] += step_s
         clocks["offset_sigma_s"] = np.hypot(clocks["offset_sigma_s"], sigma_s)
-        self._splice(rows, clocks)
+        self._splice(rows, clocks, np.maximum(doubts_s, _OVERLAP_S))
         self._chart.start_clocks(clocks)
 
-    def _splice(self, rows: Ints, clocks: Table) -> None:
+    def _splice(self, rows: Ints, clocks: Table, overlaps_s: Floats | float = _OVERLAP_S) -> None:
         """Record the steps from some ended clock rows to new ones, and close the gaps that receipts can."""
         chart, old = self._chart, self._chart.clocks[rows]
-        end_s = old["until_array_time_s"]
-        at_s = end_s - old["offset_s"] - old["drift"] * (end_s - old["reference_array_time_s"])
+        at_s = site_time_s(old, end_s := old["until_array_time_s"])
         steps_s = array_time_s(clocks, at_s) - end_s
         sigma_s = np.hypot(clock_sigma_s(old, end_s), clock_sigma_s(clocks, end_s + steps_s))
         for k in np.flatnonzero(np.abs(steps_s) > _STEP_SIGMAS * sigma_s).tolist():
@@ -97,8 +95,8 @@ class Amender:
             chart.changes.add(array, Reason.CLOCK_STEPPED, at_s[k], first_id, step_s=steps_s[k])
         # The moment is known only roughly, so both clocks cover it, and each report's receipt chooses.
         plain = np.abs(steps_s) > _PLAIN_STEP_SIGMAS * chart.radio.sigma_s
-        chart.clocks["until_array_time_s"][rows[plain]] += _OVERLAP_S
-        clocks["from_array_time_s"][plain] = (end_s + steps_s - _OVERLAP_S)[plain]
+        chart.clocks["until_array_time_s"][rows] += plain * overlaps_s
+        clocks["from_array_time_s"][plain] = (end_s + steps_s - overlaps_s)[plain]
 
     def settle_first(self, array: int, searches: Iterable[tuple[int, Fit | Refusal]]) -> None:
         """Settle the array by the first search that succeeds in its frame, or note how far any came."""
@@ -108,7 +106,7 @@ class Amender:
                 self.settle(array, frame, found)
                 return
             furthest = max(furthest, found)
-        self._chart.arrays["refusal"][array] = furthest
+        self._chart.note_refusal(array, furthest)
 
     def settle(self, array: int, frame: int, found: Fit) -> None:
         """Give the array a clock, and a new placement unless it turns out to be in its old one."""
@@ -137,7 +135,7 @@ class Amender:
             ):
                 placed[name] = old[name]
             began_s = found.guess.site_time_s(_first_match_s(found))
-            old["until_s"] = placed["from_s"] = max(began_s, old["from_s"])
+            placed["from_s"] = max(began_s, old["from_s"])
             chart.changes.add(array, Reason.TURNED if stayed else Reason.MOVED, began_s, watched["since_id"])
             if same_frame:
                 self._measure_change(old, found)

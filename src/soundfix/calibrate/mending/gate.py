@@ -41,8 +41,7 @@ def admit(chart: Chart, rows: Ints, supported: Mask, bending_m2: Floats, checked
     `checked` says whose sounds were matched with a map that a solve had already made firm there.
     """
     placements = chart.placements
-    candidates, arrays = placements[rows], placements["array"][rows]
-    frames = chart.frame_of_placements()
+    candidates, frames = placements[rows], chart.frame_of_placements()
     context = np.flatnonzero(frames == frames[rows[0]])
     whole_m2 = placements["bending_covariance_m2"].copy()
     whole_m2[rows] = bending_m2
@@ -56,9 +55,7 @@ def admit(chart: Chart, rows: Ints, supported: Mask, bending_m2: Floats, checked
     if placements["shown"][context].sum() + passed.sum() < _MIN_SHOWN:
         refusals[passed], passed[:] = Refusal.LOOSE_MAP, False
     shown = (candidates["shown"] | passed) & (candidates["position_sigma_m"] < _WITHDRAWN_SIGMA_M)
-    placements["shown"][rows] = shown
-    present = chart.arrays["placement"][arrays] == rows
-    chart.arrays["refusal"][arrays[present]] = np.where(shown, Refusal.NONE, refusals)[present]
+    chart.show(rows, shown, refusals)
     return np.asarray(~shown & (refusals == Refusal.UNCHECKED))
 
 

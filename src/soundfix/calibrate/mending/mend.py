@@ -126,9 +126,9 @@ class Mender:
                 if isinstance(found := resector.search_clock(case, sample, placement), Fit):
                     self._amender.retime(array, found)
                     continue
-                chart.arrays["refusal"][array] = found
+                chart.note_refusal(array, found)
                 if chart.arrays["reason"][array] in STILL_IN_PLACE and _is_elsewhere(case, sample, placement):
-                    chart.arrays["reason"][array] = Reason.RESIDUALS
+                    chart.note_refusal(array, found, Reason.RESIDUALS)
         retimed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
         inherit_doubt(retimed, shared_s, chart)
         return len(retimed) > 0

@@ -22,7 +22,7 @@ from soundfix.calibrate.mending.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.fit import EARSHOT
 from soundfix.calibrate.resect.search import SAME_LAG_S, lags, pile_sizes
-from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s
+from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.hearing import Hearing
@@ -124,11 +124,12 @@ class StepFinder:
         held = rows["usual_received_s"] - rows["usual_since_s"] > LONGEST_DELAY_S / 2
         shifts_s = self._shifts_s(arrays)
         leapt = (np.abs(shifts_s) > LONGEST_DELAY_S) & np.where(shifts_s > 0, held, rows["reversed"])
+        leapt |= chart.arrays["reason"][arrays] == Reason.CLOCK_STEPPED  # it was withdrawn before a restart
         leapt &= rows["first_id"] > chart.arrays["since_id"][arrays]
         if leapt.any():
             first_ids = rows["first_id"][leapt]
             chart.begin_again(arrays[leapt], first_ids, self._intake.since(int(first_ids.min())))
-            chart.arrays["stepped_array_time_s"][arrays[leapt]] = rows["first_array_time_s"][leapt] - _LEAD_S
+            chart.note_steps(arrays[leapt], rows["first_array_time_s"][leapt] - _LEAD_S)
         jumps.accept(arrays)
 
     def _follow_common_step(self, arrays: Ints) -> Mask:
@@ -186,10 +187,7 @@ class StepFinder:
         if measured and votes.unanimous:
             # One that has not stepped alike after all matches nothing, and is audited.
             alike |= stepped & (np.abs(self._shifts_s(group) - votes.step_s) < jumps.tolerance_s)
-        steps_s = np.where(alike, votes.step_s, self._shifts_s(group))
-        ended = chart.arrays["clock"][group].astype(np.int64)
-        until_s = self._withdraw(group[stepped], steps_s[stepped], reports)
-        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s)
+        until_s = self._withdraw(group[stepped], alike[stepped], votes, reports)
         if measured:
             self._common_s, self._common_at_s = votes.step_s, float(until_s.max())
         if stepped.sum() >= _LEAST_GROUP:
@@ -198,14 +196,22 @@ class StepFinder:
                 self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
         return True
 
-    def _withdraw(self, arrays: Ints, steps_s: Floats, reports: Table) -> Floats:
-        """End some arrays' clocks where their runs begin, and return those site times."""
+    def _withdraw(self, arrays: Ints, alike: Mask, votes: _Votes, reports: Table) -> Floats:
+        """End some arrays' clocks at their steps, carry on those that stepped alike, and return the times."""
         chart, rows = self._chart, self._intake.jumps.rows[arrays]
-        clocks, shown_s = chart.clocks[chart.arrays["clock"][arrays]], rows["first_array_time_s"] - steps_s
-        since_s = shown_s - clocks["reference_array_time_s"]
-        until_s: Floats = shown_s - clocks["offset_s"] - clocks["drift"] * since_s
-        chart.withdraw_clocks(arrays, until_s, rows["first_id"], reports, Reason.CLOCK_STEPPED)
-        chart.arrays["stepped_array_time_s"][arrays] = rows["first_array_time_s"]
+        ended, steps_s = chart.arrays["clock"][arrays], np.where(alike, votes.step_s, self._shifts_s(arrays))
+        until_s = site_time_s(chart.clocks[ended], rows["first_array_time_s"] - steps_s)
+        # An array that was cut off stepped at some time in its silence, and its backlog lies on both sides.
+        silences_s = (rows["first_received_s"] - rows["usual_received_s"]).clip(0)
+        cut_off = alike & (silences_s > LONGEST_DELAY_S)
+        if votes.step_s == self._common_s:
+            until_s[cut_off] = np.clip(self._common_at_s, until_s - silences_s, until_s)[cut_off]
+        since_ids = np.where(cut_off, np.minimum(rows["usual_id"] + 1, rows["first_id"]), rows["first_id"])
+        chart.withdraw_clocks(arrays, until_s, since_ids, reports, Reason.CLOCK_STEPPED)
+        chart.note_steps(arrays, rows["first_array_time_s"])
+        # If the step is longer than the silence, both clocks can cover all of it without a doubt.
+        doubts_s = np.where(np.abs(steps_s) > silences_s, cut_off * silences_s, 0.0)
+        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s, doubts_s[alike])
         self._intake.jumps.accept(arrays)
         return until_s
 

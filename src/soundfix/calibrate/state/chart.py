@@ -19,7 +19,17 @@ from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.calibrate.state.motion import Motion, tying_of
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Calibration, Frame, Reason
+from soundfix.model.calibration import (
+    ARRAY,
+    CLOCK,
+    NO_ROW,
+    PLACEMENT,
+    REGION,
+    Calibration,
+    Frame,
+    Reason,
+    Refusal,
+)
 from soundfix.model.report import REPORT
 from soundfix.model.sensing import SIDES, judge_sensing
 from soundfix.model.tables import extended, joined, recast, renumbering
@@ -91,6 +101,12 @@ def array_time_s(clocks: Table, site_time_s: Floats | float) -> Floats:
     """Return what some clocks show at these site times."""
     roughly_s = site_time_s + clocks["offset_s"]
     return np.asarray(roughly_s + clocks["drift"] * (roughly_s - clocks["reference_array_time_s"]))
+
+
+def site_time_s(clocks: Table, array_times_s: Floats | float) -> Floats:
+    """Return the site times at which some clocks show these."""
+    since_s = array_times_s - clocks["reference_array_time_s"]
+    return np.asarray(array_times_s - clocks["offset_s"] - clocks["drift"] * since_s)
 
 
 @dataclass(slots=True)
@@ -228,6 +244,8 @@ class Chart:
         """Make `PLACED` rows their arrays' present placements, as yet without clocks."""
         placements["id"] = self._new_ids(len(placements))
         placements["unsurveyed"] = placements["provisional"] = True
+        old = self.arrays["placement"][placements["array"]]
+        self.placements["until_s"][old[old != NO_ROW]] = placements["from_s"][old != NO_ROW]
         self.arrays["placement"][placements["array"]] = len(self.placements) + np.arange(len(placements))
         self.arrays["clock"][placements["array"]] = NO_ROW
         self.placements = joined(self.placements, placements)
@@ -283,6 +301,22 @@ class Chart:
         num_since = np.bincount(since, minlength=len(watched))
         watched["since_reports"][arrays] = watched["num_reports"][arrays] - num_since[arrays]
         self.clear_watch(arrays)
+
+    def note_steps(self, arrays: Ints, array_times_s: Floats) -> None:
+        """Keep these arrays' next clocks from reaching back beyond the times at which they stepped."""
+        self.arrays["stepped_array_time_s"][arrays] = array_times_s
+
+    def note_refusal(self, array: int, refusal: Refusal, reason: Reason | None = None) -> None:
+        """Note why a search for an array was declined, and perhaps what that shows of it."""
+        self.arrays["refusal"][array] = refusal
+        if reason is not None:
+            self.arrays["reason"][array] = reason
+
+    def show(self, rows: Ints, shown: Mask, refusals: Ints) -> None:
+        """Note what `mending.gate` has decided of some placements."""
+        self.placements["shown"][rows], arrays = shown, self.placements["array"][rows]
+        present = self.arrays["placement"][arrays] == rows
+        self.arrays["refusal"][arrays[present]] = np.where(shown, Refusal.NONE, refusals)[present]
 
     def stand_ins(self) -> Mask:
         """Return the clock rows that only stand in for a present one: see `mending.stand_in`."""

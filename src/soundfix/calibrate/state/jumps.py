@@ -30,7 +30,8 @@ JUMP = np.dtype(
         ("usual_lead_s", "f8"),
         ("usual_variance", "f8"),  # infinite until there is a usual lead
         ("usual_received_s", "f8"),  # of the last delivery that had it
-        ("usual_since_s", "f8"),  # and of the first
+        ("usual_id", "i8"),
+        ("usual_since_s", "f8"),  # the receipt of the first
         ("newest_seq", "i8"),
         ("newest_array_time_s", "f8"),  # of the delivery with that counter
         # The run, if its score is above 0.
@@ -78,6 +79,7 @@ class Jumps:
         rows["usual_lead_s"], rows["usual_received_s"] = rows["lead_s"], rows["last_received_s"]
         rows["usual_variance"], rows["score"] = self._chart.radio.sigma_s**2 / rows["count"], 0
         rows["usual_since_s"], rows["reversed"] = rows["first_received_s"], False
+        rows["usual_id"] = rows["first_id"]
         self.rows[arrays] = rows
 
     def _know_arrays(self) -> None:
@@ -118,6 +120,7 @@ def _note_usual(jump: Table, report: Table, lead_s: float, aged: float, radio_va
     gain = max(1 / (1 + radio_variance / aged), _LEAST_GAIN)
     jump["usual_lead_s"] += gain * (lead_s - jump["usual_lead_s"])
     jump["usual_variance"], jump["usual_received_s"] = gain * radio_variance, report["received_s"]
+    jump["usual_id"] = report["id"]
     jump["score"] = max(jump["score"] - _CONTRARY_SCORE, 0)
     jump["reversed"] &= jump["score"] > 0
 
