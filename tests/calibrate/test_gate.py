@@ -4,7 +4,7 @@ import copy
 
 import numpy as np
 
-from soundfix.calibrate.mending.gate import count_spots
+from soundfix.calibrate.state.gate import count_spots
 from soundfix.model.calibration import State
 from soundfix.simulator.truth import make_world
 from soundfix.site.calibration_lines import calibration_lines

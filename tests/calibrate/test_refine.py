@@ -1,10 +1,10 @@
 import numpy as np
 
 from soundfix.calibrate.growing import refine
-from soundfix.calibrate.mending.gate import is_stiff
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.chart import PLACED
 from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.gate import is_stiff
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.calibration import ClockIndex
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove

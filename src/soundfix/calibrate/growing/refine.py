@@ -14,7 +14,6 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.growing.frontier import from_correction_m2
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS, SIGMAS, Job, pose_frame
 from soundfix.calibrate.growing.scale import assumed_scale, beyond_the_unseen, measure_scale
-from soundfix.calibrate.mending.gate import admit, confirm, count_spots, is_usual
 from soundfix.calibrate.solve import steps
 from soundfix.calibrate.solve.gauge import pin_space, size_ratio
 from soundfix.calibrate.solve.problem import TIMEBASE, Problem, Uncertainty
@@ -23,6 +22,7 @@ from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
+from soundfix.calibrate.state.gate import admit, confirm, count_spots, is_usual
 from soundfix.calibrate.state.motion import Motion, Warp
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Floats, Ints, Table

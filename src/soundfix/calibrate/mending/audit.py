@@ -7,7 +7,6 @@ import numpy as np
 
 from soundfix.calibrate.mending.amend import YOUNG_SUPPORT, Amender
 from soundfix.calibrate.mending.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind, is_turned
-from soundfix.calibrate.mending.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.mending.resector import (
     CARRY_M,
     PLACEMENT_REPORTS,
@@ -21,6 +20,7 @@ from soundfix.calibrate.resect.fit import Fit, expected_matches, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
 from soundfix.model.calibration import Reason, Refusal
 

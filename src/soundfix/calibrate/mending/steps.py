@@ -12,7 +12,7 @@ A clock that has stepped is withdrawn at the step, and then sought like a reboot
 stepped alike the step is measured once for all, and one sound is enough to give each its clock back.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -45,31 +45,52 @@ _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes abo
 # A run that nothing has decided in this time is a slow radio's. But it is a step if it is so late that the
 # tracker cannot use it, and this share of the arrays that deliver have one.
 _UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
+_UNHEARD_SIGMA_S = 0.02  # clocks that stepped alike by their receipts are allowed to differ by this much
 _STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread
 _LEAD_S = 4.0  # a sound's first report is at most this long before any other
-_HEARD_REPORTS, _VOTING_REPORTS = 60, 8  # for each array: the most that are associated, and that vote
+_HEARD_REPORTS, _VOTING_REPORTS = 60, 20  # for each array: the most that are associated, and that vote
 _VOTING_WORK = 6  # in the work of fitting one report
+
+
+@dataclass(frozen=True, slots=True)
+class _Step:
+    """A step that a group of clocks has taken."""
+
+    size_s: float = np.nan
+    sigma_s: float = 0.0
+    unanimous: bool = False
+    """Hardly any of the group has taken another, so an array needs no sound of its own to be given it."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class _Votes:
-    """Pairs of a suspect's report and a located sound that agree in direction. Counts are by suspect."""
+    """Pairs of a suspect's report and a located sound that agree in direction."""
 
     for_old: Ints
-    for_step: Ints
-    step_s: float
-    """The step that most pairs agree on, and next their scatter about it."""
-    scatter_s: float
-    unanimous: bool
-    """So few pairs are for any other step that the suspects have all stepped alike."""
-
-    @property
-    def stepped(self) -> bool:
-        return bool(self.for_step.sum() >= max(_STEP_VOTES, _STEP_LEAD * self.for_old.sum()))
+    """By suspect: the pairs that agree with its old clock."""
+    steps_s: Floats
+    """The step of each pair that is near what the receipts say, and next its suspect."""
+    voters: Ints
 
     @property
     def acquitted(self) -> Mask:
-        return np.asarray((self.for_old >= _ACQUITTING_VOTES) & (self.for_old > self.for_step))
+        others = np.bincount(self.voters, minlength=len(self.for_old))
+        return np.asarray((self.for_old >= _ACQUITTING_VOTES) & (self.for_old > others))
+
+    def count(self, step_s: float) -> Ints:
+        """Return each suspect's votes for a step."""
+        return np.bincount(
+            self.voters[np.abs(self.steps_s - step_s) < SAME_LAG_S], minlength=len(self.for_old)
+        )
+
+    def common_step(self) -> _Step | None:
+        """Return the step that most pairs agree on, if it is beyond doubt."""
+        sizes = pile_sizes(self.steps_s, SAME_LAG_S)
+        if sizes.max(initial=0) < max(_STEP_VOTES, _STEP_LEAD * self.for_old.sum()):
+            return None
+        pile_s = self.steps_s[np.abs(self.steps_s - self.steps_s[sizes.argmax()]) < SAME_LAG_S]
+        size_s, unanimous = float(np.median(pile_s)), len(pile_s) > _UNANIMOUS_SHARE * len(sizes)
+        return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
 
 
 class StepFinder:
@@ -78,8 +99,9 @@ class StepFinder:
     def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._amender = Amender(chart, evidence)
-        self._common_s, self._common_at_s = np.nan, -np.inf
+        self._common, self._common_at_s = _Step(), -np.inf
         """The last step that a group took, and when its latest array took it."""
+        self._looked_s = -np.inf
 
     def find(self, effort: Effort) -> bool:
         """Return whether any clock was withdrawn."""
@@ -93,12 +115,18 @@ class StepFinder:
         proven = (early_s > allowed_s + chart.radio.usual_s) | jumps.rows["reversed"][arrays]
         arrays, firm, proven = arrays[~explained], firm[~explained], proven[~explained]
         following = self._follow_common_step(arrays)
-        grouped = firm | self._leap_together(arrays, proven)
+        grouped = (firm | self._leap_together(arrays, proven)) & ~following
         grouped[grouped] = self._have_company(arrays[grouped])
-        grouped = grouped & (grouped.sum() >= _LEAST_GROUP) | following
-        stepped = grouped.any() and self._try_group(arrays[grouped], proven[grouped], effort)
+        # The other reports of a sound come within seconds. After that, only a new delivery adds anything.
+        following &= jumps.rows["last_received_s"][arrays] > self._looked_s - _LEAD_S
+        self._looked_s = float(chart.arrays["last_received_s"].max(initial=-np.inf))
+        stepped = False
+        if len(followers := arrays[following]):
+            stepped = self._act(followers, proven[following], self._vote(followers, effort), self._common)
+        if grouped.sum() >= _LEAST_GROUP:
+            stepped |= self._try_group(arrays[grouped], proven[grouped], effort)
         self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
-        return bool(stepped)
+        return stepped
 
     def _shifts_s(self, arrays: Ints) -> Floats:
         """Return the step of each array's clock, as far as its receipts tell."""
@@ -135,7 +163,7 @@ class StepFinder:
     def _follow_common_step(self, arrays: Ints) -> Mask:
         """Return whose runs are of the last common step's size, and may have begun about when it did."""
         jumps = self._intake.jumps
-        alike = np.abs(self._shifts_s(arrays) - self._common_s) < jumps.tolerance_s
+        alike = np.abs(self._shifts_s(arrays) - self._common.size_s) < jumps.tolerance_s
         # In a quiet forest an array's next delivery may come hours later.
         return np.asarray(
             alike & (jumps.rows["usual_received_s"][arrays] < self._common_at_s + _STRAGGLING_S)
@@ -156,88 +184,78 @@ class StepFinder:
             np.isin(self._chart.nearest(suspects, timed, _NEIGHBOURS), suspects).sum(axis=1) > 1
         )
 
-    def _is_lasting(self, group: Ints) -> bool:
-        """Whether nearly all the arrays that deliver have long been too late to use."""
-        rows = self._intake.jumps.rows
-        span_s = np.median(rows["last_received_s"][group] - rows["first_received_s"][group])
-        as_usual = rows["usual_received_s"] > np.median(rows["first_received_s"][group]) + _LEAD_S
-        whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual.sum())
-        return bool(whole and span_s > _UNDECIDED_S / 2 and np.median(self._shifts_s(group)) < -_UNUSABLE_S)
-
     def _try_group(self, group: Ints, proven: Mask, effort: Effort) -> bool:
-        """Withdraw the clocks that have stepped, and give back those that stepped alike. Say if any had."""
+        """Find out whether a group has stepped, and by how much if they all have alike."""
+        jumps, votes, shifts_s = self._intake.jumps, self._vote(group, effort), self._shifts_s(group)
+        if (step := votes.common_step()) is None:
+            rows, usual_s = jumps.rows[group], float(np.median(shifts_s))
+            as_usual = (jumps.rows["usual_received_s"] > np.median(rows["first_received_s"])).sum()
+            whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual)
+            lasting = np.median(rows["last_received_s"] - rows["first_received_s"]) > _UNDECIDED_S / 2
+            certain = proven.mean() > _PROVEN_SHARE or (whole and lasting and usual_s < -_UNUSABLE_S)
+            if not certain or votes.acquitted.mean() > _PROVEN_SHARE:
+                jumps.accept(group[votes.acquitted])
+                return False
+            # With no other clocks to agree with, it does not matter that receipts tell the step roughly.
+            alike = np.mean(np.abs(shifts_s - usual_s) < jumps.tolerance_s) > _WHOLE_SHARE
+            step = _Step(usual_s, _UNHEARD_SIGMA_S, unanimous=True) if whole and alike else _Step()
+        return self._act(group, proven, votes, step)
+
+    def _act(self, group: Ints, proven: Mask, votes: _Votes, step: _Step) -> bool:
+        """Withdraw the clocks of a group that has stepped, and say whether there were any."""
         chart, jumps = self._chart, self._intake.jumps
-        reports = self._reports_around(group)
-        rows = jumps.rows[reports["array"]]
-        in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
-        others = Hearing.of(reports[~in_run], chart, effort).trusted().landmarks(chart)
-        votes = self._vote(group, reports[in_run], others, effort)
-        acquitted, scores = votes.acquitted, jumps.rows["score"][group]
-        jumps.accept(group[acquitted])
-        certain = proven.mean() > _PROVEN_SHARE or self._is_lasting(group)
-        certain &= acquitted.mean() < _PROVEN_SHARE
-        if certain and len(group) >= _LEAST_GROUP and votes.for_step.sum() < _STEP_VOTES:
-            votes = self._vote(group, reports[in_run], self._if_alike(group, reports[in_run], effort), effort)
-        measured = votes.stepped or votes.step_s == self._common_s
-        alike = measured & (votes.for_step > votes.for_old)
+        alike = votes.count(step.size_s) > votes.for_old
         # One delivery alone may only have been held up.
-        stepped = ~acquitted & (alike | (certain or measured) & (proven | (scores >= _SUSPECT_SCORE)))
+        stepped = alike | ~votes.acquitted & (proven | (jumps.rows["score"][group] >= _SUSPECT_SCORE))
+        jumps.accept(group[votes.acquitted & ~stepped])
         if not stepped.any():
             return False
-        if measured and votes.unanimous:
-            # One that has not stepped alike after all matches nothing, and is audited.
-            alike |= stepped & (np.abs(self._shifts_s(group) - votes.step_s) < jumps.tolerance_s)
-        until_s = self._withdraw(group[stepped], alike[stepped], votes, reports)
-        if measured:
-            self._common_s, self._common_at_s = votes.step_s, float(until_s.max())
+        # One that has not stepped alike after all matches nothing, and is audited.
+        alike |= step.unanimous & (np.abs(self._shifts_s(group) - step.size_s) < jumps.tolerance_s)
+        until_s = self._withdraw(group[stepped], alike[stepped], step)
+        if np.isfinite(step.size_s):
+            self._common, self._common_at_s = step, float(until_s.max())
         if stepped.sum() >= _LEAST_GROUP:
             # What these clocks have located since is a second copy, which would bear the old clocks out.
             for frame in np.unique(chart.frame_of_arrays()[group[stepped]]).tolist():
                 self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
         return True
 
-    def _withdraw(self, arrays: Ints, alike: Mask, votes: _Votes, reports: Table) -> Floats:
+    def _withdraw(self, arrays: Ints, alike: Mask, step: _Step) -> Floats:
         """End some arrays' clocks at their steps, carry on those that stepped alike, and return the times."""
         chart, rows = self._chart, self._intake.jumps.rows[arrays]
-        ended, steps_s = chart.arrays["clock"][arrays], np.where(alike, votes.step_s, self._shifts_s(arrays))
+        ended, steps_s = chart.arrays["clock"][arrays], np.where(alike, step.size_s, self._shifts_s(arrays))
         until_s = site_time_s(chart.clocks[ended], rows["first_array_time_s"] - steps_s)
         # An array that was cut off stepped at some time in its silence, and its backlog lies on both sides.
         silences_s = (rows["first_received_s"] - rows["usual_received_s"]).clip(0)
         cut_off = alike & (silences_s > LONGEST_DELAY_S)
-        if votes.step_s == self._common_s:
+        if step is self._common:
             until_s[cut_off] = np.clip(self._common_at_s, until_s - silences_s, until_s)[cut_off]
         since_ids = np.where(cut_off, np.minimum(rows["usual_id"] + 1, rows["first_id"]), rows["first_id"])
-        chart.withdraw_clocks(arrays, until_s, since_ids, reports, Reason.CLOCK_STEPPED)
+        unfit = self._intake.since(int(since_ids.min()))
+        chart.withdraw_clocks(arrays, until_s, since_ids, unfit, Reason.CLOCK_STEPPED)
         chart.note_steps(arrays, rows["first_array_time_s"])
         # If the step is longer than the silence, both clocks can cover all of it without a doubt.
         doubts_s = np.where(np.abs(steps_s) > silences_s, cut_off * silences_s, 0.0)
-        self._amender.step_clocks(ended[alike], votes.step_s, votes.scatter_s, doubts_s[alike])
+        self._amender.step_clocks(ended[alike], step.size_s, step.sigma_s, doubts_s[alike])
         self._intake.jumps.accept(arrays)
         return until_s
 
-    def _reports_around(self, group: Ints) -> Table:
-        """Return the reports made near a group since its runs began, by the old clocks or by receipt."""
-        chart, intake = self._chart, self._intake
-        began_s = intake.jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(-_UNDECIDED_S, 0)
+    def _hear_others(self, group: Ints, effort: Effort) -> tuple[Table, Table]:
+        """Return the reports of the runs near a group, and the sounds that the rest make meanwhile."""
+        chart, intake, jumps = self._chart, self._intake, self._intake.jumps
+        # If the radio is what is late, the runs' sounds were made that much earlier.
+        began_s = jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(-_UNDECIDED_S, 0)
         near = chart.arrays_near(group, EARSHOT * chart.half_range_m) & (chart.arrays["clock"] != NO_ROW)
         first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
-        return intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
+        reports = intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
+        rows = jumps.rows[["score", "first_id"]][reports["array"]]
+        in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
+        return reports[in_run], Hearing.of(reports[~in_run], chart, effort).trusted().landmarks(chart)
 
-    def _if_alike(self, group: Ints, reports: Table, effort: Effort) -> Table:
-        """Return the sounds that the reports of some runs make, if all those runs are of one step."""
-        chart, rows = self._chart, self._intake.jumps.rows
-        shift_s, draft = float(np.median(self._shifts_s(group))), replace(chart, clocks=chart.clocks.copy())
-        # These sounds bear out any step at all. Two groups that each took their own receipts' would disagree.
-        if self._follow_common_step(group).any():
-            shift_s = self._common_s
-        stepped = np.flatnonzero((rows["score"] > 0) & (chart.arrays["clock"] != NO_ROW))
-        for name in ("offset_s", "reference_array_time_s"):
-            draft.clocks[name][chart.arrays["clock"][stepped]] += shift_s
-        draft.clocks["from_array_time_s"][chart.arrays["clock"][stepped]] = -np.inf
-        return Hearing.of(reports, draft, effort).trusted().landmarks(draft)
-
-    def _vote(self, group: Ints, reports: Table, landmarks: Table, effort: Effort) -> _Votes:
+    def _vote(self, group: Ints, effort: Effort) -> _Votes:
         chart, tolerance_s = self._chart, self._intake.jumps.tolerance_s
+        reports, landmarks = self._hear_others(group, effort)
         effort.spend(Task.FIT_REPORT, _VOTING_WORK * len(group))
         reports = reports.take(np.argsort(reports["array"], kind="stable"))
         firsts, stops = np.searchsorted(reports["array"], [group, group + 1])
@@ -253,17 +271,7 @@ class StepFinder:
             lags_s = lags(case, held.stepped(shift_s))[0]
             steps_s.append(shift_s + lags_s[np.abs(lags_s) < tolerance_s])
         voters = np.repeat(np.arange(len(group)), [len(own_s) for own_s in steps_s])
-        if not len(all_s := np.concatenate(steps_s)):
-            return _Votes(for_old, np.zeros_like(for_old), np.nan, np.nan, False)
-        sizes, step_s = pile_sizes(all_s, SAME_LAG_S), self._common_s
-        pile = np.abs(all_s - step_s) < SAME_LAG_S
-        # Stragglers take the step that their group has measured, unless many agree on another.
-        if not pile.any() or sizes.max() > 2 * pile.sum() + _STEP_VOTES:
-            pile = np.abs(all_s - all_s[sizes.argmax()]) < SAME_LAG_S
-            step_s = float(np.median(all_s[pile]))
-        scatter_s = float(np.median(np.abs(all_s[pile] - step_s)))
-        for_step = np.bincount(voters[pile], minlength=len(group))
-        return _Votes(for_old, for_step, step_s, scatter_s, bool(pile.mean() > _UNANIMOUS_SHARE))
+        return _Votes(for_old, np.concatenate(steps_s), voters)
 
     def _leave_to_audit(self, suspects: Ints) -> None:
         """Have each run examined once against the tracker's sounds, and end those that have lasted."""

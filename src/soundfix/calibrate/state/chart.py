@@ -49,7 +49,7 @@ _FIRST_STRAY_SHARE = 0.5  # amid the range of real arrays
 PLACED = extended(
     PLACEMENT,
     ("id", "i8"),
-    ("shown", "?"),  # it has passed `mending.gate`
+    ("shown", "?"),  # it has passed `state.gate`
     ("withheld", "?"),  # not published for now, since a larger frame locates the sounds that it hears
     ("unsurveyed", "?"),  # the sounds round it are to be heard again by the frame's next passes
     ("tie_lat_lon", "f8", 2),  # of a tie that agreed with its frame's others
@@ -313,7 +313,7 @@ class Chart:
             self.arrays["reason"][array] = reason
 
     def show(self, rows: Ints, shown: Mask, refusals: Ints) -> None:
-        """Note what `mending.gate` has decided of some placements."""
+        """Note what `state.gate` has decided of some placements."""
         self.placements["shown"][rows], arrays = shown, self.placements["array"][rows]
         present = self.arrays["placement"][arrays] == rows
         self.arrays["refusal"][arrays[present]] = np.where(shown, Refusal.NONE, refusals)[present]
