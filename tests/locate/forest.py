@@ -11,7 +11,7 @@ from soundfix.model.report import MAX_KINDS, REPORT
 
 START_S = 1.8e9
 SPEED_MPS = 340.0
-GUNSHOT = 2
+GUNSHOT, CHAINSAW = 2, 3
 RADIO_S = 0.2
 
 
@@ -95,3 +95,25 @@ def sigmas2(proposal, x_m, y_m):
     xx, xy, yy = proposal.fix.covariance_m2
     offset_m = np.array([proposal.fix.x_m - x_m, proposal.fix.y_m - y_m])
     return offset_m @ np.linalg.solve([[xx, xy], [xy, yy]], offset_m)
+
+
+def drone(calibration, start_m, from_s, until_s, *, velocity_mps=(0, 0), half_range_m=650, seed=0, kind=CHAINSAW):
+    """The reports of a source with no onset, which each array within range makes every 2 to 4 s.
+
+    A direction is off by 2.5° for its path, and by 2° more each time.
+    """
+    rng, positions_m = np.random.default_rng(seed), calibration.placements["position_m"]
+    gaps_s = rng.uniform(2, 4, (len(positions_m), int(until_s - from_s)))
+    made_s = gaps_s.cumsum(axis=1) - gaps_s[:, :1] * rng.random((len(gaps_s), 1))
+    toward_m = start_m + made_s[..., None] * [*velocity_mps, 0] - positions_m[:, None]
+    range_m = np.linalg.norm(toward_m, axis=2)
+    arrays, times = np.nonzero((made_s < until_s - from_s) & (range_m < half_range_m))
+    error_rad = np.radians(rng.normal(0, 2.5, len(gaps_s))[arrays] + rng.normal(0, 2, len(arrays)))
+    toward = Rotation.from_euler("z", error_rad[:, None]).apply((toward_m / range_m[..., None])[arrays, times])
+    onset_s = START_S + from_s + (made_s + range_m / SPEED_MPS)[arrays, times]
+    reports = np.zeros(len(arrays), REPORT)
+    reports["array"], reports["kind"], reports["reliability"], reports["level_db"] = arrays, kind, 0.9, np.nan
+    reports["array_time_s"] = onset_s + calibration.clocks["offset_s"][arrays]
+    reports["received_s"] = onset_s + RADIO_S
+    reports["doa"] = np.vecmat(toward, calibration.placements["frame_from_array"][arrays])
+    return numbered(reports)
