@@ -97,7 +97,9 @@ def sigmas2(proposal, x_m, y_m):
     return offset_m @ np.linalg.solve([[xx, xy], [xy, yy]], offset_m)
 
 
-def drone(calibration, start_m, from_s, until_s, *, velocity_mps=(0, 0), half_range_m=650, seed=0, kind=CHAINSAW):
+def drone(
+    calibration, start_m, from_s, until_s, *, velocity_mps=(0, 0), half_range_m=650, seed=0, kind=CHAINSAW
+):
     """The reports of a source with no onset, which each array within range makes every 2 to 4 s.
 
     A direction is off by 2.5° for its path, and by 2° more each time.
@@ -109,7 +111,9 @@ def drone(calibration, start_m, from_s, until_s, *, velocity_mps=(0, 0), half_ra
     range_m = np.linalg.norm(toward_m, axis=2)
     arrays, times = np.nonzero((made_s < until_s - from_s) & (range_m < half_range_m))
     error_rad = np.radians(rng.normal(0, 2.5, len(gaps_s))[arrays] + rng.normal(0, 2, len(arrays)))
-    toward = Rotation.from_euler("z", error_rad[:, None]).apply((toward_m / range_m[..., None])[arrays, times])
+    toward = Rotation.from_euler("z", error_rad[:, None]).apply(
+        (toward_m / range_m[..., None])[arrays, times]
+    )
     onset_s = START_S + from_s + (made_s + range_m / SPEED_MPS)[arrays, times]
     reports = np.zeros(len(arrays), REPORT)
     reports["array"], reports["kind"], reports["reliability"], reports["level_db"] = arrays, kind, 0.9, np.nan

@@ -1,7 +1,7 @@
 """Groups and locates a finished window of reports, by running the stream's kernels in order of site time."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from soundfix.locate.measure import compare, leverage, robust_weights
 from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
+from soundfix.locate.runs.handover import NO_RUNS, resume, sounding
 from soundfix.locate.runs.workspace import Workspace
 from soundfix.locate.scene import Scene, lay_out
 from soundfix.model.arrays import Ints, Mask, Table
@@ -73,6 +74,8 @@ class Sounds:
     """A `MATCH` row for each report, in the order given."""
     runs: Sequence[Proposal] = ()
     """The events of lasting and moving sources. They have no onsets, so nothing is learned from them."""
+    sounding: Table = field(default_factory=NO_RUNS.copy)
+    """Those sources as they stand at the last report, for a batch that carries on from this one."""
 
     def proposals(self, decided_s: float = 0.0) -> list[Proposal]:
         """Return a proposal for each sound and then for each event of a run, whose track is its index."""
@@ -105,10 +108,12 @@ def associate(
     calibration: Calibration,
     reachable: Mask | None = None,
     options: LocatorOptions = BATCH_OPTIONS,
+    earlier: Table = NO_RUNS,
 ) -> Sounds:
     """Find the sounds in `REPORT` rows of any order.
 
     `reachable`, by array, says whose silence is evidence. By default it is those with a usable report here.
+    `earlier` is the `sounding` of the batch before, in the same frames.
     """
     clock_rows, times_s = ClockIndex(calibration.clocks).read(np.ascontiguousarray(reports))
     matches = np.zeros(len(reports), MATCH)
@@ -116,7 +121,7 @@ def associate(
     matches["clock"], matches["site_time_s"] = clock_rows, times_s
     covered = np.flatnonzero(clock_rows != NO_ROW)
     if not len(covered):
-        return Sounds(np.zeros(0, SOUND), matches)
+        return Sounds(np.zeros(0, SOUND), matches, sounding=earlier)
     order = covered[np.argsort(times_s[covered], kind="stable")]
     ordered = reports[order]
     ordered["id"], ordered["received_s"] = order, times_s[order]
@@ -127,8 +132,11 @@ def associate(
     memory = memory._replace(degraded=np.zeros(len(calibration.regions), np.bool_))
     listening = ordered["array"] if reachable is None else np.flatnonzero(reachable[: len(memory.listeners)])
     memory.listeners["usable"][listening] = True
-    end_s = float(ordered["received_s"][-1] + RETENTION_S)
-    proposed = drive(scene, memory, Workspace(), ordered, clock_rows[order], times_s[order], end_s)
+    workspace, clock_rows, times_s = Workspace(), clock_rows[order], times_s[order]
+    resume(memory, workspace, earlier, times_s)
+    proposed = drive(scene, memory, workspace, ordered, clock_rows, times_s, float(times_s[-1]))
+    going_on, end_s = sounding(memory), float(times_s[-1] + RETENTION_S)
+    proposed += drive(scene, memory, workspace, ordered[:0], clock_rows[:0], times_s[:0], end_s)
 
     tracks = memory.tracks[: memory.desk["last_track"] + 1]
     kept = np.flatnonzero((tracks["serial"] != NOBODY) & (tracks["number"] != NOBODY))
@@ -136,7 +144,7 @@ def associate(
     kept = kept[np.argsort(tracks["source"][kept, 3], kind="stable")]
     sounds = np.zeros(len(kept), SOUND)
     _describe(scene, memory, kept, sounds, matches)
-    return Sounds(sounds, matches, _standing_runs(proposed, matches))
+    return Sounds(sounds, matches, _standing_runs(proposed, matches), going_on)
 
 
 def _standing_runs(proposed: list[Proposal], matches: Table) -> list[Proposal]:

@@ -1,7 +1,7 @@
 """The calibrator's own association, and the choice of the sounds that are fit to learn from."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -11,6 +11,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.workers import InProcess, Workers
+from soundfix.locate.runs.handover import NO_RUNS
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.tables import joined, renumbering
@@ -27,12 +28,22 @@ class Hearing:
     matches: Table
     """`MATCH` rows, one for each report."""
     sounds: Table
+    sounding: Table = field(default_factory=NO_RUNS.copy)
+    """The lasting sources at the last report. None of their reports is matched with a sound."""
 
     @classmethod
-    def of(cls, reports: Table, chart: Chart, effort: Effort, workers: Workers | None = None) -> "Hearing":
+    def of(
+        cls,
+        reports: Table,
+        chart: Chart,
+        effort: Effort,
+        workers: Workers | None = None,
+        earlier: Table = NO_RUNS,
+    ) -> "Hearing":
+        """`earlier` is the `sounding` of the hearing that this one carries on from."""
         effort.spend(Task.ASSOCIATE_REPORT, len(reports))
-        found = associate_in_slices(reports, chart.snapshot(), workers or InProcess())
-        return cls(reports, found.matches, found.sounds)
+        found = associate_in_slices(reports, chart.snapshot(), workers or InProcess(), earlier=earlier)
+        return cls(reports, found.matches, found.sounds, found.sounding)
 
     @classmethod
     def joining(cls, parts: Sequence["Hearing"]) -> "Hearing":

@@ -8,6 +8,7 @@ and no report is in two sounds.
 import itertools
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from soundfix.calibrate.workers import Workers, processes_for
 from soundfix.locate.batch import BATCH_OPTIONS, MATCH, SOUND, Sounds, associate
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
+from soundfix.locate.runs.handover import NO_RUNS
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.tables import joined, renumbering
@@ -26,7 +28,7 @@ _SHARED_REPORTS = 30_000  # fewer take less time than sending the calibration to
 _MARGIN_S, _MARGIN_HALF_RANGES = 6.0, 2.0
 _NARROWEST_MARGINS = 4.0  # in a narrower slice, the margins would be over a third of the work
 
-_Job = tuple[Table, Calibration, Mask, LocatorOptions]
+_Job = tuple[Table, Calibration, Mask, LocatorOptions, Table]
 
 
 class _Axis(NamedTuple):
@@ -52,27 +54,30 @@ def associate_in_slices(
     workers: Workers,
     slice_reports: int = SLICE_REPORTS,
     options: LocatorOptions = BATCH_OPTIONS,
+    earlier: Table = NO_RUNS,
 ) -> Sounds:
     """Return what `associate` would, but for a few sounds at the cuts."""
     sharers = processes_for(len(calibration.arrays)) if len(reports) > _SHARED_REPORTS else 1
     if (wanted := sharers * math.ceil(len(reports) / (sharers * slice_reports))) <= 1:
-        return associate(reports, calibration, options=options)
+        return associate(reports, calibration, options=options, earlier=earlier)
     matches = np.zeros(len(reports), MATCH)
     matches["id"], matches["sound"] = reports["id"], NO_ROW
     clocks = ClockIndex(calibration.clocks)
     matches["clock"], matches["site_time_s"] = clocks.read(np.ascontiguousarray(reports))
     if not (covered := matches["clock"] != NO_ROW).any():
-        return associate(reports, calibration, options=options)
+        return associate(reports, calibration, options=options, earlier=earlier)
     axis = max(_axes(matches, calibration), key=lambda axis: min(wanted, axis.most_slices()))
     spans = axis.spans(min(wanted, axis.most_slices()))
     read = [_within(axis.reports, low - axis.margin, high + axis.margin) for low, high in spans]
     reachable = np.bincount(reports["array"][covered]) > 0
-    workers.host([(reports.compress(rows), calibration, reachable, options) for rows in read])
+    workers.host([(reports.compress(rows), calibration, reachable, options, earlier) for rows in read])
     parts = workers.call(_associate, [()] * len(read))
     workers.host([])
 
+    end_s = np.nanmax(matches["site_time_s"])
     sounds: list[Table] = []
     runs: list[Proposal] = []
+    sounding: list[Table] = []
     for span, rows, part in zip(spans, map(np.flatnonzero, read), parts, strict=True):
         sound, free = part.matches["sound"].copy(), matches["sound"][rows] == NO_ROW
         own = np.append(_within(axis.of_sounds(part.sounds), *span), False)
@@ -82,7 +87,10 @@ def associate_in_slices(
         matches[rows[taken]] = part.matches.compress(taken)
         sounds.append(part.sounds[own[:-1]])
         runs += itertools.compress(part.runs, _within(axis.of_sounds(_as_sounds(part.runs)), *span))
-    return _in_order(joined(*sounds), matches, runs)
+        states = np.zeros(len(part.sounding), SOUND)
+        states["time_s"], states["position_m"] = end_s, part.sounding["state"][:, :3]
+        sounding.append(part.sounding[_within(axis.of_sounds(states), *span)])
+    return replace(_in_order(joined(*sounds), matches), runs=runs, sounding=joined(*sounding))
 
 
 def _as_sounds(events: Sequence[Proposal]) -> Table:
@@ -102,10 +110,10 @@ def _axes(matches: Table, calibration: Calibration) -> tuple[_Axis, _Axis]:
     )
 
 
-def _in_order(sounds: Table, matches: Table, runs: list[Proposal]) -> Sounds:
+def _in_order(sounds: Table, matches: Table) -> Sounds:
     order = np.argsort(sounds["time_s"], kind="stable")
     matches["sound"] = np.append(np.argsort(order), NO_ROW)[matches["sound"]]
-    return Sounds(sounds.take(order), matches, runs)
+    return Sounds(sounds.take(order), matches)
 
 
 def _within(values: Floats, low: float, high: float) -> Mask:

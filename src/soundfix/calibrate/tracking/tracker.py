@@ -22,6 +22,7 @@ from soundfix.calibrate.tracking.together import Together
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
+from soundfix.locate.runs.handover import NO_RUNS
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import REPORT
@@ -42,6 +43,7 @@ class Tracker:
         self._rivals, self._together = Rivals(chart), Together(chart)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
+        self._sounding = NO_RUNS
         self._lesson: list[Hearing] = []
         self._lesson_rows = self._rows()
         self.newest = np.zeros(0, LANDMARK)
@@ -84,7 +86,8 @@ class Tracker:
         chart, evidence = self._chart, self._evidence
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         timely, late = read_receipts(reports, chart, 2 * self.wait_s)
-        hearing = Hearing.of(joined(self._unsettled, timely), chart, effort, self._workers)
+        hearing = Hearing.of(joined(self._unsettled, timely), chart, effort, self._workers, self._sounding)
+        self._sounding = hearing.sounding
         done = hearing.settled(now_s - self.wait_s)
         self._unsettled, self.newest = hearing.reports[~done], hearing.part(~done).trusted().landmarks(chart)
         settled = hearing.part(done)

@@ -68,13 +68,14 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
         span_s = LONG_S
     run["odds"] = listen(scene, memory, work, run, (now_s - span_s, now_s), NEVER)
     if run["odds"] > _SOUNDING_ODDS and run["count"] >= 3:
-        news = min((run["state_s"] - last_s) / min(span_s, now_s - LAG_S - run["began_s"] + 1), 1.0)
+        heard_for_s = min(span_s, max(now_s - LAG_S - run["began_s"], 0.0) + 1)
+        news = min(max(run["state_s"] - last_s, 0.0) / heard_for_s, 1.0)
         learn_labels(scene.laws, memory, run, news, 1.0)
         fit(scene, memory, work, run, news)
         learn_sort(work, run, news)
         learn_rate(scene, memory, work, run)
         _watch_anchor(run)
-        run["heard_s"] = now_s
+        run["heard_s"] = max(run["heard_s"], now_s)
         if has_twin(scene, memory, run):
             _end(memory, run)
             return

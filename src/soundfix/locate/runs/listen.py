@@ -116,7 +116,9 @@ def _ask(
     usual_hz = run["rate_hz"] * min(
         max(_PERSISTENCE * detection(laws, relative_range), _LEAST_RATE_SHARE), 1.0
     )
-    listened_s = max(min(span_s[1], desk["now_s"] - desk["median_delay_s"]) - span_s[0], 0.0)
+    listened_s = max(
+        min(span_s[1], desk["now_s"] - desk["median_delay_s"]) - max(span_s[0], work["complete_s"]), 0.0
+    )
     exposure_s = _RATE_SHAPE / usual_hz + listened_s
     odds, count, streams, taken = (1 + usual_hz * listened_s / _RATE_SHAPE) ** -_RATE_SHAPE, 0.0, 0.0, 0
     places = heard_between(listener, span_s[0], span_s[1])

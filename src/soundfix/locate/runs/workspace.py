@@ -1,4 +1,4 @@
-"""Working space for the kernels that follow runs. Nothing in it outlives a sweep."""
+"""Working space for the kernels that follow runs."""
 
 import numpy as np
 
@@ -19,6 +19,7 @@ _MOST_RAYS, _MOST_MISTAKEN = 128, 16
 
 _WORK = np.dtype(
     [
+        ("complete_s", "f8"),  # before this time the reports are not all there, so silence says nothing
         ("information", "f8", (STATE, STATE)),  # this and the next come from the reports alone
         ("gradient", "f8", STATE),
         ("pull", "f8", STATE),  # the gradient with a prior's added
@@ -49,5 +50,6 @@ _WORK = np.dtype(
 class Workspace:
     def __init__(self) -> None:
         self.work: Record = np.zeros(1, _WORK)[0]
+        self.work["complete_s"] = -np.inf
         self.drafts = np.zeros(1, RUN)
         """A run that is being guessed, or a line of one."""
