@@ -11,6 +11,7 @@ from soundfix.locate.ellipse import honest_covariance
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.measure import compare, leverage, robust_weights
 from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
+from soundfix.locate.onsets import allow_for_run
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.locate.runs.handover import NO_RUNS, resume, sounding
@@ -176,7 +177,8 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         for axis in range(3):
             sound["position_m"][axis] = track["source"][axis]
         covariance = sound["covariance_m2"]
-        covariance[0, 0], covariance[0, 1], covariance[1, 1] = honest_covariance(scene, memory, track)
+        as_bang = honest_covariance(scene, memory, track)
+        covariance[0, 0], covariance[0, 1], covariance[1, 1] = allow_for_run(scene, memory, track, as_bang)
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]

@@ -6,6 +6,7 @@ Three reports fit some time and place, whatever made them. If a run did, only di
 import math
 
 from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2
+from soundfix.locate.evidence import count_aimed
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import compare, log_odds, robust_weights, time_density
 from soundfix.locate.memory import Memory, at
@@ -36,7 +37,8 @@ def allow_for_run(
     scene: Scene, memory: Memory, line: Record, covariance: tuple[float, float, float]
 ) -> tuple[float, float, float]:
     """Return a fitted line's covariance, widened as far as the doubt about its common onset calls for."""
-    if line["count"] > _MOST_BY_CHANCE:
+    # With no two directions nothing could place a run, so the line stands or falls as a bang.
+    if line["count"] > _MOST_BY_CHANCE or count_aimed(memory, line) < 2:
         return covariance
     laws = scene.laws
     xx, xy, yy, x_sum, y_sum = 1 / _DAMPING_M**2, 0.0, 1 / _DAMPING_M**2, 0.0, 0.0

@@ -62,6 +62,12 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
     if now_s - run["heard_s"] > (_REST_S if run["confirmed"] else LOST_S) or is_lost(memory, run):
         _end(memory, run)
         return
+    if now_s <= run["heard_s"]:
+        # It was handed over by a batch that had got further, and knew more than these reports could tell.
+        listen(scene, memory, work, run, (now_s, now_s), NEVER)
+        aim_beams(scene, memory, work, run, 1.0)
+        run["due_s"] = run["heard_s"] + SWEEP_S
+        return
     move_to(run, now_s - LAG_S)
     span_s = STILL_SLOT_S if is_still(run) else _MOVING_SPAN_S
     if run["odds"] < _FAINT_ODDS:
@@ -75,7 +81,7 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
         learn_sort(work, run, news)
         learn_rate(scene, memory, work, run)
         _watch_anchor(run)
-        run["heard_s"] = max(run["heard_s"], now_s)
+        run["heard_s"] = now_s
         if has_twin(scene, memory, run):
             _end(memory, run)
             return
