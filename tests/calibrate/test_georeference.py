@@ -173,3 +173,12 @@ def test_ties_that_span_the_map_measure_its_distortion_and_others_leave_it_in_do
     assert left_m(8, 0) < 7 < 15 < left_m(8, 15) < 30
     assert left_m(2, 0) == pytest.approx(22, rel=0.1)
     assert left_m(8, 0, spread=0.05) > 18
+
+
+def test_ties_stand_up_a_hillside_that_flat_arrays_mapped_as_level():
+    site = Site()
+    site.frame_m[:, :2] = np.column_stack([site.true.real / np.cos(0.35), site.true.imag])
+    fit = site.fit(site.phone_errors_m(8), tilt_sigma_rad=0.3)
+    assert not fit.rejected
+    assert abs(fit.tilt) == pytest.approx(0.35, abs=0.02)
+    assert site.misses(fit) <= 0.05

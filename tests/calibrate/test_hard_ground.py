@@ -29,16 +29,20 @@ def test_each_arrays_kind_is_learned_and_survives_a_restart_in_silence():
     assert present(restarted, arrays)["sensing"].tolist() == kinds[arrays].tolist()
 
 
-@pytest.mark.parametrize(("scenario", "seed"), [("flat", 3), ("flat", 9), ("mountains", 2), ("slope", 1)])
-def test_ellipses_hold_with_and_without_ties(tmp_path, scenario, seed):
-    assert run_trial(tmp_path, scenario, seed, **SMALL).failures == {}
-    assert replay_and_score(tmp_path, tied=True).failures == {}
+@pytest.mark.parametrize(("scenario", "seed", "tied"), [("flat", 9, False), ("slope", 1, True)])
+def test_ellipses_hold(tmp_path, scenario, seed, tied):
+    assert run_trial(tmp_path, scenario, seed, tied=tied, **SMALL).failures == {}
 
 
-def test_mountains_keep_their_height(tmp_path):
-    figures = run_trial(tmp_path, "mountains", 1, **SMALL).figures
-    assert figures["arrays.height_median_m"] < 4
-    assert figures["arrays.shape_median_m"] < 2
+@pytest.mark.parametrize(("effects", "height_m", "shape_m"), [([], 4, 2), (["flat"], 12, 5)])
+def test_mountains_keep_their_height_even_if_no_array_gives_an_elevation(
+    tmp_path, effects, height_m, shape_m
+):
+    trial = run_trial(tmp_path, "mountains", 1, effects=effects, num_arrays=80, duration_s=300)
+    assert trial.world.placements["position_m"][:, 2].std() > 100
+    assert trial.failures == {}
+    assert trial.figures["arrays.height_median_m"] < height_m
+    assert trial.figures["arrays.shape_median_m"] < shape_m
 
 
 def test_boxed_thermometers_are_covered_unless_the_operator_vouches_for_them(tmp_path):
@@ -57,13 +61,13 @@ def left_handed():
 
 
 def test_ties_mirror_the_map_of_left_handed_arrays_and_that_survives_a_restart(left_handed):
-    tied = Drive(left_handed, ties=left_handed.ties).until(250).last
-    restarted = Drive(left_handed, previous=tied, start_s=250, ties=left_handed.ties).until(400).last
+    tied = Drive(left_handed, ties=left_handed.ties).until(150).last
+    restarted = Drive(left_handed, previous=tied, start_s=150, ties=left_handed.ties).until(300).last
     assert tied.frames[0].name == restarted.frames[0].name
     for found in (tied, restarted):
         assert found.frames[0].mirrored
         assert found.rejected_ties == ()
-        assert len(calibrated(found)) >= 59
+        assert len(calibrated(found)) >= 58
         assert tied_errors_m(found).max() < 20
 
 

@@ -63,14 +63,14 @@ def plane_shares(offset_m: Floats, starts: Ints, roughness: float, slope: float)
     return shares, variance_m2 + east_m * by_x + north_m * by_y
 
 
-def neighbours_plane(positions_m: Floats, roughness: float, slope: float) -> tuple[sparse.csr_array, Floats]:
-    """Return the matrix that gives the ground under each array from the others' heights, and its variance."""
-    xy_m, count = positions_m[:, :2], min(_NUM_NEIGHBOURS, len(positions_m) - 1)
-    nearest, starts = KDTree(xy_m).query(xy_m, range(2, count + 2))[1], count * np.arange(len(xy_m) + 1)
-    shares, variance_m2 = plane_shares(
-        (xy_m[nearest] - xy_m[:, None]).reshape(-1, 2), starts, roughness, slope
-    )
-    return sparse.csr_array((shares, nearest.ravel(), starts), shape=(len(xy_m),) * 2), variance_m2
+def plane_matrix(xy_m: Floats, points_m: Floats | None, roughness: float, slope: float) -> sparse.csr_array:
+    """Return the matrix from heights at `xy_m` to those at some points, or to each from the others."""
+    first = 1 + (points_m is None)
+    points_m, count = xy_m if points_m is None else points_m, min(_NUM_NEIGHBOURS, len(xy_m) + 1 - first)
+    nearest = KDTree(xy_m).query(points_m, range(first, first + count))[1]
+    starts = count * np.arange(len(points_m) + 1)
+    shares = plane_shares((xy_m[nearest] - points_m[:, None]).reshape(-1, 2), starts, roughness, slope)[0]
+    return sparse.csr_array((shares, nearest.ravel(), starts), shape=(len(points_m), len(xy_m)))
 
 
 def detours_m(ground_m: Floats, from_m: Floats, span_m: Floats, roughness: float, slope: float) -> Floats:
@@ -78,15 +78,11 @@ def detours_m(ground_m: Floats, from_m: Floats, span_m: Floats, roughness: float
 
     `ground_m` holds points on the ground, such as arrays and located sounds.
     """
-    tree, count = KDTree(ground_m[:, :2]), min(_NUM_NEIGHBOURS, len(ground_m))
     range_m, longest_m = np.linalg.norm(span_m, axis=1), np.zeros(len(span_m))
     for along in _CRESTS:
         point_m = from_m + along * span_m
-        near_m = ground_m[tree.query(point_m[:, :2], range(1, count + 1))[1].ravel()]
-        near_m -= np.repeat(point_m, count, axis=0)
-        starts = count * np.arange(len(point_m) + 1)
-        shares = plane_shares(near_m[:, :2], starts, roughness, slope)[0]
-        blocked_m = np.add.reduceat(shares * near_m[:, 2], starts[:-1]).clip(0)
+        height_m = plane_matrix(ground_m[:, :2], point_m[:, :2], roughness, slope) @ ground_m[:, 2]
+        blocked_m = np.maximum(height_m - point_m[:, 2], 0.0)
         bent_m = np.hypot(along * range_m, blocked_m) + np.hypot((1 - along) * range_m, blocked_m)
         longest_m = np.maximum(longest_m, bent_m - range_m)
     return longest_m
@@ -102,5 +98,5 @@ def measure_ground(positions_m: Floats) -> tuple[float, float]:
     apart_m, nearest = KDTree(positions_m[:, :2]).query(positions_m[:, :2], [2])
     z_m, apart_m = positions_m[:, 2], np.maximum(apart_m[:, 0], _CLOSEST_M)
     slope = max(float(np.sqrt(np.mean(((z_m[nearest[:, 0]] - z_m) / apart_m) ** 2))), LEAST_ROUGHNESS)
-    left_m = neighbours_plane(positions_m, slope / 2, slope)[0] @ z_m - z_m
+    left_m = plane_matrix(positions_m[:, :2], None, slope / 2, slope) @ z_m - z_m
     return slope, float(np.clip(np.sqrt(np.mean((left_m / apart_m) ** 2)), LEAST_ROUGHNESS, slope))

@@ -88,7 +88,7 @@ def test_each_kind_is_late_by_its_own_blur():
     reach_m = np.bincount(heard["sound"], range_m) / np.bincount(heard["sound"])
     heard["array_time_s"] += (late.sounds["onset_sigma_s"] / reach_m**2)[heard["sound"]] * range_m**2 / 3
     fitted = refine(late).fitted
-    assert fitted.lateness == pytest.approx([0.0, 0.005], abs=5e-4)
+    assert fitted.lateness == pytest.approx([0.0, 0.005, 0.0], abs=5e-4)
     assert abs(errors(fitted, truth).scale) < 1e-3
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from soundfix.calibrate.growing.warmth import with_local_speeds
+from soundfix.calibrate.growing.warmth import mean_readings, with_local_speeds
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.evidence import MIN_SUPPORT, Evidence
@@ -79,8 +79,10 @@ def pose_frame(frame: int, chart: Chart, evidence: Evidence) -> Job | None:
     fresh = np.append(chart.clocks["fresh"], False)[chart.arrays["clock"][placements["array"]]]
     noise = chart.calibration.noise
     sounds["onset_sigma_s"] = noise.onset_sigma_s[kept["kind"]]
+    poses = _poses(placements)
+    poses["temperature_c"] = mean_readings(reports["temperature_c"], pose, len(poses))
     problem = Problem(
-        _poses(placements),
+        poses,
         _timebases(pose, reports["site_time_s"], fresh & (placements["until_s"] == np.inf)),
         air,
         sounds,

@@ -34,6 +34,13 @@ def with_local_speeds(sounds: Table, period: Ints, reports: Table, pose: Ints, p
     return local
 
 
+def mean_readings(temperature_c: Floats, pose: Ints, num_poses: int) -> Floats:
+    """Return each pose's mean temperature, or NaN."""
+    read, mean_c = is_plausible(temperature_c), np.full(num_poses, np.nan)
+    mean_c[np.unique(pose[read])] = means(pose[read], temperature_c[read])[0]
+    return mean_c
+
+
 def _excess_speed(thermometers_m: Floats, factors: Floats, places_m: Floats) -> Floats:
     """Return by what share sound is faster at each of (n, 3) places than it is at the usual thermometer.
 

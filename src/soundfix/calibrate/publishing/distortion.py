@@ -1,7 +1,7 @@
 """How far relief may have distorted a map without any sign in its residuals, and what ties say of that.
 
-Flat arrays cannot tell a hill from a hollow, so their map stays level, and is the ground ironed out. Paths
-over ridges are long, and push the two sides apart. The map bends to either, and its sounds fit well.
+Flat arrays cannot tell a hill from a hollow, so their map may be the ground ironed out, or turned over in
+places. Paths over ridges are long, and push the two sides apart. The map bends to either, and its sounds fit.
 """
 
 from typing import NamedTuple
@@ -18,8 +18,14 @@ _BLIND_POWER = 8  # three full arrays in sixteen give the heights of the rest
 # Sigmas on each axis, for a map whose arrays lie this far from its middle. Separate hills' errors add up as
 # in a random walk, so they grow with the root of that distance.
 _USUAL_RADIUS_M = 1400.0
-_IRONED_M, _IRONED_SCALE = 22.0, 0.007  # by slopes of 28 degrees, which is about the most that holds a forest
-
+# The first is against the Earth, where a whole hillside may have passed for level ground. The other two are
+# against the ground itself, and cover slopes of 28 degrees, which is about the most that holds a forest.
+_IRONED_M, _UNTIED_M, _IRONED_SCALE = 25.0, 11.0, 0.003
+_BLIND_TILT_RAD = 0.3  # the sigma of that hillside's slope
+# Arrays share a lean, which no number of them averages away: this much from how they are put up, and this
+# share of the site's overall slope, since those on a hillside lean downhill.
+_SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
+_NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
 _DETOUR_M = 400.0  # times the square of the ground's roughness: what a solve's model of detours leaves
 _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 # A site's distortion is anywhere from this share of that variance to the last, evenly in its logarithm.
@@ -28,28 +34,43 @@ _QUANTILE = 0.9
 
 
 class Distortion(NamedTuple):
-    """What a map may have where no ties say otherwise."""
+    """What a map may have, as far as sounds can tell."""
 
     variance_m2: Floats
-    """By placement, on each axis."""
+    """By placement, on each axis, against the Earth. Ties leave a share of it."""
+    untied_m2: Floats
+    """(placements, 2, 2), against the ground laid over the map."""
     scale_sigma: float
+    tilt_sigma_rad: float
+    """How far the frame's z, which is its arrays' mean top, may be from the vertical on each axis."""
 
 
 def possible_distortion(placements: Table) -> Distortion:
-    positions_m, flat = placements["position_m"], placements["sensing"] != Sensing.FULL
-    xy_m, blindness = positions_m[:, :2], np.zeros(len(flat))
+    arm_m = placements["position_m"] - placements["position_m"].mean(axis=0)
+    xy_m, flat = arm_m[:, :2], placements["sensing"] != Sensing.FULL
+    blindness = np.zeros(len(flat))
     if flat.any():
         nearest = KDTree(xy_m).query(xy_m, range(1, min(_NUM_NEIGHBOURS, len(flat)) + 1))[1]
         blindness = flat[nearest].mean(axis=1) ** _BLIND_POWER
-    arm_m2 = np.square(xy_m - xy_m.mean(axis=0)).sum(axis=1) + 1.0
-    growth = (
-        np.sqrt(arm_m2.mean())
-        / _USUAL_RADIUS_M
-        * (_MIDDLE_SHARE + (1 - _MIDDLE_SHARE) * arm_m2 / arm_m2.mean())
+    blind, roughness = float(blindness.mean()), measure_ground(arm_m)[1]
+    arm_m2 = np.vecdot(xy_m, xy_m) + 1.0
+    growth = np.sqrt(arm_m2.mean()) * (_MIDDLE_SHARE + (1 - _MIDDLE_SHARE) * arm_m2 / arm_m2.mean())
+    growth /= _USUAL_RADIUS_M
+    blindness, detour_m2 = growth * blindness, growth * (_DETOUR_M * roughness**2) ** 2
+
+    gradient = np.linalg.lstsq(xy_m, arm_m[:, 2], _NARROWEST)[0]
+    # Ground that is turned over fits the map with twice its overall slope, which moves each hill sideways.
+    # That is put two sigmas out.
+    turned_m = blind * np.outer(arm_m[:, 2] - xy_m @ gradient, gradient)
+    untied_m2 = (blindness * _UNTIED_M**2 + detour_m2)[:, None, None] * np.eye(2)
+    untied_m2 += turned_m[:, :, None] * turned_m[:, None]
+
+    leans = np.square(placements["frame_from_array"][:, :2, 2]).mean() + np.mean(
+        placements["tilt_sigma_rad"] ** 2
     )
-    detour_m = _DETOUR_M * measure_ground(positions_m)[1] ** 2
-    variance_m2 = growth * (_IRONED_M**2 * blindness + detour_m**2)
-    return Distortion(variance_m2, _IRONED_SCALE * float(blindness.mean()))
+    shared = _SHARED_LEAN_RAD**2 + _DOWNHILL_SHARE**2 * gradient @ gradient + (blind * _BLIND_TILT_RAD) ** 2
+    tilt_sigma_rad = float(np.sqrt(leans / len(flat) + shared))
+    return Distortion(blindness * _IRONED_M**2 + detour_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad)
 
 
 def share_left(misses_m: Floats, known_m2: Floats, possible_m2: Floats, spread: float) -> float:

@@ -32,6 +32,8 @@ _GROSS = 64.0  # beyond this a tie is a blunder, and says nothing of the other p
 _MAX_JURY = 12  # ties among which every pair is tried; any others are then judged by those
 _MAX_HEADING_SIGMA_RAD = 0.3  # beyond it the error is an arc, which no ellipse describes
 _USUAL_TILT_SIGMA_RAD = 0.02  # of the mean top of a hundred arrays, from the vertical
+# A frame whose tilt has this sigma may be a hillside, of up to 35 degrees. So many ties can tell.
+_HILLSIDE_RAD, _MOST_SQUEEZE, _SQUEEZING_TIES = 0.2, 0.1, 3
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
@@ -149,10 +151,24 @@ class _Fits:
 
     def fit(self, used: Mask) -> Georeference:
         """A tilt also shortens what it lifts, so a great one is found in several steps."""
-        fit = self._step(used, 0j, 0.0)
+        fit = self._step(used, self._first_tilt(used), 0.0)
         for _ in range(_TILT_STEPS if abs(fit.tilt) > _LINEAR_TILT_RAD else 0):
             fit = self._step(used, fit.tilt, fit.heading_rad)
         return fit
+
+    def _first_tilt(self, used: Mask) -> complex:
+        """No small tilt shortens a level map, so one that may be a hillside starts from the ties' squeeze."""
+        if self.tilt_sigma_rad < _HILLSIDE_RAD or used.sum() < _SQUEEZING_TIES:
+            return 0j
+        root, places_m = np.sqrt(self.weights[used]), self.positions_m[used]
+        place_m = (places_m - places_m.mean(axis=0))[:, :2] @ [1, 1j]
+        design = root[:, None] * np.column_stack([place_m, place_m.conj(), np.ones(len(root))])
+        along, across, _ = np.linalg.lstsq(design, root * self.fixes_m[used])[0]
+        # A tilt t takes a point p to p - t conj(t) p / 4 - t² conj(p) / 4.
+        tilt = 2 * np.sqrt(-across / along) if abs(across) < _MOST_SQUEEZE * abs(along) else 0j
+        rise_m = places_m[:, 2] - places_m[:, 2].mean()
+        level = np.linalg.norm(rise_m) < abs(tilt) * np.linalg.norm(place_m) / 4
+        return complex(tilt) if level else 0j
 
     def _step(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         weights = self.weights * used

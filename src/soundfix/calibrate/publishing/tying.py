@@ -11,11 +11,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
-from soundfix.calibrate.publishing.distortion import possible_distortion, share_left
+from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion, share_left
 from soundfix.calibrate.publishing.georeference import Georeference, georeference, sigmas_m
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.motion import Motion, tying_of
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Frame
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
@@ -29,10 +29,6 @@ _MORE_TIES = "; two more ties, well off the line of the others, will settle it"
 # Three ties are also a mirror image if two of them were given each other's names. So a map is mirrored on the
 # word of this many, and this many more than agree with it as it stands.
 _MIRRORING_TIES, _MIRRORING_LEAD = 4, 2
-# Arrays share a lean, which no number of them averages away: this much from how they are put up, and this
-# share of the site's overall slope, since those on a hillside lean downhill.
-_SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
-_NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
 _SLIGHT_SHARE = 0.1  # of a tie's variance; a lesser distortion is not worth a second fit
 _RESTATED_TILT = 1e-3
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
@@ -77,15 +73,16 @@ class Tying:
             scale_sigma = on_the_earth(chart.sheets[frame].scale_sigma, speed_mps, self._thermometer_error_c)
             distortion = possible_distortion(own)
             scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
-            fit, share, refused = self._georeference(frame, own, scale_sigma, distortion.variance_m2)
+            fit, share, refused = self._georeference(frame, own, scale_sigma, distortion)
             motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0]) if fit else Motion()
-            added_m2 = share * distortion.variance_m2[:, None, None] * np.eye(2)
-            added_m2 += fit.covariance_m2(own["position_m"]) if fit else 0.0
+            stated, added_m2 = Frame("", scale_sigma=chart.sheets[frame].scale_sigma), distortion.untied_m2
             if fit:
-                stated = Frame("", fit.origin_lat_lon, chart.sheets[frame].scale_sigma, fit.scale)
+                stated = replace(stated, origin_lat_lon=fit.origin_lat_lon, tie_scale=fit.scale)
                 stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), mirrored=fit.mirrored)
+                added_m2 = fit.covariance_m2(own["position_m"])
+                added_m2 += share * distortion.variance_m2[:, None, None] * np.eye(2)
             else:
-                stated = Frame("", None, chart.sheets[frame].scale_sigma, 1.0, scale_sigma, _middle_m(own))
+                stated = replace(stated, stretch_sigma=scale_sigma, middle_m=_middle_m(own))
             frames.append(self._name(frame, own, motion, stated))
             own = motion.placements(own)
             own["shared_covariance_m2"] = own["bending_covariance_m2"] + added_m2
@@ -98,7 +95,7 @@ class Tying:
         return Tied(tuple(frames), regions, placements, tuple(sorted(rejected)))
 
     def _georeference(
-        self, frame: int, own: Table, scale_sigma: float, possible_m2: Floats
+        self, frame: int, own: Table, scale_sigma: float, distortion: Distortion
     ) -> tuple[Georeference | None, float, list[tuple[int, str]]]:
         """Return the ties' fit, the share of the possible distortion that they leave, and those refused."""
         published, pairs = self._chart.sheets[frame].published, self._tied_placements(own)
@@ -106,7 +103,7 @@ class Tying:
         self._chart.placements["tie_sigma_m"][self._chart.frame_of_placements() == frame] = 0.0
         if len(ties) < 2:
             return None, 1.0, []
-        tied, possible_m2, tilt_sigma_rad = own[rows], possible_m2[rows], _tilt_sigma_rad(own)
+        tied, possible_m2, tilt_sigma_rad = own[rows], distortion.variance_m2[rows], distortion.tilt_sigma_rad
         origin = published.origin_lat_lon if published else None
         map_m2 = np.trace(tied["bending_covariance_m2"], axis1=1, axis2=2) / 2 + tied["position_sigma_m"] ** 2
 
@@ -181,17 +178,6 @@ def _differ(old: Frame, new: Frame) -> bool:
         or math.dist(old.tie_tilt, new.tie_tilt) > _RESTATED_TILT
         or math.dist(old.middle_m, new.middle_m) > _RESTATED_M
     )
-
-
-def _tilt_sigma_rad(placements: Table) -> float:
-    """Return how far a frame's z, its arrays' mean top, may be from the vertical on each axis."""
-    leans = (
-        np.square(placements["frame_from_array"][:, :2, 2]).mean(axis=1) + placements["tilt_sigma_rad"] ** 2
-    )
-    arm_m = placements["position_m"] - placements["position_m"].mean(axis=0)
-    gradient = np.linalg.lstsq(arm_m[:, :2], arm_m[:, 2], _NARROWEST)[0]
-    downhill = _DOWNHILL_SHARE**2 * gradient @ gradient
-    return math.sqrt(leans.mean() / len(placements) + _SHARED_LEAN_RAD**2 + downhill)
 
 
 def _explain(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> tuple[Georeference | None, str]:

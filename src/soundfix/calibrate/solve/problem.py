@@ -24,6 +24,7 @@ POSE = np.dtype(
         ("tilt_sigma_rad", "f8"),
         ("tie_m", "f8", 2),  # a phone's fix, east and north of any one origin
         ("tie_sigma_m", "f8"),
+        ("temperature_c", "f8"),  # its thermometer's mean, or NaN
     ],
     align=True,
 )
@@ -92,7 +93,13 @@ RESIDUAL = np.dtype(
 
 NUM_LATENESS_TERMS = 3
 
-_DEFAULTS = {"gauge_weight": 1.0, "speed_sigma_mps": 2.0, "wind_sigma_mps": 4.0, "onset_sigma_s": 0.0}
+_DEFAULTS = {
+    "temperature_c": np.nan,
+    "gauge_weight": 1.0,
+    "speed_sigma_mps": 2.0,
+    "wind_sigma_mps": 4.0,
+    "onset_sigma_s": 0.0,
+}
 
 
 def blank(dtype: np.dtype[np.void], count: int) -> Table:

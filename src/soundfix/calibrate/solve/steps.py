@@ -11,6 +11,7 @@ from soundfix.calibrate.solve.descent import descend
 from soundfix.calibrate.solve.gauge import pin_space, pin_time, size_ratio, speed_ratio
 from soundfix.calibrate.solve.measurement import Weighting
 from soundfix.calibrate.solve.problem import AIR, Problem, Solution, Steps, blank
+from soundfix.calibrate.solve.relief import COST_ITERATIONS, is_blind, right_way_up, with_relief
 from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.workers import Workers
 
@@ -73,8 +74,28 @@ def fit_timing(problem: Problem, workers: Workers | None = None) -> Solution:
 
 
 def refine(problem: Problem, workers: Workers | None = None) -> Solution:
-    """Step 3: all unknowns together, from directions and times, under Student-t laws."""
-    return refine_system(System(problem, workers))
+    """Step 3: all unknowns together, from directions and times, under Student-t laws.
+
+    A frame of flat arrays is also solved from a fresh guess at its relief, and the better fit is kept.
+    """
+    solution = refine_system(System(problem, workers))
+    if not is_blind(problem):
+        return solution
+    guess = with_relief(solution.fitted)
+    rival = refine_system(System(right_way_up(guess, problem), workers))
+    best = min(solution, rival, key=_misfit)
+    count = solution.num_iterations + COST_ITERATIONS + rival.num_iterations
+    return replace(best, fitted=right_way_up(best.fitted, problem), num_iterations=count)
+
+
+def _misfit(solution: Solution) -> float:
+    """Return the Student-t cost of the times and the azimuths, up to a factor."""
+    heard, residuals = solution.fitted.observations, solution.residuals
+    sigmas = [
+        residuals["time_s"] / heard["time_sigma_s"],
+        residuals["azimuth_rad"] / heard["azimuth_sigma_rad"],
+    ]
+    return float(np.nansum(np.log1p(np.square(sigmas, dtype=np.float64) / solution.fitted.time_dof)))
 
 
 def refine_system(system: System) -> Solution:

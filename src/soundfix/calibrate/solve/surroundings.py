@@ -17,9 +17,10 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.ground import detours_m, measure_ground, plane_shares
 from soundfix.model.measurement import MIN_RANGE_M, Sensing
 
-# Sounds from one place share the error of its ground, and each repeats it. So the ground's sigma is widened:
-# by the first factor where only flat arrays heard the sound, and by the second where only full ones did.
-_GROUND_MARGINS = 1.5, 5.0
+# Sounds from one place share the error of its ground, and each repeats it, which wears the hills down. So the
+# ground's sigma grows with the site's slope, up to the first factor where only flat arrays heard the sound,
+# and the second where only full ones did.
+_GENTLE_SLOPE, _GROUND_MARGINS = 0.04, (1.5, 5.0)
 _RIDGED_SLOPE = 0.08  # on gentler ground the errors of the heights make up most of any detour
 _DETOUR_M = 3.4  # sound goes this far in one sigma of a term's prior
 _TYPICAL_SIGMA_S = 0.015  # only keeps the first two terms of one size
@@ -41,6 +42,7 @@ def survey(
     slope, roughness = measure_ground(arrays_m)
     share, ground_m2 = plane_shares(-path_m[:, :2], starts, roughness, slope)
     margin = np.interp(total(nodes["sensing"][node] == Sensing.FULL) / count, (0, 1), _GROUND_MARGINS)
+    margin = np.minimum(margin, slope / _GENTLE_SLOPE)
     ground_sigma_m = margin * np.sqrt(ground_m2) if outdoors else np.full(len(sounds), np.inf)
     faintness = np.zeros((len(sound), NUM_LATENESS_TERMS), np.float32)
     if outdoors:
