@@ -53,6 +53,7 @@ def figures(world: World, judged: Judged, lines: Mask, events: Mask) -> dict[str
         "events": first.sum(),
         "birds": (first & real & world.events["optional"][event]).sum(),
         "miss": 100 * missed[lines].mean(),
+        "m.bird": 100 * missed[real & world.events["optional"][event]].mean(),
         "first": 100 * missed[first].mean(),
         "final": 100 * missed[judged.final & lines].mean(),
         "ghost": 100 * len(np.unique(track[lines & ~real])) / first.sum(),

@@ -10,6 +10,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival
 from soundfix.locate.memory import CARRIES, Memory, at, is_listening
 from soundfix.locate.scene import Scene, by_range
+from soundfix.locate.singers import song_share
 
 # The second is a tenth of the first. A busy district has a few dozen sounds in the shorter.
 _LONG_S, _SHORT_S = 200.0, 20.0
@@ -39,7 +40,7 @@ _MASKING_KEPT, _MASKED_REACH = 0.997, 0.92
 def note_sound(scene: Scene, memory: Memory, track: Record) -> None:
     """Credit a track that is closing. The chances of its carries must be on the desk."""
     now_s, listener = memory.desk["now_s"], memory.listeners[scene.placements[track["placement"]]["array"]]
-    real = (1 - track["song"]) / (1 + math.exp(-track["odds"]))
+    real = (1 - song_share(scene, memory, track)) / (1 + math.exp(-track["odds"]))
     age_s, listener["sounded_s"] = now_s - listener["sounded_s"], now_s
     long, short = _fading(age_s)
     listener["sounds"][0] = listener["sounds"][0] * long + real

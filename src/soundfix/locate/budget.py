@@ -4,7 +4,7 @@ Each array earns work as the stream's own time passes, and pays for the searches
 So a replay sheds exactly what a live service does, and a noisy district cannot spend another's share.
 A report that starts no search is kept, and any other report's search may still find it.
 
-A unit of work is a look at one report, which takes about 15 ns.
+A unit of work is a look at one report, which takes about 40 ns.
 """
 
 from soundfix.locate.kernel import Record, kernel
@@ -15,6 +15,8 @@ from soundfix.locate.scene import Scene
 TRIPLE_WORK, START_WORK, DRAFT_WORK = 2, 12, 400
 # An array's savings last this long, which is as far as a sudden surge can put the locator behind its pace.
 _SAVED_S = 2.0
+# Any report may spend this share of the savings. The rest is kept for those that look real.
+_OPEN_SHARE = 0.4
 # On a site with fewer arrays than this each may earn more, since the whole then costs no more.
 _FULL_SITE_ARRAYS = 200
 # In half ranges: where most reports of a real sound are made.
@@ -32,17 +34,25 @@ def can_afford(scene: Scene, memory: Memory, heard: Record) -> bool:
         return True
     promise = cue_density(scene.laws, heard, _USUAL_RANGE * heard["reach"]) / heard["cue_chance"]
     promise /= heard["surge_focus"]
-    if listener["spent"] <= _SAVED_S * earned_hz * promise / (1 + promise):
+    if listener["spent"] <= _SAVED_S * earned_hz * (_OPEN_SHARE + promise) / (1 + promise):
         return True
     memory.desk["unsearched"] += 1
     return False
 
 
 @kernel
-def pay(memory: Memory, heard: Record, fruitful: bool) -> None:
-    """Charge the search that has just ended to the array of its report. One that found a sound is free."""
+def pay(memory: Memory, heard: Record) -> None:
+    """Charge the search that has just ended to the array of the report that started it."""
     desk = memory.desk
-    if heard["surge_hz"] and not fruitful:
+    if heard["surge_hz"]:
+        heard["work"] = desk["work"]
         memory.listeners[heard["array"]]["spent"] += desk["work"]
     desk["total_work"] += desk["work"]
     desk["work"] = 0
+
+
+@kernel
+def refund(memory: Memory, heard: Record) -> None:
+    """Give back what was paid for a report that has turned out to be real, so that volleys are never shed."""
+    memory.listeners[heard["array"]]["spent"] -= heard["work"]
+    heard["work"] = 0.0

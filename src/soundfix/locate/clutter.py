@@ -9,6 +9,7 @@ which has looks of its own: see `marks.py`.
 import math
 
 from soundfix.locate.activity import pool_activity, stretch_cues
+from soundfix.locate.budget import refund
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.marks import learn_marks, weigh_marks
 from soundfix.locate.measure import cue_density
@@ -90,7 +91,7 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
             if other["serial"] == serial and other["stray"] and _has_risen(scene.laws, listener, other):
                 _weigh(scene, memory, other)
     if heard["surge_hz"]:
-        learn_marks(memory.desk, heard, heard["stray"] * surge_share(heard))
+        learn_marks(scene, memory.desk, heard, heard["stray"] * surge_share(heard))
 
 
 @kernel
@@ -102,9 +103,10 @@ def _has_risen(laws: Record, listener: Record, heard: Record) -> bool:
 
 @kernel
 def clear_strays(memory: Memory, track: Record) -> None:
-    """Take the members of a convincing track out of the counts, unless it is part of the surge itself."""
-    for k in range(track["count"] if track["song"] < 0.5 else 0):
+    """Take the members of a convincing track out of the counts."""
+    for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
+        refund(memory, heard)
         if heard["stray"]:
             _count(memory, heard, -heard["stray"])
             heard["stray"] = 0.0

@@ -22,6 +22,7 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.radio import share_delivered
 from soundfix.locate.scene import REACH, Scene, find_near, label_odds
+from soundfix.locate.singers import chorus
 from soundfix.model.arrays import Ints
 
 LAST_HEARD = 1.8
@@ -138,7 +139,7 @@ def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> 
     images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30)
     images /= track["sounds_hz_per_m2"] + stirred
     track["originality"] = unheard + _IMAGE_ODDS_PER_REPORT * track["count"] - math.log(images)
-    track["support"] = agreed + unheard
+    track["support"] = agreed + unheard - scene.options["chorus_odds"] * chorus(scene, memory, track)
     track["odds"] = against_both(track["support"], track["originality"])
 
 

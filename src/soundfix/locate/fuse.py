@@ -22,7 +22,6 @@ from soundfix.locate.measure import (
 )
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import FAMILIES, Scene
-from soundfix.locate.singers import song_chance, song_var
 from soundfix.model.arrays import Floats
 from soundfix.model.ground import HEIGHT_SIGMA_M, gradient_covariance, plane_weight
 
@@ -171,8 +170,6 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     track["speed_var"] = region["speed_sigma_mps"] ** 2 + min(_SPEED_VAR_PER_S * age_s, _SPEED_VAR_LIMIT)
     track["wind_var"] = region["wind_sigma_mps"] ** 2 + min(_WIND_VAR_PER_S * age_s, _WIND_VAR_LIMIT)
     _judge_kind(scene.laws, memory, track)
-    track["song"] = song_chance(scene.laws, memory, track)
-    track["onset_var"] += song_var(track["song"])
 
 
 @kernel

@@ -76,7 +76,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     count_strays(memory, listener, time_s)
     heard["stray_focus"] = stray_focus(listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
-    heard["stray"] = 0.0
+    heard["stray"] = heard["work"] = 0.0
     weigh_chance(scene, memory, heard)
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)

@@ -18,13 +18,15 @@ from soundfix.locate.memory import (
     at,
     heard_between,
 )
-from soundfix.locate.scene import FAMILIES
+from soundfix.locate.scene import FAMILIES, Scene
 from soundfix.model.measurement import Sensing
 
 # The tallies are halved on reaching this many reports, so that they follow a change within seconds.
 _MOST_TALLIED = 800.0
 # This many reports, and this share more, are imagined to look like the usual strays.
 _USUAL_REPORTS, _USUAL_SHARE = 10.0, 0.03
+# Over this long, a calm forest's bursts feed the tallies less than this many reports a second an array.
+_RECENT_S, _SURGING_HZ = 10.0, 0.015
 _LEVEL_BIN_DB = 4.0
 # `cue_density` leaves out the peak of a unit Student-t law with five degrees of freedom.
 _T_PEAK = 0.38
@@ -48,7 +50,6 @@ def weigh_marks(laws: Record, memory: Memory, heard: Record) -> None:
     total = marks["total"]
     usual = _USUAL_REPORTS + _USUAL_SHARE * total
     label_share = (marks["labels"][family] + usual * laws["label_share"][family]) / (total + usual)
-    heard["perch_focus"] = 0.0 if heard["aimed"] else 1.0
     focus = label_share / laws["label_share"][family]
     if heard["aimed"]:
         focus *= _direction_focus(memory, heard, label_share, usual)
@@ -96,7 +97,6 @@ def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: f
     causes[_ANYWHERE] = anywhere
     causes[_PERCH] = (slowed * perch + _NEW_PERCHES * anywhere) / strays
     causes[_LABELLED_PERCH] = (slowed * labelled + _NEW_PERCHES * anywhere) / strays
-    heard["perch_focus"] = perch / strays * (1 - (marks["causes"][_ANYWHERE] + usual / 3) / (aimed + usual))
     focus = 0.0
     for cause in range(3):
         causes[cause] *= (marks["causes"][cause] + usual / 3) / (aimed + usual)
@@ -104,6 +104,25 @@ def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: f
     for cause in range(3):
         causes[cause] /= focus
     return focus
+
+
+@kernel
+def perch_share(marks: Record) -> float:
+    """Return the share of the surge's reports that repeat a direction."""
+    repeated = marks["causes"][_PERCH] + marks["causes"][_LABELLED_PERCH]
+    return float(repeated / (marks["total"] - marks["blind"] + _USUAL_REPORTS))
+
+
+@kernel
+def is_surging(scene: Scene, desk: Record) -> bool:
+    """Return whether the tallies are being fed by more than the odd burst of strays."""
+    return bool(_recent(desk) > _SURGING_HZ * _RECENT_S * len(scene.posts) + _USUAL_REPORTS)
+
+
+@kernel
+def _recent(desk: Record) -> float:
+    marks = desk["marks"]
+    return float(marks["recent"] * math.exp(min(marks["recent_s"] - desk["now_s"], 0.0) / _RECENT_S))
 
 
 @kernel
@@ -128,11 +147,14 @@ def _rise_odds(heard: Record, other: Record) -> float:
 
 
 @kernel
-def learn_marks(desk: Record, heard: Record, weight: float) -> None:
+def learn_marks(scene: Scene, desk: Record, heard: Record, weight: float) -> None:
     """Tally a stray that has been weighed, by the chance that it is part of a surge."""
     marks = desk["marks"]
     if marks["total"] > _MOST_TALLIED:
         _halve(marks)
+    if not is_surging(scene, desk):
+        marks["calm_s"] = desk["now_s"]
+    marks["recent"], marks["recent_s"] = _recent(desk) + weight, desk["now_s"]
     marks["total"] += weight
     marks["labels"][heard["family"]] += weight
     if heard["aimed"] and heard["sensing"] == Sensing.FULL:

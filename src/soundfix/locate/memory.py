@@ -92,8 +92,8 @@ HEARD = np.dtype(
         ("district_surge_hz", "f4"),
         ("surge_focus", "f4"),  # a factor on the surge for its label and direction: see marks.py
         ("surge_cue", "f4"),
-        ("perch_focus", "f4"),  # the part of its direction's factor that comes from its array's perches
         ("surge_causes", "f4", 3),
+        ("work", "f4"),  # what its search cost its array: see budget.py
         ("placement", "i4"),
         ("region", "i4"),
         ("kind", "i4"),
@@ -126,7 +126,6 @@ TRACK = np.dtype(
         ("fitted_at", "f8", 2),  # where it was last linearised
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
-        ("song", "f8"),  # the chance that it is a bird's: see singers.py
         ("nearest_m", "f8"),
         ("ground_m", "f8"),  # at `ground_at`, from where it rises by `ground_gradient`
         ("ground_at", "f8", 2),
@@ -262,6 +261,9 @@ DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
 MARKS = np.dtype(
     [
         ("total", "f8"),
+        ("recent", "f8"),  # the same, but faded with time, as it stood at the next
+        ("recent_s", "f8"),
+        ("calm_s", "f8"),  # when that was last no more than in a calm forest
         ("blind", "f8"),
         ("labels", "f8", FAMILIES),
         ("elevated", "f8"),  # those with an elevation
@@ -302,7 +304,6 @@ DESK = np.dtype(
             "f8",
             (2, 2),
         ),  # for each cue, the sums that say how it follows the reach: see activity.py
-        ("songs", "f8", 2),  # the recent tracks of a surge that were not songs, and those that were
         ("num_joined", "i8"),
         ("num_joined_blind", "i8"),
         ("work", "i8"),  # of the search in hand, and of all before it

@@ -18,6 +18,8 @@ Triple = tuple[Record, Record, Record]
 _ROUGH_M = 3.0
 # Keeps the step finite when the reports leave a direction free.
 _DAMPING_M = 300.0
+# In squared sigmas of time and bearing together: nine true reports in ten are within it.
+_FOURTH_Q = 7.0
 # Two rays' crossing is about this far out, so it is never taken to be nearer to either array.
 _NEAR_M = 30.0
 # Rays that meet at a smaller sine than this overlap for as far as a sound carries.
@@ -93,6 +95,30 @@ def weigh_pair(laws: Record, new: Record, other: Record, var_m2: float, speed_mp
         area_m2 *= range_m
     q, sigma_m = mismatch(new, other, var_m2, speed_mps)
     return float(odds * area_m2 * speed_mps / (math.sqrt(math.tau) * sigma_m * (1 + q / 4) ** 2))
+
+
+@kernel
+def find_fourth(
+    scene: Scene, memory: Memory, triple: Triple, num_partners: int, x_m: float, y_m: float
+) -> int:
+    """Return the free partner on the desk that best fits a triple's start, or NOBODY if none fits well."""
+    region, since_s = scene.regions[triple[0]["region"]], triple[0]["time_s"]
+    onset_m = scene.laws["onset_sigma_s"][_likeliest_family(scene.laws, triple)] * region["speed_mps"]
+    made_m = 0.0
+    for heard in triple:
+        made_m += _look(heard, region, since_s, x_m, y_m, 1.0).made_m / 3
+    best, best_q = NOBODY, _FOURTH_Q
+    for k in range(num_partners):
+        other = at(memory.heard, memory.desk["partners"][k])
+        if other["track"] != NOBODY or other["array"] in (triple[1]["array"], triple[2]["array"]):
+            continue
+        # The start's own error is about that of one report.
+        var_m2 = 2 * (onset_m**2 + _ROUGH_M**2 + other["clock_var"] * region["speed_mps"] ** 2)
+        sight = _look(other, region, since_s, x_m, y_m, var_m2)
+        q = (sight.made_m - made_m) ** 2 / var_m2 + sight.across_m**2 / sight.across_var
+        if other["aimed"] and q < best_q:
+            best, best_q = other["serial"], q
+    return int(best)
 
 
 @kernel

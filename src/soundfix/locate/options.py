@@ -13,6 +13,10 @@ class LocatorOptions:
 
     publish_odds: float = 2.0
     """Enough to publish. Lower trades ghosts for a shorter wait."""
+    last_odds: float = 0.0
+    """Enough to publish in rain, once the sound has passed every array that could hear it."""
+    chorus_odds: float = 2.0
+    """Taken from all odds in birdsong, for the pairs of reports that share a singer: see `singers.py`."""
     closing_odds: float = 0.0
     """What a track needs at its end to be left standing, when all the evidence is in."""
     birth_odds: float = -1.0
@@ -37,10 +41,12 @@ class LocatorOptions:
     """The same for the last reports of a sound, however few they are."""
     onset_doubt: float = 0.0005
     """With this chance that a run made a bang's reports, its ellipse must hold on their directions alone."""
-    search_work_hz: float = 20_000.0
-    """What each array may spend on searches in a surge, a second. It is about 0.3 ms: see `budget.py`."""
+    search_work_hz: float = 4000.0
+    """What each array may spend on searches in a surge, a second. It is about 0.15 ms: see `budget.py`."""
     crowded_hz: float = 1.0
     """Where the average array makes more strays than this, only directions that agree start a sound."""
+    crowded_surge_hz: float = 0.15
+    """The same where this many of them are a surge."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

@@ -25,6 +25,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
 from soundfix.locate.onsets import allow_for_run, is_in_beams
 from soundfix.locate.scene import Scene
+from soundfix.locate.threshold import odds_to_publish
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
@@ -125,7 +126,7 @@ def _follow_reports(scene: Scene, memory: Memory, track: Record) -> None:
 @kernel
 def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a track has evidence enough for a new event."""
-    if track["odds"] < scene.options["publish_odds"]:
+    if track["odds"] < odds_to_publish(scene, memory, track):
         return False
     if track["odds"] < scene.options["publish_odds"] + _BESIDE_RUN_ODDS and is_in_beams(memory, track):
         return False

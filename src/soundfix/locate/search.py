@@ -18,7 +18,7 @@ from soundfix.locate.memory import (
     at,
     heard_between,
 )
-from soundfix.locate.merit import Triple, weigh_pair, weigh_start
+from soundfix.locate.merit import Triple, find_fourth, weigh_pair, weigh_start
 from soundfix.locate.scene import REACH, Scene, find_near
 from soundfix.locate.starts import (
     can_share_sound,
@@ -42,6 +42,8 @@ _CLOSE_SHARE = 0.6
 _PAIR_REACH = 0.8
 # A start with less merit than this, or than this share of the best one's, hardly ever wins.
 _LEAST_MERIT, _LEAST_MERIT_SHARE = 0.03, 0.003
+# In a crowd no three of a sound's reports may be worth fitting. A fourth that fits is worth this factor.
+_FOURTH_WORTH = 200.0
 # How far beyond the time of travel a partner is sought. Wide, because the exact test follows.
 _PAIR_SLACK_S, _ONSET_SIGMAS, _CLOCK_SIGMAS, _BEARING_SIGMAS = 0.05, 5, 4, 3
 # A partner whose time fits raises a start's merit by up to this, over this many variances.
@@ -54,29 +56,38 @@ def search(scene: Scene, memory: Memory, new: Record) -> bool:
     desk, trial, best = memory.desk, memory.drafts[0], memory.drafts[1]
     if not can_afford(scene, memory, new):
         return False
-    crowded = memory.listeners[new["array"]]["district_hz"] > scene.options["crowded_hz"]
+    crowded = _is_crowded(scene.options, memory.listeners[new["array"]])
     num_partners = _find_partners(scene, memory, new, crowded)
     _choose_starts(scene, memory, new, num_partners, crowded)
     best_surplus, best["count"] = 0.0, 0
     for k in range(MAX_STARTS):
         first, second = desk["start_partners"][k, 0], desk["start_partners"][k, 1]
-        if not desk["start_merit"][k] > max(
-            _LEAST_MERIT_SHARE * desk["start_merit"][0],
-            _LEAST_MERIT,
-        ):
+        if not desk["start_merit"][k] > max(_LEAST_MERIT_SHARE * desk["start_merit"][0], _LEAST_MERIT):
             break
         if holds(best, first) and holds(best, second):
             continue
         _begin(desk, trial, new, first, second)
-        surplus = develop(scene, memory, trial, desk["start_at"][k, 0], desk["start_at"][k, 1])
+        x_m, y_m = desk["start_at"][k, 0], desk["start_at"][k, 1]
+        if crowded:
+            triple = (new, at(memory.heard, first), at(memory.heard, second))
+            fourth = trial["members"][3] = find_fourth(scene, memory, triple, num_partners, x_m, y_m)
+            trial["count"] += fourth != NOBODY
+        surplus = develop(scene, memory, trial, x_m, y_m)
         if surplus > best_surplus:
             best_surplus, memory.drafts[1] = surplus, trial
     if not best["count"] and desk["streaming"] and _is_single(new) and not crowded:
         _search_pairs(scene, memory, new, num_partners)
     if best["count"]:
         absorb_twin(scene, memory)
-    pay(memory, new, best["count"] > 0 and best["odds"] >= scene.options["publish_odds"])
+    pay(memory, new)
     return bool(best["count"] > 0)
+
+
+@kernel
+def _is_crowded(options: Record, listener: Record) -> bool:
+    """Return whether strays are so many that three reports with a wild direction could not convince."""
+    surging = listener["district_surge_hz"] > options["crowded_surge_hz"]
+    return bool(surging or listener["district_hz"] > options["crowded_hz"])
 
 
 @kernel
@@ -200,6 +211,9 @@ def _try_triple(
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
         if count_astray(triple, x_m, y_m, var_m2, reach_m) < 2:
             merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
+            hopeful = crowded and merit * _FOURTH_WORTH > _LEAST_MERIT
+            if hopeful and find_fourth(scene, memory, triple, num_partners, x_m, y_m) != NOBODY:
+                merit *= _FOURTH_WORTH
             _keep_start(memory.desk, merit, first, second, x_m, y_m)
     if agreeing > 0 and agreeing + aimed < 6:
         for x_m, y_m in cross_times(new, first, second, speed_mps):

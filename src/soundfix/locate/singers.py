@@ -1,51 +1,35 @@
-"""Tells a bird that three arrays happen to hear from the sounds that the noise laws were learned on.
+"""What a chorus means for the sounds that are located in it.
 
-It is a real sound, and may be published. But it swells slowly, so its onsets are far less sure than its label
-suggests. It is known by its reports, which each point at one of their array's perches and sound like a song.
+A surge is a chorus when most of its reports come from perches. Unlike raindrops, singers are real, and two
+arrays often hear the same one. So a third report that fits by chance makes a track far more often than the
+rates of single strays foretell. A song that three arrays do hear may be published. But it swells slowly, and
+its onsets are far less sure than its label suggests.
 """
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import arrival, cue_density
+from soundfix.locate.marks import is_surging, perch_share
+from soundfix.locate.measure import arrival, detection
 from soundfix.locate.memory import Memory, at
+from soundfix.locate.scene import Scene
 
+# Dripping twigs are under half of the reports of rain, and perches two thirds or more of a chorus's.
+_CHORUS_PERCH_SHARES = (0.45, 0.6)
+# A bird has sung a few times from its perch after this long, and no chorus gives an array more than this.
+_WAKING_S, _LOUDEST_HZ = 40.0, 1.5
 # Detectors disagree by about this much on when a song or a call begins.
-_SONG_ONSET_SIGMA_S = 0.04
-# How many of a surge's sounds are songs is learned from the last hundred or so. Before those, this many are
-# imagined to have been other sounds, and songs.
-_KEPT, _FIRST_OTHERS, _FIRST_SONGS = 0.99, 10.0, 1.0
-# This share of songs come from a perch that their array has not heard lately.
-_NEW_PERCH_SHARE = 0.2
-# A sound that is this likely to be a song would alone use up the 5% of misses, so it is taken for one.
-_LIKELY = 0.3
+_SONG_ONSET_SIGMA_S = 0.045
+# No song carries much farther than this share of the way that other sounds do.
+_SONG_CARRY = 0.5
+# The songs' own ellipses must hold too, so a sound gets a song's if its ranges are this much in favour.
+_PLAUSIBLE = 0.02
+# A track with no more reports than this may be a song, or a song's two and a stranger.
+_FEW = 4
+# That is likelier than a member's gain says by these log odds, since a gain takes the others to be right.
+_PAIR_ODDS = 4.0
 
 
 @kernel
-def song_chance(laws: Record, memory: Memory, track: Record) -> float:
-    """Return the chance that a track whose kind has been judged is one of a surge's own singers."""
-    if not _is_in_surge(memory, track):
-        return 0.0
-    odds = (memory.desk["songs"][1] + _FIRST_SONGS) / (memory.desk["songs"][0] + _FIRST_OTHERS)
-    for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        if not heard["surge_hz"]:
-            odds *= _NEW_PERCH_SHARE
-            continue
-        relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
-        odds *= heard["perch_focus"] + _NEW_PERCH_SHARE
-        odds *= heard["surge_cue"] / cue_density(laws, heard, relative_range)
-    return float(odds / (1 + odds))
-
-
-@kernel
-def note_song(memory: Memory, track: Record) -> None:
-    """Count a track that is closing toward how common songs are."""
-    if _is_in_surge(memory, track):
-        songs = memory.desk["songs"]
-        songs[0], songs[1] = _KEPT * songs[0] + 1 - track["song"], _KEPT * songs[1] + track["song"]
-
-
-@kernel
-def _is_in_surge(memory: Memory, track: Record) -> bool:
+def is_in_surge(memory: Memory, track: Record) -> bool:
     """Return whether the districts of most of the track's members had a surge."""
     surging = 0
     for k in range(track["count"]):
@@ -54,6 +38,47 @@ def _is_in_surge(memory: Memory, track: Record) -> bool:
 
 
 @kernel
-def song_var(chance: float) -> float:
-    """Return what to add to the variance of the onsets of a sound that is this likely to be a song."""
-    return _SONG_ONSET_SIGMA_S**2 * min(chance / _LIKELY, 1.0) ** 2
+def chorus(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return how surely the track is in a chorus, from 0 to 1. Where it is thin, no district may show it."""
+    if not (is_in_surge(memory, track) or is_surging(scene, memory.desk)):
+        return 0.0
+    least, sure = _CHORUS_PERCH_SHARES
+    return min(max((perch_share(memory.desk["marks"]) - least) / (sure - least), 0.0), 1.0)
+
+
+@kernel
+def song_share(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return how far a fitted track must be treated as a song, from 0 to 1."""
+    weight = chorus(scene, memory, track)
+    return weight * _near_enough(scene, memory, track) if weight else 0.0
+
+
+@kernel
+def _near_enough(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return how plausibly a song could have reached the track's members, from 0 to 1."""
+    if track["count"] > 2 * _FEW:
+        return 0.0
+    ratio, least = 1.0, 1.0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
+        fading = detection(scene.laws, relative_range / _SONG_CARRY) / detection(scene.laws, relative_range)
+        ratio, least = ratio * fading, min(least, fading)
+    # The farthest member may be a stranger.
+    return min(ratio / least / _PLAUSIBLE, 1.0)
+
+
+@kernel
+def _may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether the track is in a surge that is too young to have shown whether it has perches."""
+    desk, first = memory.desk, at(memory.heard, track["members"][0])
+    young = desk["now_s"] - desk["marks"]["calm_s"] < _WAKING_S and first["district_surge_hz"] < _LOUDEST_HZ
+    return bool(young and (is_in_surge(memory, track) or is_surging(scene, desk)))
+
+
+@kernel
+def song_doubts(scene: Scene, memory: Memory, track: Record) -> tuple[float, float]:
+    """Return what an ellipse must add to the variance of each onset, and take from each member's gain."""
+    waking = _may_be_waking(scene, memory, track)
+    share = _near_enough(scene, memory, track) if waking else song_share(scene, memory, track)
+    return share * _SONG_ONSET_SIGMA_S**2, share * _PAIR_ODDS if track["count"] <= _FEW else 0.0

@@ -40,7 +40,6 @@ from soundfix.locate.memory import (
 from soundfix.locate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revision, publish, would_list
 from soundfix.locate.scene import Scene
-from soundfix.locate.singers import note_song
 
 # Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
 _FIRST_CHECK_S = 0.12
@@ -240,7 +239,6 @@ def _learn_from(scene: Scene, memory: Memory, track: Record) -> None:
     find_witnesses(scene, memory, track)
     weigh_silence(scene, memory, track)
     note_sound(scene, memory, track)
-    note_song(memory, track)
 
 
 @kernel

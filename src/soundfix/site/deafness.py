@@ -17,14 +17,17 @@ from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
 
-# From about this many false reports a second an array, over the usual ones, faint sounds begin to be lost.
-_DEAFENING_HZ = 0.6
+# A region is deafened by more false reports than true ones, over its usual clutter. Within these bounds, in
+# reports a second an array: fewer lose no sound, and more lose some however busy the forest is.
+_DEAFENING_HZ = (0.25, 0.6)
 # On a site that is always noisy, they must also be this many times the usual ones.
 _DEAFENING_FACTOR = 2.0
-# A deafened region recovers at this share of both, so that its state does not flicker.
-_RECOVERY_SHARE = 0.5
-# Thunder makes every array report for a moment, so a region changes state only after so many seconds.
-_DEAFENING_S, _RECOVERY_S = 4.0, 1.5
+# A deafened region recovers at this share of both, or when they fall to this share of their recent number.
+_RECOVERY_SHARE, _EBB_SHARE = 0.5, 0.3
+# Thunder makes every array report for a moment, so a region is deafened only after so many seconds.
+_DEAFENING_S = 4.0
+# A small region's sounds come in lumps, which are spread over this long so that its state does not flicker.
+_SMOOTHING_S = 3.0
 # An array counts for no more than this many times the threshold, so a few faulty ones deafen no region.
 _MOST_PER_ARRAY = 5.0
 # A small region's count must also stand this many sigmas clear of chance.
@@ -39,9 +42,11 @@ class Deafness:
 
     def __init__(self, published: Sequence[RegionState]) -> None:
         """It begins with the verdicts of the last leader."""
-        self._deafened = {state.region for state in published if state.reason == RegionReason.DEAFENED}
-        self._contrary_s: dict[str, float] = {}
-        """By region: for how long it has looked as if its state should change."""
+        self._deafened = {state.region: 1.0 for state in published if state.reason == RegionReason.DEAFENED}
+        """Each with its recent excess."""
+        self._swamped_s: dict[str, float] = {}
+        """For how long each other region has had an excess over 1."""
+        self._listed_hz: dict[str, float] = {}
         self._reports: list[Table] = []
         self._listed: Counter[str] = Counter()
         self._judged_s = math.nan
@@ -69,15 +74,23 @@ class Deafness:
         ]
 
     def _judge(self, span_s: float, epoch: Epoch) -> None:
-        contrary_s = {}
-        for name, excess in zip(epoch.region_names, self._excess(span_s, epoch).tolist(), strict=True):
-            deafened = name in self._deafened
-            if excess < _RECOVERY_SHARE if deafened else excess > 1:
-                contrary_s[name] = self._contrary_s.get(name, 0.0) + span_s
-                if contrary_s[name] >= (_RECOVERY_S if deafened else _DEAFENING_S):
-                    self._deafened ^= {name}
-                    del contrary_s[name]
-        self._contrary_s = contrary_s
+        names, kept = epoch.region_names, math.exp(-span_s / _SMOOTHING_S)
+        self._listed_hz = {
+            name: kept * self._listed_hz.get(name, self._listed[name] / span_s)
+            + (1 - kept) * self._listed[name] / span_s
+            for name in names
+        }
+        swamped_s, deafened = {}, {}
+        for name, excess in zip(names, self._excess(span_s, epoch).tolist(), strict=True):
+            if name in self._deafened:
+                level = self._deafened[name]
+                if excess > max(_RECOVERY_SHARE, _EBB_SHARE * level):
+                    deafened[name] = kept * level + (1 - kept) * excess
+            elif excess > 1:
+                swamped_s[name] = self._swamped_s.get(name, 0.0) + span_s
+                if swamped_s[name] >= _DEAFENING_S:
+                    deafened[name] = excess
+        self._swamped_s, self._deafened = swamped_s, deafened
 
     def _excess(self, span_s: float, epoch: Epoch) -> Floats:
         """Return, by region, the unexplained reports over the number that would deafen it."""
@@ -85,9 +98,10 @@ class Deafness:
         rows = calibration.arrays["placement"][epoch.placed]
         regions, usual_hz = calibration.placements["region"][rows], calibration.placements["clutter_hz"][rows]
         usual_hz = np.where(usual_hz > 0, usual_hz, calibration.noise.clutter_hz)
-        deafening = span_s * np.maximum(_DEAFENING_HZ, _DEAFENING_FACTOR * usual_hz)
+        listed = span_s * np.array([self._listed_hz[name] for name in epoch.region_names])
+        true_hz = listed[regions] / (span_s * np.bincount(regions)[regions])
+        deafening = span_s * np.maximum(true_hz.clip(*_DEAFENING_HZ), _DEAFENING_FACTOR * usual_hz)
         surplus = np.minimum(self._counts(epoch) - span_s * usual_hz, _MOST_PER_ARRAY * deafening)
-        listed = np.array([self._listed[name] for name in epoch.region_names])
         enough = np.bincount(regions, deafening, num_regions)
         unexplained = np.bincount(regions, surplus, num_regions) - listed
         return np.asarray(unexplained / (enough + _SIGMAS * np.sqrt(enough) + 1))

@@ -18,6 +18,11 @@ from soundfix.model.tables import joined, renumbering
 
 # Of the sounds with these odds on them, fewer than one in a thousand is a chance meeting of reports.
 _MIN_LOG_ODDS = 5.0
+# Among this many strays a second over the usual, a sound with few reports may be a bird, whose onsets follow
+# no learned law, or owe one of them to a raindrop.
+_SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
+# Arrays spread evenly over a disc have a mean range of two thirds of its radius. A fifth is added for chance.
+_RADIUS_PER_MEAN_RANGE = 1.8
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -74,7 +79,15 @@ class Hearing:
     def trusted(self) -> "Hearing":
         """Return the sounds that are surely real, and only their reports."""
         sure = self.sounds["log_odds"] >= _MIN_LOG_ODDS
+        sure &= (self.sounds["support"] >= _LEAST_SUPPORT_IN_SURGE) | (self._mean("surge_hz") < _SURGE_HZ)
         return self.part(np.append(sure, False)[self.matches["sound"]])
+
+    def _mean(self, name: str) -> Floats:
+        """Return, for each sound, the mean of a field of its matches."""
+        sound, count = self.matches["sound"], len(self.sounds)
+        used = sound != NO_ROW
+        total = np.bincount(sound[used], self.matches[name][used], count)
+        return total / np.maximum(np.bincount(sound[used], minlength=count), 1)
 
     def placements(self, chart: Chart) -> Ints:
         """Return each report's placement row. All must have a clock."""
@@ -103,6 +116,9 @@ class Hearing:
             landmarks[name] = regions[name]
         landmarks["sigma_m"] = np.sqrt(np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
         landmarks["onset_sigma_s"] = noise.onset_sigma_s[sounds["kind"]]
-        landmarks["half_range_m"] = noise.half_range_m[sounds["kind"]]
+        # Rain shortens the range, and an array beyond it must not seem to have missed the sound.
+        masked = self._mean("surge_hz") >= _SURGE_HZ
+        carried_m = np.where(masked, _RADIUS_PER_MEAN_RANGE * self._mean("range_m"), np.inf)
+        landmarks["half_range_m"] = np.minimum(noise.half_range_m[sounds["kind"]], carried_m)
         landmarks["weight"], landmarks["region"] = 1.0, sounds["region"]
         return landmarks

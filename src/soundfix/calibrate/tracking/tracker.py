@@ -20,6 +20,7 @@ from soundfix.calibrate.tracking.receipts import read_receipts
 from soundfix.calibrate.tracking.rivals import Rivals
 from soundfix.calibrate.tracking.together import Together
 from soundfix.calibrate.tracking.watch import watch
+from soundfix.calibrate.tracking.weather import calm_part
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.runs.handover import NO_RUNS
@@ -120,7 +121,7 @@ class Tracker:
             or not count
         ):
             return
-        lesson, self._lesson = Hearing.joining(self._lesson), []
+        lesson, self._lesson = calm_part(Hearing.joining(self._lesson), self._chart), []
         learn(lesson, self._chart, effort)
 
 

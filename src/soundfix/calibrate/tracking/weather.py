@@ -29,9 +29,8 @@ def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
     array_s = max(float(np.ptp(matches["site_time_s"][timed])), 1.0) * len(np.unique(arrays[timed]))
     matched_hz = np.count_nonzero(matches["sound"] != NO_ROW) / array_s
     surging = matches["surge_hz"] > max(matched_hz, chart.calibration.noise.clutter_hz)
-    wet = (np.bincount(arrays, surging, count) > _SURGING_SHARE * np.bincount(arrays, minlength=count))[
-        arrays
-    ]
+    sent = np.bincount(arrays, minlength=count)
+    wet = (np.bincount(arrays, surging, count) > _SURGING_SHARE * sent)[arrays]
     shared = np.zeros(len(lesson.sounds) + 1, bool)
     shared[matches["sound"][wet]] = True
     shared[NO_ROW] = False

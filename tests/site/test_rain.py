@@ -1,0 +1,95 @@
+"""Rain through the whole service: the regions that it deafens, and the calibration that it leaves alone."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tracking.weather import calm_part
+from soundfix.locate.batch import associate
+from soundfix.locate.proposal import Proposal
+from soundfix.model.location import RegionState
+from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.deafness import Deafness
+from soundfix.site.epoch import Epoch
+from tests.simulator.trial import run_trial
+
+
+@pytest.fixture(scope="module")
+def trial(tmp_path_factory):
+    return run_trial(tmp_path_factory.mktemp("rain"), "rain", 21, num_arrays=80, tied=True)
+
+
+def test_answers_are_right_in_rain(trial):
+    assert trial.failures == {}
+
+
+def test_a_region_is_deafened_for_as_long_as_it_pours(trial):
+    burst = trial.world.header.spells[0]
+    states = [line for line in trial.lines("regions") if line["region"] != "unplaced"]
+    began = next(line for line in states if line["state"] == "degraded")
+    ended = next(line for line in states[states.index(began) :] if line["state"] == "healthy")
+    assert began["reason"] == "deafened" and "reason" not in ended
+    assert burst.since < began["published"] < burst.since + 15
+    assert abs(ended["published"] - burst.until) < 10
+    lines = [each for each in trial.lines("locations") if each["status"] == "located"]
+    assert {
+        each["delayed"] for each in lines if began["published"] < each["published"] < burst.until - 10
+    } == {True}
+
+
+def test_rain_makes_no_array_suspect(trial):
+    assert not [line for line in trial.lines("calibration") if line["state"] == "suspect"]
+
+
+@pytest.fixture(scope="module")
+def wet():
+    world = make_world("rain", 21, num_arrays=80)
+    return world, true_calibration(world)
+
+
+def test_noise_laws_are_learned_from_calm_weather_alone(wet):
+    world, calibration = wet
+    calibration.placements["clutter_hz"] = 0.2
+    burst, received_s = world.header.spells[0], world.reports["received_s"]
+
+    def share_kept(from_s):
+        reports = world.reports[(from_s < received_s) & (received_s < from_s + 20)]
+        found = associate(reports, calibration)
+        kept = calm_part(Hearing(reports, found.matches, found.sounds), Chart.resume(calibration))
+        return len(kept.reports) / len(reports)
+
+    assert share_kept(burst.since - 30) == 1
+    assert share_kept(burst.since + 20) < 0.05
+
+
+def judged(wet, reports, listed=0, published=()):
+    """The region's reason after each second of some reports, of which sounds list this share."""
+    epoch, deafness, reasons = Epoch(1, wet[1]), Deafness(published), []
+    healthy = RegionState(region=epoch.region_names[0], state="healthy", reachable=1, arrays=80, published=0)
+    seconds = np.floor(reports["received_s"])
+    for second in np.unique(seconds):
+        new = reports[seconds == second]
+        deafness.hear(new)
+        deafness.witness([Proposal(1, 0.0, list(range(round(listed * len(new)))), 0, 0.0, 0, None)], epoch)
+        reasons.append(deafness.mark([healthy], second + 1, epoch)[0].reason)
+    return reasons
+
+
+def test_only_timely_reports_that_no_sound_explains_deafen_a_region(wet):
+    world, calibration = wet
+    calibration.placements["clutter_hz"] = 0.2
+    from_s, received_s = world.header.spells[0].since + 20, world.reports["received_s"]
+    reports = world.reports[(from_s < received_s) & (received_s < from_s + 10)]
+    reasons = judged(wet, reports)
+    assert reasons[:3] == [None] * 3 and reasons[-1] == "deafened"
+    assert not any(judged(wet, reports, listed=1))
+    backlog = reports.copy()
+    backlog["received_s"] += 60
+    assert not any(judged(wet, backlog))
+
+    name = Epoch(1, calibration).region_names[0]
+    before = RegionState(
+        region=name, state="degraded", reason="deafened", reachable=1, arrays=80, published=0
+    )
+    assert set(judged(wet, reports, published=[before])[:-1]) == {"deafened"}
