@@ -74,7 +74,9 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
         cluster.call(node, node.service.withdraw("rogue", None, 0.0, None, "Ada"))
         cluster.until(lambda: len(prepared) == 2)
     host = calibrator_process.CalibratorHost(prepared[1])
-    monkeypatch.setattr(host._calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist()))
+    monkeypatch.setattr(
+        host._work.calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist())
+    )
     host._read_news()
     assert observed == [0, 2]
 

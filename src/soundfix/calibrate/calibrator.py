@@ -19,6 +19,7 @@ from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor
 from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
+from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
@@ -61,7 +62,15 @@ class Calibrator:
     """One site's calibration, kept up to date. The roster may grow between calls."""
 
     MEMORY_S = 600.0
-    """After a restart, give it the ties and the reports of this long before its first run."""
+
+    @classmethod
+    def memory_s(cls, previous: Calibration, now_s: float) -> float:
+        """After a restart, give it the ties and the reports of this long before its first run.
+
+        A quiet site takes hours to hear enough for a map, so a cold start gets all that linking can use.
+        """
+        begun_s = min((frame.founded_s for frame in previous.frames), default=now_s)
+        return MAX_SPAN_S if now_s - begun_s < MAX_SPAN_S else cls.MEMORY_S
 
     def __init__(
         self,

@@ -198,6 +198,8 @@ class Frame:
     """How far the ties leaned it, to the east and to the north, for each metre of height."""
     mirrored: bool = False
     """The ties showed that its arrays' axes are left-handed. Each `frame_from_array` is then a reflection."""
+    founded_s: float = -math.inf
+    """When it was linked. A calibrator that restarts treats a young frame as it did before."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)

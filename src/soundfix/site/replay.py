@@ -117,7 +117,8 @@ def calibrate(
             done = calibrator.run(now_s)
         except Exception as error:
             done, failure = _RESTART, error
-            calibrator = start(Calibrator.MEMORY_S if now_s - failed_s > Calibrator.MEMORY_S else 0.0)
+            memory_s = Calibrator.memory_s(newest, now_s)
+            calibrator = start(memory_s if now_s - failed_s > Calibrator.MEMORY_S else 0.0)
             failed_s = now_s
         newest = done.calibration or newest
         epoch, now_s = epoch + (done.calibration is not None), now_s + float(done.delay_s)

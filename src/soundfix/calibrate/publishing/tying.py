@@ -154,6 +154,7 @@ class Tying:
         sheet, before = self._chart.sheets[frame], self._motions.get(frame, motion)
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = sheet.published, motion
+        stated = replace(stated, founded_s=sheet.founded_s)
         if old is None or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
             self._last_number += 1
             sheet.published = replace(stated, name=f"f{self._last_number}")

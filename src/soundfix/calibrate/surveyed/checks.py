@@ -1,6 +1,7 @@
 """What located sounds say of a survey: which way each array faces, and whether it is where its tie says."""
 
 from collections import defaultdict, deque
+from functools import partial
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -24,8 +25,8 @@ class Checks:
     """Evidence by array. Each spot should be given once, since its paths' errors repeat."""
 
     def __init__(self) -> None:
-        self._sights: dict[int, deque[Floats]] = defaultdict(lambda: deque(maxlen=_MOST_SIGHTS))
-        self._counts: dict[int, Floats] = defaultdict(lambda: np.zeros(3))
+        self._sights: dict[int, deque[Floats]] = defaultdict(partial(deque, maxlen=_MOST_SIGHTS))
+        self._counts: dict[int, Floats] = defaultdict(partial(np.zeros, 3))
         """The sounds made near it, those of them that it reported, and its reports that matched no sound."""
 
     def orient(self, heard: Hearing, rows: Ints, placements: Table) -> None:

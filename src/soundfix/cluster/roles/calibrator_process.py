@@ -1,24 +1,53 @@
 """The child process that runs the calibrator. It reads reports from the node's archive, at low priority."""
 
+import math
 import os
+from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.surveyed.calibrator import calibrator_for
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
+from soundfix.cluster.roles.progress import Progress
 from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.cluster.roles.worker import Parent, run_child
-from soundfix.model.calibration import Calibration
+from soundfix.model.arrays import Ints
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.report import Roster
 from soundfix.site.withdrawals import without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.settings import read_ties
 
 _NICENESS = 15
+_PROGRESS_FILE = "calibrator.progress"
+# State is saved until the map has gone this long without growing by this factor in one epoch. A grown map's
+# epoch holds nearly all that matters, and saving for ever would wear out a small machine's flash.
+_GROWING_S, _GROWTH = 120.0, 1.01
+_WORTH_SAVING_S = 0.1  # of work, by the calibrator's own count
+_MOST_REREAD = 3_000_000  # reports; the calibrator holds no more
 _SLICE_REPORTS = 32 * CHUNK_REPORTS
+
+
+@dataclass(slots=True)
+class _Work:
+    """All that a calibrator's process holds between rounds."""
+
+    roster: Roster
+    shortlist: Shortlist
+    calibrator: Calibrator
+    next_id: int
+    absent: Ints
+    """Until the first round is over. A later report brings its array back."""
+    newest: Calibration
+    """In the site's numbers. It may not have been committed yet."""
+    committed: Calibration
+    ties: bytes | None = None
+    grew_s: float = -math.inf
 
 
 class CalibratorHost:
@@ -26,47 +55,91 @@ class CalibratorHost:
 
     def __init__(self, prepare: Prepare) -> None:
         self._archive = Archive(Path(prepare.archive))
-        state = self._archive.state()
-        self._roster = self._archive.roster()
-        self._shortlist = listed = Shortlist(self._roster, self._archive.calibration(state.stored_epoch))
-        workers = SiteWorkers(listed.roster, prepare.processes)
-        self._calibrator = calibrator_for(listed.roster, listed.previous, prepare.options, workers)
-        self._next_id = state.next_report_id
-        if prepare.reread:
-            self._next_id = self._archive.first_id_since(
-                state.received_s - Calibrator.MEMORY_S, self._next_id
-            )
         self._withdrawals = prepare.exclude.withdrawals
-        self._absent = np.flatnonzero(prepare.exclude.absent_mask())
-        """Until the first round is over. A later report brings its array back."""
-        self._ties: bytes | None = None
+        state, workers = self._archive.state(), SiteWorkers(Roster(), prepare.processes)
+        settings = msgspec.msgpack.encode([state.cursor_base, state.gaps, prepare.options, prepare.exclude])
+        self._progress = Progress(Path(prepare.archive).with_name(_PROGRESS_FILE), settings, SiteWorkers)
+        stored = self._archive.calibration(state.stored_epoch)
+        saved: _Work | None = self._progress.load(workers) if prepare.reread else None
+        if (
+            saved
+            and 0 <= state.next_report_id - saved.next_id <= _MOST_REREAD
+            and _is_among(stored, saved.newest, saved.committed)
+        ):
+            self._work, self._unsent = saved, not _is_among(stored, saved.newest)
+        else:
+            self._work, self._unsent = self._begin(prepare, stored, workers), False
+        workers.roster = self._work.shortlist.roster
         self._base: Calibration | None = None
-        self._num_packed = 0
+        self._num_packed, self._unsaved_s = 0, 0.0
+
+    def _begin(self, prepare: Prepare, stored: Calibration, workers: SiteWorkers) -> _Work:
+        state, roster = self._archive.state(), self._archive.roster()
+        listed, next_id = Shortlist(roster, stored), state.next_report_id
+        if prepare.reread:
+            since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
+            next_id = max(self._archive.first_id_since(since_s, next_id), next_id - _MOST_REREAD)
+        calibrator = calibrator_for(listed.roster, listed.previous, prepare.options, workers)
+        absent = np.flatnonzero(prepare.exclude.absent_mask())
+        return _Work(roster, listed, calibrator, next_id, absent, stored, stored)
 
     def run(self, request: Calibrate) -> Calibrated:
-        """Run one round."""
-        if request.ties != self._ties:
-            self._ties, ties = request.ties, read_ties(request.ties)
-            self._shortlist.tied = [tie.array for tie in ties]
-            self._calibrator.set_ties(ties)
-        self._read_news()
-        outcome = self._calibrator.run(request.now_s)
-        if outcome.calibration is None:
-            return Calibrated(None, False, outcome.pause_s)
+        """Run one round, or hand over a calibration that an earlier process did not see committed."""
+        work, pause_s, is_new = self._work, 0.0, self._unsent
+        if not self._unsent:
+            try:
+                pause_s = self._run_round(request)
+            except Exception:
+                self._progress.discard()  # the fault may lie in the state
+                raise
+            is_new = work.newest is not work.committed
+        self._unsent = False
+        if not is_new:
+            return Calibrated(None, False, pause_s)
         base = self._base if self._num_packed % KEY_FRAME_EVERY else None
-        self._base, self._num_packed = self._shortlist.for_site(outcome.calibration), self._num_packed + 1
-        return Calibrated(pack_calibration(self._base, base), base is None, outcome.pause_s)
+        self._base, self._num_packed = work.newest, self._num_packed + 1
+        return Calibrated(pack_calibration(work.newest, base), base is None, pause_s)
+
+    def _run_round(self, request: Calibrate) -> float:
+        """Return how long to wait before the next."""
+        work = self._work
+        work.committed = work.newest
+        if request.ties != work.ties:
+            work.ties, ties = request.ties, read_ties(request.ties)
+            work.shortlist.tied = [tie.array for tie in ties]
+            work.calibrator.set_ties(ties)
+        self._read_news()
+        outcome = work.calibrator.run(request.now_s)
+        if outcome.calibration is not None:
+            work.newest = work.shortlist.for_site(outcome.calibration)
+        if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):
+            work.grew_s = request.now_s
+        self._unsaved_s += outcome.delay_s
+        if request.now_s > work.grew_s + _GROWING_S:
+            self._progress.discard()
+        elif outcome.calibration is not None or self._unsaved_s >= _WORTH_SAVING_S:
+            self._progress.save(work)
+            self._unsaved_s = 0.0
+        return outcome.pause_s
 
     def _read_news(self) -> None:
-        stop_id = self._archive.state().next_report_id
+        work, stop_id = self._work, self._archive.state().next_report_id
         roster = self._archive.roster()
-        extend_roster(self._roster, roster.arrays.names, roster.kinds.names)
-        for first_id in range(self._next_id, stop_id, _SLICE_REPORTS):
+        extend_roster(work.roster, roster.arrays.names, roster.kinds.names)
+        for first_id in range(work.next_id, stop_id, _SLICE_REPORTS):
             reports = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
             reports = without_withdrawn(reports, self._withdrawals)
-            reports = reports.compress(~np.isin(reports["array"], self._absent))
-            self._calibrator.observe(self._shortlist.take(reports))
-        self._next_id, self._absent = stop_id, self._absent[:0]
+            reports = reports.compress(~np.isin(reports["array"], work.absent))
+            work.calibrator.observe(work.shortlist.take(reports))
+        work.next_id, work.absent = stop_id, work.absent[:0]
+
+
+def _is_among(stored: Calibration, *calibrations: Calibration) -> bool:
+    return pack_calibration(stored, None) in [pack_calibration(each, None) for each in calibrations]
+
+
+def _num_placed(calibration: Calibration) -> int:
+    return int(np.count_nonzero(calibration.arrays["placement"] != NO_ROW))
 
 
 def _serve(parent: Parent) -> None:

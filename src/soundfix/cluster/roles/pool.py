@@ -1,6 +1,7 @@
 """Calibration's `Workers` as a pool of processes, for the calibrator's role and for a large replay."""
 
 import contextlib
+import functools
 import os
 from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.connection import Connection
@@ -44,13 +45,7 @@ class ProcessPool:
         aside = self._aside = ProcessPool(1, _ASIDE_PATIENCE_S)
         aside.host([argument])
         aside._send(work, [()])
-
-        def wait() -> _Result:
-            with contextlib.closing(aside):
-                result: _Result = aside._replies()[0][0]
-                return result
-
-        return wait
+        return _Started(aside, work, argument)
 
     def close(self) -> None:
         """End the processes."""
@@ -90,16 +85,30 @@ class ProcessPool:
         return pipe.recv()
 
 
+class _Started:
+    """Waits for a long job. A saved copy has no process, so it does the job itself."""
+
+    def __init__(self, pool: ProcessPool, work: Callable[[Any], Any], argument: Any) -> None:
+        self._pool, self._job = pool, (work, argument)
+
+    def __call__(self) -> Any:
+        with contextlib.closing(self._pool):
+            return self._pool._replies()[0][0]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return functools.partial, self._job
+
+
 class SiteWorkers:
     """As many processes as given, or else as a growing site is worth and the machine has cores."""
 
     def __init__(self, roster: Roster, num_processes: int | None = None) -> None:
-        self._roster, self._given = roster, num_processes
+        self.roster, self._given = roster, num_processes
         self._num_processes = 1
         self._workers: InProcess | ProcessPool = InProcess()
 
     def host(self, objects: Sequence[Any]) -> None:
-        wanted = self._given or min(processes_for(len(self._roster.arrays)), len(os.sched_getaffinity(0)))
+        wanted = self._given or min(processes_for(len(self.roster.arrays)), len(os.sched_getaffinity(0)))
         if wanted > self._num_processes:
             self.close()
             self._num_processes, self._workers = wanted, ProcessPool(wanted)
