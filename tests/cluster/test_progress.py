@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.roles import calibrator_process
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State
@@ -67,11 +68,13 @@ def steady(reports, tmp_path_factory):
 
 
 @pytest.mark.parametrize("before_commit", [False, True])
-def test_a_calibrator_killed_after_every_round_makes_the_first_map_that_a_steady_one_does(
-    reports, steady, tmp_path, before_commit
-):
-    epochs, calibrated = cold_start(tmp_path / "node", reports, killed=True, before_commit=before_commit)
-    assert epochs[0] == steady[0][0] and calibrated >= steady[1] >= 54
+def test_saved_progress_is_the_whole_state(reports, steady, tmp_path, monkeypatch, before_commit):
+    monkeypatch.setattr(calibrator_process, "_WORTH_SAVING_S", 0.0)
+    assert cold_start(tmp_path / "node", reports, killed=True, before_commit=before_commit) == steady
+
+
+def test_a_calibrator_that_is_killed_after_every_round_still_makes_its_map(reports, steady, tmp_path):
+    assert cold_start(tmp_path / "node", reports, killed=True)[1] >= steady[1] >= 54
     assert (tmp_path / "node/calibrator.progress").stat().st_mode & 0o777 == 0o600
 
 

@@ -153,7 +153,7 @@ class Chart:
     def resume(cls, previous: Calibration) -> "Chart":
         """Carry on from a published calibration."""
         chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
-        chart.sheets = [Sheet(frame.scale_sigma, frame) for frame in previous.frames]
+        chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(
             [previous.regions["speed_sigma_mps"], *[previous.regions["wind_sigma_mps"]] * 2]
