@@ -54,7 +54,14 @@ def test_a_time_that_a_clock_shows_twice_is_read_by_its_receipt():
 
 @pytest.mark.parametrize(
     ("arrays", "step_s"),
-    [(HALF, -1.0), (QUARTER, 0.7), (central(grove(), 30), -1.0), (ALL, -3600.0), (ALL, 7 * YEAR_S)],
+    [
+        (HALF, -1.0),
+        (QUARTER, 0.7),
+        (HALF, 0.2),
+        (central(grove(), 30), -1.0),
+        (ALL, -3600.0),
+        (ALL, 7 * YEAR_S),
+    ],
 )
 def test_clocks_that_step_together_are_mended_from_the_moment_of_the_step(arrays, step_s):
     reports = stepped(arrays, step_s)

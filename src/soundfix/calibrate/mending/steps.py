@@ -32,7 +32,6 @@ from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
-_SUSPECT_SCORE = 3  # deliveries in a row; a calm radio gives as many about once in 2,000
 # So many suspects, each with another among its nearest, could locate a sound of their own.
 _LEAST_GROUP, _NEIGHBOURS = 3, 12
 _CLOCK_SIGMAS = 3.0  # of a clock's own error, which is no step
@@ -109,10 +108,15 @@ class StepFinder:
         running, timed = jumps.rows["score"] > 0, chart.arrays["clock"] != NO_ROW
         self._restart_untimed(np.flatnonzero(running & ~timed))
         arrays = np.flatnonzero(running & timed)
-        early_s, allowed_s = self._earliness_s(arrays)
-        firm, explained = jumps.rows["score"][arrays] >= _SUSPECT_SCORE, np.abs(early_s) < allowed_s
+        early_s, error_s = self._earliness_s(arrays)
+        firm, explained = (
+            jumps.are_firm(arrays),
+            np.abs(early_s) < error_s + self._reach_s(jumps.shifts_s(arrays)),
+        )
         jumps.accept(arrays[firm & explained])
-        proven = (early_s > allowed_s + chart.radio.usual_s) | jumps.rows["reversed"][arrays]
+        proven = (early_s > error_s + jumps.tolerance_s + chart.radio.usual_s) | jumps.rows["reversed"][
+            arrays
+        ]
         arrays, firm, proven = arrays[~explained], firm[~explained], proven[~explained]
         following = self._follow_common_step(arrays)
         grouped = (firm | self._leap_together(arrays, proven)) & ~following
@@ -128,29 +132,28 @@ class StepFinder:
         self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
         return stepped
 
-    def _shifts_s(self, arrays: Ints) -> Floats:
-        """Return the step of each array's clock, as far as its receipts tell."""
-        rows = self._intake.jumps.rows[arrays]
-        return np.asarray(rows["lead_s"] - rows["usual_lead_s"])
+    def _reach_s(self, steps_s: Floats | float) -> Floats:
+        """Return how far receipts may be from a step and still speak for it, and not for none."""
+        return np.asarray(np.minimum(self._intake.jumps.tolerance_s, np.abs(steps_s) / 2))
 
     def _earliness_s(self, arrays: Ints) -> tuple[Floats, Floats]:
-        """Return how much sooner than usual each run comes by its present clock, and how much is no sign."""
+        """Return how much sooner than usual each run comes by its present clock, and that clock's error."""
         chart, rows = self._chart, self._intake.jumps.rows[arrays]
         clocks = chart.clocks[chart.arrays["clock"][arrays]]
         shown_s = array_time_s(clocks, rows["last_received_s"])
         drifted_s = SHARED_DRIFT_SIGMA * (shown_s - clocks["reference_array_time_s"])
         sigma_s = np.hypot(clock_sigma_s(clocks, shown_s), drifted_s)
         early_s = rows["lead_s"] + chart.radio.usual_s - (shown_s - rows["last_received_s"])
-        return early_s, self._intake.jumps.tolerance_s + _CLOCK_SIGMAS * sigma_s
+        return early_s, _CLOCK_SIGMAS * sigma_s
 
     def _restart_untimed(self, arrays: Ints) -> None:
         """An array that has no clock yet is sought only by its reports since a step that is beyond doubt."""
         chart, jumps = self._chart, self._intake.jumps
-        arrays = arrays[jumps.rows["score"][arrays] >= _SUSPECT_SCORE]
+        arrays = arrays[jumps.are_firm(arrays)]
         rows = jumps.rows[arrays]
         # A backlog that has caught up also jumps forward, but from a lead that never held for long.
         held = rows["usual_received_s"] - rows["usual_since_s"] > LONGEST_DELAY_S / 2
-        shifts_s = self._shifts_s(arrays)
+        shifts_s = self._intake.jumps.shifts_s(arrays)
         leapt = (np.abs(shifts_s) > LONGEST_DELAY_S) & np.where(shifts_s > 0, held, rows["reversed"])
         leapt |= chart.arrays["reason"][arrays] == Reason.CLOCK_STEPPED  # it was withdrawn before a restart
         leapt &= rows["first_id"] > chart.arrays["since_id"][arrays]
@@ -163,7 +166,9 @@ class StepFinder:
     def _follow_common_step(self, arrays: Ints) -> Mask:
         """Return whose runs are of the last common step's size, and may have begun about when it did."""
         jumps = self._intake.jumps
-        alike = np.abs(self._shifts_s(arrays) - self._common.size_s) < jumps.tolerance_s
+        alike = np.abs(self._intake.jumps.shifts_s(arrays) - self._common.size_s) < self._reach_s(
+            self._common.size_s
+        )
         # In a quiet forest an array's next delivery may come hours later.
         return np.asarray(
             alike & (jumps.rows["usual_received_s"][arrays] < self._common_at_s + _STRAGGLING_S)
@@ -171,7 +176,7 @@ class StepFinder:
 
     def _leap_together(self, arrays: Ints, proven: Mask) -> Mask:
         """One report can have a wild time, but several arrays' are not wild alike."""
-        shifts_s = self._shifts_s(arrays)
+        shifts_s = self._intake.jumps.shifts_s(arrays)
         leapt = proven & (np.abs(shifts_s) > LONGEST_DELAY_S)
         leapt[leapt] = pile_sizes(shifts_s[leapt], self._intake.jumps.tolerance_s) > _LEAST_GROUP
         return leapt
@@ -186,7 +191,11 @@ class StepFinder:
 
     def _try_group(self, group: Ints, proven: Mask, effort: Effort) -> bool:
         """Find out whether a group has stepped, and by how much if they all have alike."""
-        jumps, votes, shifts_s = self._intake.jumps, self._vote(group, effort), self._shifts_s(group)
+        jumps, votes, shifts_s = (
+            self._intake.jumps,
+            self._vote(group, effort),
+            self._intake.jumps.shifts_s(group),
+        )
         if (step := votes.common_step()) is None:
             rows, usual_s = jumps.rows[group], float(np.median(shifts_s))
             as_usual = (jumps.rows["usual_received_s"] > np.median(rows["first_received_s"])).sum()
@@ -204,14 +213,16 @@ class StepFinder:
     def _act(self, group: Ints, proven: Mask, votes: _Votes, step: _Step) -> bool:
         """Withdraw the clocks of a group that has stepped, and say whether there were any."""
         chart, jumps = self._chart, self._intake.jumps
-        alike = votes.count(step.size_s) > votes.for_old
-        # One delivery alone may only have been held up.
-        stepped = alike | ~votes.acquitted & (proven | (jumps.rows["score"][group] >= _SUSPECT_SCORE))
+        # Chance makes many slight runs, so only their sounds count against them. One delivery that is far
+        # out may only have been held up.
+        slight = np.abs(jumps.shifts_s(group)) < jumps.tolerance_s
+        alike = votes.count(step.size_s) > votes.for_old + slight
+        stepped = alike | ~slight & ~votes.acquitted & (proven | jumps.are_firm(group))
         jumps.accept(group[votes.acquitted & ~stepped])
         if not stepped.any():
             return False
         # One that has not stepped alike after all matches nothing, and is audited.
-        alike |= step.unanimous & (np.abs(self._shifts_s(group) - step.size_s) < jumps.tolerance_s)
+        alike |= step.unanimous & (np.abs(jumps.shifts_s(group) - step.size_s) < self._reach_s(step.size_s))
         until_s = self._withdraw(group[stepped], alike[stepped], step)
         if np.isfinite(step.size_s):
             self._common, self._common_at_s = step, float(until_s.max())
@@ -224,7 +235,10 @@ class StepFinder:
     def _withdraw(self, arrays: Ints, alike: Mask, step: _Step) -> Floats:
         """End some arrays' clocks at their steps, carry on those that stepped alike, and return the times."""
         chart, rows = self._chart, self._intake.jumps.rows[arrays]
-        ended, steps_s = chart.arrays["clock"][arrays], np.where(alike, step.size_s, self._shifts_s(arrays))
+        ended, steps_s = (
+            chart.arrays["clock"][arrays],
+            np.where(alike, step.size_s, self._intake.jumps.shifts_s(arrays)),
+        )
         until_s = site_time_s(chart.clocks[ended], rows["first_array_time_s"] - steps_s)
         # An array that was cut off stepped at some time in its silence, and its backlog lies on both sides.
         silences_s = (rows["first_received_s"] - rows["usual_received_s"]).clip(0)
@@ -245,7 +259,9 @@ class StepFinder:
         """Return the reports of the runs near a group, and the sounds that the rest make meanwhile."""
         chart, intake, jumps = self._chart, self._intake, self._intake.jumps
         # If the radio is what is late, the runs' sounds were made that much earlier.
-        began_s = jumps.rows["first_received_s"][group] + self._shifts_s(group).clip(-_UNDECIDED_S, 0)
+        began_s = jumps.rows["first_received_s"][group] + self._intake.jumps.shifts_s(group).clip(
+            -_UNDECIDED_S, 0
+        )
         near = chart.arrays_near(group, EARSHOT * chart.half_range_m) & (chart.arrays["clock"] != NO_ROW)
         first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
         reports = intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
@@ -261,7 +277,9 @@ class StepFinder:
         firsts, stops = np.searchsorted(reports["array"], [group, group + 1])
         tree, frames = KDTree(landmarks["position_m"][:, :2]), chart.frame_of_arrays()
         for_old, steps_s = np.zeros(len(group), np.int64), []
-        for k, (array, shift_s) in enumerate(zip(group.tolist(), self._shifts_s(group), strict=True)):
+        for k, (array, shift_s) in enumerate(
+            zip(group.tolist(), self._intake.jumps.shifts_s(group), strict=True)
+        ):
             watched = chart.arrays[array]
             held = guess_of(chart.placements[watched["placement"]], chart.clocks[watched["clock"]])
             near = landmarks[tree.query_ball_point(held.position_m[:2], EARSHOT * chart.half_range_m)]
@@ -269,7 +287,8 @@ class StepFinder:
             case = Case(own, near[near["frame"] == frames[array]], 0.0)
             for_old[k] = np.count_nonzero(np.abs(lags(case, held)[0]) < SAME_LAG_S)
             lags_s = lags(case, held.stepped(shift_s))[0]
-            steps_s.append(shift_s + lags_s[np.abs(lags_s) < tolerance_s])
+            own_s = shift_s + lags_s[np.abs(lags_s) < tolerance_s]
+            steps_s.append(own_s[np.abs(own_s) > 2 * SAME_LAG_S])
         voters = np.repeat(np.arange(len(group)), [len(own_s) for own_s in steps_s])
         return _Votes(for_old, np.concatenate(steps_s), voters)
 

@@ -12,12 +12,16 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
 from soundfix.locate.kernel import kernel
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.tables import joined
 
 _TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty is further from the usual
+_SLIGHT_SHARE = 0.4  # of that; a run begins this far from the usual lead, as one delivery in five is
+# A run is firm at these scores, if it is beyond the tolerance or if it is slight. A calm radio gives either
+# about once in a few thousand deliveries.
+_FIRM_SCORE, _FIRM_SLIGHT_SCORE = 3, 5
 _DRIFT = 15e-6  # the sigma of a cheap crystal's rate, by which a usual lead ages through a silence
 _LEAST_GAIN = 1 / 16  # the usual lead is the mean of about so many deliveries
 # A usual delivery takes this much from a run's score, and the score is capped so that a few will end it.
@@ -68,6 +72,15 @@ class Jumps:
         """How far the radio alone takes a delivery's lead from the usual one, unless it holds it up."""
         return _TOLERANCE_SIGMAS * self._chart.radio.sigma_s
 
+    def shifts_s(self, arrays: Ints) -> Floats:
+        """Return how far these arrays' runs are from their usual leads: their steps, if they have stepped."""
+        return np.asarray(self.rows["lead_s"][arrays] - self.rows["usual_lead_s"][arrays])
+
+    def are_firm(self, arrays: Ints) -> Mask:
+        """Return whether these arrays' runs are too long to be chance."""
+        slight = np.abs(self.shifts_s(arrays)) < self.tolerance_s
+        return np.asarray(self.rows["score"][arrays] >= np.where(slight, _FIRM_SLIGHT_SCORE, _FIRM_SCORE))
+
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the chart has noted their boots."""
         self._know_arrays()
@@ -105,9 +118,9 @@ def _follow(reports: Table, boots: Ints, jumps: Table, tolerance_s: float) -> No
             jump["score"], jump["count"] = min(jump["score"] + 1, _MOST_SCORE), jump["count"] + 1
             jump["lead_s"] += from_run_s / jump["count"]
             jump["last_received_s"] = report["received_s"]
-        elif abs(from_usual_s) < math.sqrt(tolerance_s**2 + _TOLERANCE_SIGMAS**2 * aged):
+        elif abs(from_usual_s) < math.sqrt((_SLIGHT_SHARE * tolerance_s) ** 2 + _TOLERANCE_SIGMAS**2 * aged):
             _note_usual(jump, report, lead_s, aged, (tolerance_s / _TOLERANCE_SIGMAS) ** 2)
-        elif jump["score"] <= 1 or from_run_s > 0:
+        elif jump["score"] <= 1 or from_run_s > 0 or _is_slight(jump, tolerance_s):
             _start_run(jump, report, lead_s)
         else:
             # It may only have been held up, so it weakens the run but does not replace it.
@@ -123,6 +136,12 @@ def _note_usual(jump: Table, report: Table, lead_s: float, aged: float, radio_va
     jump["usual_id"] = report["id"]
     jump["score"] = max(jump["score"] - _CONTRARY_SCORE, 0)
     jump["reversed"] &= jump["score"] > 0
+
+
+@kernel
+def _is_slight(jump: Table, tolerance_s: float) -> bool:
+    """Whether a run is so weak that it must not hold up the start of another."""
+    return bool(jump["score"] < _FIRM_SCORE and abs(jump["lead_s"] - jump["usual_lead_s"]) < tolerance_s)
 
 
 @kernel
