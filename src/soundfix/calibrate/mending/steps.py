@@ -85,7 +85,7 @@ class _Votes:
     def common_step(self) -> _Step | None:
         """Return the step that most pairs agree on, if it is beyond doubt."""
         sizes = pile_sizes(self.steps_s, SAME_LAG_S)
-        if sizes.max(initial=0) < max(_STEP_VOTES, _STEP_LEAD * self.for_old.sum()):
+        if sizes.max(initial=0) < max(_STEP_VOTES, _STEP_LEAD * self.for_old[~self.acquitted].sum()):
             return None
         pile_s = self.steps_s[np.abs(self.steps_s - self.steps_s[sizes.argmax()]) < SAME_LAG_S]
         size_s, unanimous = float(np.median(pile_s)), len(pile_s) > _UNANIMOUS_SHARE * len(sizes)
@@ -184,10 +184,10 @@ class StepFinder:
     def _have_company(self, suspects: Ints) -> Mask:
         if len(suspects) < _LEAST_GROUP:
             return np.zeros(len(suspects), bool)
-        timed = np.flatnonzero(self._chart.arrays["clock"] != NO_ROW)
-        return np.asarray(
-            np.isin(self._chart.nearest(suspects, timed, _NEIGHBOURS), suspects).sum(axis=1) > 1
-        )
+        chart, jumps = self._chart, self._intake.jumps
+        near = chart.nearest(suspects, np.flatnonzero(chart.arrays["clock"] != NO_ROW), _NEIGHBOURS)
+        # Each is among its own nearest. On a large site, slight runs often come in pairs by chance.
+        return np.asarray(np.isin(near, suspects).sum(axis=1) > 1 + jumps.are_slight(suspects))
 
     def _try_group(self, group: Ints, proven: Mask, effort: Effort) -> bool:
         """Find out whether a group has stepped, and by how much if they all have alike."""
@@ -215,7 +215,7 @@ class StepFinder:
         chart, jumps = self._chart, self._intake.jumps
         # Chance makes many slight runs, so only their sounds count against them. One delivery that is far
         # out may only have been held up.
-        slight = np.abs(jumps.shifts_s(group)) < jumps.tolerance_s
+        slight = jumps.are_slight(group)
         alike = votes.count(step.size_s) > votes.for_old + slight
         stepped = alike | ~slight & ~votes.acquitted & (proven | jumps.are_firm(group))
         jumps.accept(group[votes.acquitted & ~stepped])

@@ -18,12 +18,12 @@ from soundfix.model.jit import compiled
 from soundfix.model.tables import joined
 
 _TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty is further from the usual
-_SLIGHT_SHARE = 0.4  # of that; a run begins this far from the usual lead, as one delivery in five is
+_SLIGHT_SHARE = 0.25  # of that; a run begins this far from the usual lead, as one delivery in three is
 # A run is firm at these scores, if it is beyond the tolerance or if it is slight. A calm radio gives either
-# about once in a few thousand deliveries.
+# now and then, and the sounds acquit it.
 _FIRM_SCORE, _FIRM_SLIGHT_SCORE = 3, 5
 _DRIFT = 15e-6  # the sigma of a cheap crystal's rate, by which a usual lead ages through a silence
-_LEAST_GAIN = 1 / 16  # the usual lead is the mean of about so many deliveries
+_LEAST_GAIN = 1 / 40  # the usual lead is the mean of about so many deliveries
 # A usual delivery takes this much from a run's score, and the score is capped so that a few will end it.
 _CONTRARY_SCORE, _MOST_SCORE = 2, 6
 _FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
@@ -78,8 +78,12 @@ class Jumps:
 
     def are_firm(self, arrays: Ints) -> Mask:
         """Return whether these arrays' runs are too long to be chance."""
-        slight = np.abs(self.shifts_s(arrays)) < self.tolerance_s
-        return np.asarray(self.rows["score"][arrays] >= np.where(slight, _FIRM_SLIGHT_SCORE, _FIRM_SCORE))
+        needed = np.where(self.are_slight(arrays), _FIRM_SLIGHT_SCORE, _FIRM_SCORE)
+        return np.asarray(self.rows["score"][arrays] >= needed)
+
+    def are_slight(self, arrays: Ints) -> Mask:
+        """Return whether these arrays' runs lie within the radio's own spread."""
+        return np.asarray(np.abs(self.shifts_s(arrays)) < self.tolerance_s)
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the chart has noted their boots."""
