@@ -82,13 +82,15 @@ class _Votes:
             self.voters[np.abs(self.steps_s - step_s) < SAME_LAG_S], minlength=len(self.for_old)
         )
 
-    def common_step(self) -> _Step | None:
-        """Return the step that most pairs agree on, if it is beyond doubt."""
-        sizes = pile_sizes(self.steps_s, SAME_LAG_S)
-        if sizes.max(initial=0) < max(_STEP_VOTES, _STEP_LEAD * self.for_old[~self.acquitted].sum()):
+    def common_step(self, shifts_s: Floats) -> _Step | None:
+        """Return the step that most pairs agree on, if it is beyond doubt. `shifts_s` are by suspect."""
+        if (sizes := pile_sizes(self.steps_s, SAME_LAG_S)).max(initial=0) < _STEP_VOTES:
             return None
         pile_s = self.steps_s[np.abs(self.steps_s - self.steps_s[sizes.argmax()]) < SAME_LAG_S]
         size_s, unanimous = float(np.median(pile_s)), len(pile_s) > _UNANIMOUS_SHARE * len(sizes)
+        # On a large site some suspects are so by chance, and their old clocks say nothing of this step.
+        if len(pile_s) < _STEP_LEAD * self.for_old[np.abs(shifts_s - size_s) < abs(size_s) / 2].sum():
+            return None
         return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
 
 
@@ -196,7 +198,7 @@ class StepFinder:
             self._vote(group, effort),
             self._intake.jumps.shifts_s(group),
         )
-        if (step := votes.common_step()) is None:
+        if (step := votes.common_step(shifts_s)) is None:
             rows, usual_s = jumps.rows[group], float(np.median(shifts_s))
             as_usual = (jumps.rows["usual_received_s"] > np.median(rows["first_received_s"])).sum()
             whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual)
