@@ -117,6 +117,10 @@ def _tie(cells: dict[str, str]) -> Tie:
         raise InputError(f"`{empty[0]}` is empty")
     if len(cells["array"]) > _MAX_NAME_CHARS:
         raise InputError(f"`array` is longer than {_MAX_NAME_CHARS} characters")
+    grouping = "." if "," in cells["lat"] else ","
+    for name in ("accuracy_m", "alt_m"):
+        if re.fullmatch(rf"\D*[1-9]\d?[{grouping}]\d{{3}}\D*", cells.get(name, "")):
+            raise InputError(f"`{name}` is {cells[name]!r}: write it without a mark between the thousands")
     lat, lon = (_number(name, cells[name].removesuffix("°")) for name in ("lat", "lon"))
     accuracy_m = _number("accuracy_m", cells["accuracy_m"].removeprefix("±").removesuffix("m"))
     if abs(lat) > 90 and abs(lat) <= 180 and abs(lon) <= 90:
