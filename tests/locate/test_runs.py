@@ -107,6 +107,12 @@ def test_a_saw_that_revs_keeps_its_onsets():
     assert all(error_m(line, 100, -70) < 0.2 for line in lines)
 
 
+def test_shots_that_few_arrays_hear_are_no_run_though_a_clock_keeps_them_from_being_bangs():
+    reports = numbered(*(hear(SITE, 100, -70, 1.1 * shot, count=3) for shot in range(6)))
+    reports["array_time_s"][reports["array"] == reports["array"][0]] += 0.25
+    assert {line.sort for line in play(Locator(SITE), reports)} <= {Sort.BANG}
+
+
 def test_two_arrays_with_a_stream_each_make_no_source():
     reports = drone(SITE, SAW_M, 0, 120, half_range_m=400)
     assert (

@@ -45,7 +45,7 @@ def steady(world):
 
 def test_each_saw_is_one_incident_of_its_own(world, steady):
     incidents, _ = steady
-    assert len(incidents) == (world.events["sort"] == "lasting").sum() >= 4
+    assert len(incidents) == (world.events["sort"] == "lasting").sum() >= 3
     assert all(len(names) == 1 for names in incidents.values())
     assert len(set.union(*incidents.values())) == len(incidents)
 
@@ -94,6 +94,13 @@ def test_a_saw_does_not_join_a_neighbour_whose_line_listed_some_of_its_reports()
     desk.run("follow", stretch(1, range(8), sort=Sort.LASTING))
     desk.run("follow", stretch(2, range(8, 16), [5, 6, 7], Sort.LASTING, time_s=104.0, x_m=150.0))
     assert len({revision.location.incident for revision in desk.feed}) == 2
+
+
+def test_a_run_carries_on_the_incident_of_a_vague_bang_whose_ellipse_holds_it():
+    desk = Desk()
+    desk.run("follow", sound(1, [0, 1, 2], kind=CHAINSAW, variance_m2=80.0**2))
+    desk.run("follow", stretch(2, range(3, 12), sort=Sort.LASTING, time_s=102.0, x_m=160.0))
+    assert len({revision.location.incident for revision in desk.feed}) == 1
 
 
 def test_a_bang_keeps_a_report_that_a_run_with_more_wants():

@@ -6,7 +6,7 @@ events; `summarise` makes its position and ellipse from them whenever it is aske
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -27,6 +27,7 @@ LONGEST_GAP_S = max(_GAP_S.values())
 _SLACK_M = 15.0
 # However wide the ellipses, events farther apart than this are shown apart.
 _MAX_APART_M = 100.0
+_MAX_VAGUE_M = 300.0  # the same for a run that carries on a vague incident
 _CELL_M = 2 * _MAX_APART_M
 # An incident's spot moves to a newer event whose ellipse is at most this much wider.
 _FOLLOW_M = 5.0
@@ -173,16 +174,37 @@ class Incidents:
         self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, ellipse: Ellipse
     ) -> str | None:
         """Return the nearest incident that a new event belongs to, if any."""
-        gap_s = _GAP_S.get(kind, _DEFAULT_GAP_S)
-        column, row = math.floor(x_m / _CELL_M - 0.5), math.floor(y_m / _CELL_M - 0.5)
         nearest, nearest_m = None, _MAX_APART_M
-        for cell in ((column, row), (column + 1, row), (column, row + 1), (column + 1, row + 1)):
-            for spot in self._cells.get((frame, kind, *cell), ()):
-                if spot.first_s - gap_s <= time_s <= spot.last_s + gap_s:
-                    apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
-                    if apart_m < min(nearest_m, math.hypot(spot.radius_m, ellipse.semi_major_m) + _SLACK_M):
-                        nearest, nearest_m = spot.name, apart_m
+        for spot in self._around(frame, kind, time_s, x_m, y_m, _MAX_APART_M):
+            apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
+            if apart_m < min(nearest_m, math.hypot(spot.radius_m, ellipse.semi_major_m) + _SLACK_M):
+                nearest, nearest_m = spot.name, apart_m
         return nearest
+
+    def find_vague(self, frame: str, kind: str, time_s: float, x_m: float, y_m: float) -> str | None:
+        """Return the nearest incident that is so vague that its ellipse reaches this far to a new run.
+
+        The first lines of a run are often bangs whose ellipses allow for that, and they began its incident.
+        """
+        nearest, nearest_m = None, _MAX_VAGUE_M
+        for spot in self._around(frame, kind, time_s, x_m, y_m, _MAX_VAGUE_M):
+            apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
+            if apart_m < min(nearest_m, spot.radius_m):
+                nearest, nearest_m = spot.name, apart_m
+        return nearest
+
+    def _around(
+        self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, reach_m: float
+    ) -> Iterator[_Spot]:
+        """Yield the open incidents of a kind, in the cells that a circle may touch."""
+        gap_s = _GAP_S.get(kind, _DEFAULT_GAP_S)
+        for column in range(math.floor((x_m - reach_m) / _CELL_M), math.floor((x_m + reach_m) / _CELL_M) + 1):
+            for row in range(
+                math.floor((y_m - reach_m) / _CELL_M), math.floor((y_m + reach_m) / _CELL_M) + 1
+            ):
+                for spot in self._cells.get((frame, kind, column, row), ()):
+                    if spot.first_s - gap_s <= time_s <= spot.last_s + gap_s:
+                        yield spot
 
     def learn(self, line: Location) -> None:
         """Take note of a published line."""

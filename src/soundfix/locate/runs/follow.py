@@ -20,6 +20,7 @@ from soundfix.locate.runs.lines import (
 from soundfix.locate.runs.listen import NEVER, aim_beams, learn_rate, listen
 from soundfix.locate.runs.rivals import LOST_S, explain_past, has_twin, is_lost, retract_mistaken, succeed
 from soundfix.locate.runs.seeds import LONG_S
+from soundfix.locate.runs.volley import volley_odds
 from soundfix.locate.runs.workspace import LAG_S, STILL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
@@ -73,7 +74,11 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
     if run["odds"] < _FAINT_ODDS:
         span_s = LONG_S
     run["odds"] = listen(scene, memory, work, run, (now_s - span_s, now_s), NEVER)
-    if run["odds"] > _SOUNDING_ODDS and run["count"] >= 3:
+    if (
+        run["odds"] > _SOUNDING_ODDS
+        and run["count"] >= 3
+        and volley_odds(scene, memory, work, run) < _SOUNDING_ODDS
+    ):
         heard_for_s = min(span_s, max(now_s - LAG_S - run["began_s"], 0.0) + 1)
         news = min(max(run["state_s"] - last_s, 0.0) / heard_for_s, 1.0)
         learn_labels(scene.laws, memory, run, news, 1.0)

@@ -6,6 +6,7 @@ and in the backfill, so that all make the same events of a run, and the arbiter 
 
 import math
 
+from soundfix.locate.beams import swerve_var
 from soundfix.locate.ellipse import map_covariance
 from soundfix.locate.events import add_kin, event_of, mark_as_run, name_run, revise
 from soundfix.locate.fuse import remove_member
@@ -14,6 +15,7 @@ from soundfix.locate.memory import MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.fit import count_arrays, fit_as, move_to
 from soundfix.locate.runs.listen import NEVER, listen
+from soundfix.locate.runs.volley import volley_odds
 from soundfix.locate.runs.workspace import ALOFT, LAG_S, MOVING, STILL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
@@ -30,14 +32,17 @@ _PERHAPS_ALOFT = math.log(0.05)
 _ALOFT_IF_LOUD = 7.0
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
-# The log odds that a slot's own reports must give a run that is known already.
+# The log odds that a slot's own reports must give a run that is known already, and may give bangs instead.
 _SLOT_ODDS = 5.0
 # A report is listed if it is at least this likely to be the run's.
 _LISTED_SHARE = 0.65
 # With three arrays a fix follows their errors, tails and all. Further ones outvote an outlier.
 _TAIL_EXCESS = 2.0
 # Directions are not linear: a source that is farther than it seems is also less sure than it seems.
-_FAR_EXCESS = 6.0
+# That grows with the square of its sigma over its distance from the nearest array, taken as at least this.
+_FAR_EXCESS, _NEAR_M = 6.0, 100.0
+# An ellipse misses a moving source if it misses either end of its track, so its variance has this margin.
+_MOVING_MARGIN = 1.4
 # A known motion counts for this share of its square, which leaves the ends of the track well inside.
 _MOTION_SHARE = 0.8
 # A bend takes a vehicle aside by about this share of the way that it goes.
@@ -45,7 +50,7 @@ _BEND_SHARE = 0.25
 # Three arrays are the fewest that locate. With fewer reports, or fewer of both together, strays may be most.
 _LEAST_ARRAYS, _LEAST_REPORTS, _LEAST_WITNESS = 3, 5, 9
 # With a sigma above this the rays are nearly parallel. The source is far off, and they do not say how far.
-_VAGUEST_M = 150.0
+_VAGUEST_M = 170.0
 # With fewer reports than this, a moving run's line covers a longer stretch of its track.
 _AMPLE_REPORTS = 16
 
@@ -87,6 +92,8 @@ def propose(
     line, drafts[0] = drafts[0], run
     if is_aloft(run) or not listen(scene, memory, work, line, span_s, NEVER) > _SLOT_ODDS:
         return False
+    if volley_odds(scene, memory, work, line) > _SLOT_ODDS:
+        return False
     longest_s = SLOT_S if not is_still(run) and line["count"] >= _AMPLE_REPORTS else STILL_SLOT_S + LAG_S
     first_s, last_s = _choose_listed(memory, work, line, longest_s)
     if line["count"] < _LEAST_REPORTS:
@@ -96,7 +103,9 @@ def propose(
     num_arrays = count_arrays(work, line)
     if num_arrays < _LEAST_ARRAYS or num_arrays + line["count"] < _LEAST_WITNESS:
         return False
-    covariance = _covariance(scene, work, line, (last_s - first_s) / 2)
+    covariance = _covariance(
+        scene, work, line, (last_s - first_s) / 2, 1.0 if is_still(run) else _MOVING_MARGIN
+    )
     if not covariance[0] + covariance[2] < _VAGUEST_M**2:
         return False
     for axis in range(3):
@@ -158,19 +167,19 @@ def _is_free(memory: Memory, work: Record, heard: Record) -> bool:
 
 
 @kernel
-def _covariance(scene: Scene, work: Record, line: Record, half_span_s: float) -> tuple[float, float, float]:
+def _covariance(
+    scene: Scene, work: Record, line: Record, half_span_s: float, margin: float
+) -> tuple[float, float, float]:
     """Return xx, xy and yy of an ellipse that holds the source for this long either side of its state."""
     state, known, dof = line["state"], line["state_covariance"], scene.laws["direction_dof"]
     # Reweighting overstates the information in a Student-t sample by this factor.
     factor = scene.options["margin"] * (dof + 4) / (dof + 2) * max(work["misfit"], 1.0)
-    factor *= 1 + _TAIL_EXCESS / (count_arrays(work, line) - 2)
-    factor *= (
-        1 + _FAR_EXCESS * min(math.sqrt(known[0, 0] + known[1, 1]) / max(line["nearest_m"], 100.0), 1.0) ** 2
-    )
-    span_s2, swerve_m2 = half_span_s**2, (line["swerve_mps2"] * half_span_s**2 / 2) ** 2
-    swerve_m2 += work["extent_var"] + _BEND_SHARE**2 * span_s2 * (state[3] ** 2 + state[4] ** 2)
-    xx, xy, yy = map_covariance(scene, line)
-    xx += factor * known[0, 0] + span_s2 * (known[3, 3] + _MOTION_SHARE * state[3] ** 2) + swerve_m2
-    xy += factor * known[0, 1] + span_s2 * (known[3, 4] + _MOTION_SHARE * state[3] * state[4])
-    yy += factor * known[1, 1] + span_s2 * (known[4, 4] + _MOTION_SHARE * state[4] ** 2) + swerve_m2
-    return xx, xy, yy
+    vagueness = (known[0, 0] + known[1, 1]) / max(line["nearest_m"], _NEAR_M) ** 2
+    factor *= (1 + _TAIL_EXCESS / (count_arrays(work, line) - 2)) * (1 + _FAR_EXCESS * min(vagueness, 1.0))
+    span_s2, bend_m2 = half_span_s**2, (_BEND_SHARE * half_span_s) ** 2 * (state[3] ** 2 + state[4] ** 2)
+    round_m2 = work["extent_var"] + swerve_var(line, half_span_s) + bend_m2
+    xx = factor * known[0, 0] + span_s2 * (known[3, 3] + _MOTION_SHARE * state[3] ** 2) + round_m2
+    xy = factor * known[0, 1] + span_s2 * (known[3, 4] + _MOTION_SHARE * state[3] * state[4])
+    yy = factor * known[1, 1] + span_s2 * (known[4, 4] + _MOTION_SHARE * state[4] ** 2) + round_m2
+    map_xx, map_xy, map_yy = map_covariance(scene, line)
+    return margin * xx + map_xx, margin * xy + map_xy, margin * yy + map_yy

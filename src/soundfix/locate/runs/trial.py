@@ -1,12 +1,13 @@
 """A run on trial: guessed from a seed, and judged at each sweep until it is found or dropped.
 
 Its beams are in force meanwhile, as far as it is believed. It is weighed against chance, and against its
-reports being one bang's or one echo's, which point to one place just as well.
+reports being those of bangs or of an echo, which point to one place just as well.
 """
 
 import math
 
 from soundfix.locate.beams import SWEEP_S, USUAL_HZ, runs_hz_per_m2
+from soundfix.locate.evidence import against_both
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, Memory, at
 from soundfix.locate.runs.fit import begin, count_arrays, fit, learn_sort, move_to
@@ -15,6 +16,7 @@ from soundfix.locate.runs.labels import begin_labels, learn_labels
 from soundfix.locate.runs.listen import NEVER, aim_beams, listen
 from soundfix.locate.runs.rivals import has_twin
 from soundfix.locate.runs.seeds import BRIEF_S, LONG_S, guess_range_m, guess_sigma_m, span_for
+from soundfix.locate.runs.volley import ONSET_S, volley_odds
 from soundfix.locate.runs.workspace import LAG_S, ON_TRIAL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
@@ -29,9 +31,8 @@ _TRIAL_S, _GAP_S = 20.0, 1.0
 _HOPE = 3.0
 # The moments at which a run that is heard from the start of a long span may have begun, and one that is not.
 _OLD_S, _NEW_S = 10.0, 1.0
-# Sounds made within this span, as far as directions can place them, may be one bang or its image.
-# Together they are worth one array's log odds.
-_ONSET_S, _ONSET_ODDS = 0.3, 3.5
+# Three or more sounds at one moment may be a bang or its image among strays, and get one array's log odds.
+_ONSET_ODDS = 3.5
 
 
 @kernel
@@ -102,17 +103,16 @@ def _judge(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
         log_area = fit(scene, memory, work, run, 1.0)
         if count_arrays(work, run) < 3:
             return -math.inf
-        run["began_s"] = _first_made_s(work, run) - _ONSET_S
+        run["began_s"] = _first_made_s(work, run) - ONSET_S
         odds = listen(scene, memory, work, run, span_s, NEVER)
         prior = log_area + _log_prior(scene, memory, run)
         if not odds + prior > _TRIED_ODDS - _HOPE * rounds_left:
             return -math.inf
+    not_bangs = -volley_odds(scene, memory, work, run)
     onset_s, shared = _commonest_onset(work, run)
     if shared:
-        odds = min(
-            odds, listen(scene, memory, work, run, span_s, (onset_s, onset_s + _ONSET_S)) + _ONSET_ODDS
-        )
-    return odds + prior
+        odds = min(odds, listen(scene, memory, work, run, span_s, (onset_s, onset_s + ONSET_S)) + _ONSET_ODDS)
+    return against_both(odds + prior, not_bangs)
 
 
 @kernel
@@ -137,7 +137,7 @@ def _commonest_onset(work: Record, run: Record) -> tuple[float, bool]:
     for k in range(run["count"]):
         count = 0
         for other in range(run["count"]):
-            count += made_s[k] <= made_s[other] <= made_s[k] + _ONSET_S - 0.02
+            count += made_s[k] <= made_s[other] <= made_s[k] + ONSET_S - 0.02
         if count > most:
             onset_s, most = made_s[k] - 0.01, count
     return onset_s, most > 2
