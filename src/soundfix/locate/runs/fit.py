@@ -23,6 +23,8 @@ _SWERVE_MPS2 = (0.05, 1.2, 2.0)
 _SORT_SHARES = (0.6, 0.3, 0.1)
 # An aircraft's height above the ground, and its sigma.
 _ALOFT_M, _ALOFT_SIGMA_M = 250.0, 250.0
+# Over the canopy nothing absorbs a sound, so the odds on an aircraft grow as this power of the loudness.
+_ALOFT_IF_LOUD = 5.0
 # Keeps the fit solvable when all the rays are parallel. No run is heard much farther.
 _DAMPING_M = 1000.0
 # The share of a direction's variance that comes from its path, and so is the same in the array's next report.
@@ -139,9 +141,16 @@ def _extent_var(scene: Scene, memory: Memory, work: Record, run: Record) -> floa
 
 
 @kernel
+def aloft_by_loudness(run: Record) -> float:
+    """Return the log odds on an aircraft from how far a run carries. Far off, nothing else shows one."""
+    return _ALOFT_IF_LOUD * math.log(max(run["loudness"], 1.0))
+
+
+@kernel
 def learn_sort(work: Record, run: Record, news: float) -> None:
     """Count the evidence of the last `fit` toward the run's sort."""
     odds = run["sort_odds"]
+    odds[ALOFT] += news * aloft_by_loudness(run)
     for sort in range(3):
         odds[sort] += news * work["sort_evidence"][sort]
     most = max(odds[0], odds[1], odds[2])

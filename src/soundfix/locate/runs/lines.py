@@ -13,7 +13,7 @@ from soundfix.locate.fuse import remove_member
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.proposal import Sort
-from soundfix.locate.runs.fit import count_arrays, fit_as, move_to
+from soundfix.locate.runs.fit import aloft_by_loudness, count_arrays, fit_as, move_to
 from soundfix.locate.runs.listen import NEVER, listen
 from soundfix.locate.runs.volley import volley_odds
 from soundfix.locate.runs.workspace import ALOFT, LAG_S, MOVING, STILL
@@ -28,8 +28,8 @@ SLOT_WAIT_S = 0.5
 _SURELY_STILL, _SURELY_MOVING = math.log(0.97), math.log(0.2)
 # With this log chance of being aloft, a run is no place on the ground and gets no line.
 _PERHAPS_ALOFT = math.log(0.05)
-# Over the canopy nothing absorbs a sound, so the odds on an aircraft grow as this power of the loudness.
-_ALOFT_IF_LOUD = 7.0
+# Nothing goes faster on a forest track.
+_FASTEST_MPS = 25.0
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
 # The log odds that a slot's own reports must give a run that is known already, and may give bangs instead.
@@ -70,10 +70,9 @@ def is_moving(run: Record) -> bool:
 
 @kernel
 def is_aloft(run: Record) -> bool:
-    """Return whether a run may well be an aircraft. Far off, only how far it carries shows that."""
-    return bool(
-        run["sort_odds"][ALOFT] + _ALOFT_IF_LOUD * math.log(max(run["loudness"], 1.0)) > _PERHAPS_ALOFT
-    )
+    """Return whether a run may well be an aircraft."""
+    too_fast = math.hypot(run["state"][3], run["state"][4]) > _FASTEST_MPS
+    return too_fast or bool(run["sort_odds"][ALOFT] + aloft_by_loudness(run) > _PERHAPS_ALOFT)
 
 
 @kernel
