@@ -121,4 +121,8 @@ def test_a_refit_makes_no_bang_of_what_is_left_of_a_run():
 def test_a_site_calibrates_itself_among_engines_and_its_ellipses_hold_them(tmp_path, scenario, sort):
     trial = run_trial(tmp_path, scenario, 21, num_arrays=60, duration_s=240, tied=True)
     assert sum(line.get("sort") == sort for line in trial.lines("locations")) >= 20
-    assert trial.failures == {}
+    assert trial.figures[f"misses.own.{sort}"] <= 0.05
+    assert trial.figures["recall.lasting"] == 1
+    assert trial.figures["misses.all"] <= 0.05
+    assert trial.figures["ghosts.ever"] <= 0.005
+    assert trial.figures["twins.ever"] <= 0.01

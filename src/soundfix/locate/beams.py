@@ -15,6 +15,8 @@ USUAL_HZ = 0.3
 """A detector reports a sound that goes on every few seconds."""
 SWEEP_S = 0.25
 """Runs are attended to at whole multiples of this."""
+SEED_WAIT_S = 0.2
+"""A report may start a run only after this long, by when the first two of a bang mostly have a third."""
 # A fainter beam changes no report's odds.
 _LEAST_HZ = 1e-3
 # Until a site has shown its own share of runs among its sounds, this many are imagined among this many.

@@ -16,8 +16,6 @@ from soundfix.locate.scene import Scene
 _MOST_BY_CHANCE = 7
 # A run sounds for about this long before it is found.
 _UNFOUND_S = 2.0
-# If each member is this likely to be a run's, most of three are in one case in five.
-_IN_BEAMS_SHARE = 0.3
 # Keeps the fix solvable when the rays are parallel. No sound is heard much farther.
 _DAMPING_M = 500.0
 # A fix from a few directions is widened by this factor for their tails, and by this for a vehicle's motion.
@@ -26,12 +24,12 @@ _TAILS, _MOTION_M = 2.0, 8.0
 
 @kernel
 def is_in_beams(memory: Memory, track: Record) -> bool:
-    """Return whether known runs and their echoes could have given a track's members, but for their times."""
+    """Return whether known runs could have given most of a track's members, but for their times."""
     explained = 0.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         explained += heard["lasting_hz"] / (heard["lasting_hz"] + heard["clutter_hz"] + heard["echo_hz"])
-    return bool(explained > _IN_BEAMS_SHARE * track["count"])
+    return bool(2 * explained > track["count"])
 
 
 @kernel

@@ -2,7 +2,7 @@
 
 import math
 
-from soundfix.locate.beams import next_sweep_s
+from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
 from soundfix.locate.clutter import clear_strays, note_stray, sum_clutter
 from soundfix.locate.drafts import gain_by_joining, window_s
 from soundfix.locate.events import expire
@@ -66,7 +66,7 @@ def _advance(
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
-                desk["sweep_s"] = min(desk["sweep_s"], next_sweep_s(desk["now_s"]))
+                desk["sweep_s"] = min(desk["sweep_s"], next_sweep_s(desk["now_s"] + SEED_WAIT_S))
             index += 1
         else:
             return index + 1

@@ -6,7 +6,7 @@ cut into calls. A run takes no report from a bang: it only makes the bang's case
 
 import math
 
-from soundfix.locate.beams import next_sweep_s
+from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, PROPOSALS_PER_STEP, Memory, at
 from soundfix.locate.reference import by_reference
@@ -18,8 +18,6 @@ from soundfix.locate.scene import FAMILIES, Scene
 from soundfix.model.arrays import Table
 from soundfix.model.jit import compiled
 
-# A report is a seed only after this long, by when the first two of a bang have mostly had their third.
-_SEED_WAIT_S = 0.2
 # Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
 _OFF_BEAM_HZ = 1.5
 # The share of runs among all sounds follows this many of the newest tracks.
@@ -46,7 +44,7 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
     desk["last_seed"] = max(desk["last_seed"], desk["last_heard"] - len(memory.heard))
     while desk["last_seed"] < desk["last_heard"]:
         serial = desk["last_seed"] + 1
-        if at(memory.reports, serial)["received_s"] > desk["now_s"] - _SEED_WAIT_S:
+        if at(memory.reports, serial)["received_s"] > desk["now_s"] - SEED_WAIT_S:
             due_s = desk["now_s"]
             break
         if _is_outbox_full(memory):
