@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.ground import measure_ground
 from soundfix.model.measurement import Sensing
 
@@ -27,6 +27,8 @@ _BLIND_TILT_RAD = 0.3  # the sigma of that hillside's slope
 _SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
 _NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
 _DETOUR_M = 400.0  # times the square of the ground's roughness: what a solve's model of detours leaves
+_UNFOLDING_MARGIN = 3.0  # on its variance: it is all along one line, and every fix shares it
+_UPRIGHT = 0.7  # a cosine; an array that leans further has fallen
 _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 # A site's distortion is anywhere from this share of that variance to the last, evenly in its logarithm.
 _SHARES = np.geomspace(0.002, 2.0, 61)
@@ -38,6 +40,8 @@ class Distortion(NamedTuple):
 
     variance_m2: Floats
     """By placement, on each axis, against the Earth. Ties leave a share of it."""
+    unfolded_m2: float
+    """What the arrays' leans show besides. Ties leave all of it, since they may all be on one side."""
     untied_m2: Floats
     """(placements, 2, 2), against the ground laid over the map."""
     scale_sigma: float
@@ -48,10 +52,8 @@ class Distortion(NamedTuple):
 def possible_distortion(placements: Table) -> Distortion:
     arm_m = placements["position_m"] - placements["position_m"].mean(axis=0)
     xy_m, flat = arm_m[:, :2], placements["sensing"] != Sensing.FULL
-    blindness = np.zeros(len(flat))
-    if flat.any():
-        nearest = KDTree(xy_m).query(xy_m, range(1, min(_NUM_NEIGHBOURS, len(flat)) + 1))[1]
-        blindness = flat[nearest].mean(axis=1) ** _BLIND_POWER
+    nearest = KDTree(xy_m).query(xy_m, range(1, min(_NUM_NEIGHBOURS, len(flat)) + 1))[1]
+    blindness = flat[nearest].mean(axis=1) ** _BLIND_POWER
     blind, roughness = float(blindness.mean()), measure_ground(arm_m)[1]
     arm_m2 = np.vecdot(xy_m, xy_m) + 1.0
     growth = np.sqrt(arm_m2.mean()) * (_MIDDLE_SHARE + (1 - _MIDDLE_SHARE) * arm_m2 / arm_m2.mean())
@@ -59,10 +61,13 @@ def possible_distortion(placements: Table) -> Distortion:
     blindness, detour_m2 = growth * blindness, growth * (_DETOUR_M * roughness**2) ** 2
 
     gradient = np.linalg.lstsq(xy_m, arm_m[:, 2], _NARROWEST)[0]
+    hills_m = arm_m[:, 2] - xy_m @ gradient
+    lean_rad2 = _shared_lean_rad2(placements["frame_from_array"][:, :, 2], nearest[:, 1:])
+    unfolded_m2 = _UNFOLDING_MARGIN * lean_rad2 * float(hills_m.var())
     # Ground that is turned over fits the map with twice its overall slope, which moves each hill sideways.
     # That is put two sigmas out.
-    turned_m = blind * np.outer(arm_m[:, 2] - xy_m @ gradient, gradient)
-    untied_m2 = (blindness * _UNTIED_M**2 + detour_m2)[:, None, None] * np.eye(2)
+    turned_m = blind * np.outer(hills_m, gradient)
+    untied_m2 = (blindness * _UNTIED_M**2 + detour_m2 + unfolded_m2)[:, None, None] * np.eye(2)
     untied_m2 += turned_m[:, :, None] * turned_m[:, None]
 
     leans = np.square(placements["frame_from_array"][:, :2, 2]).mean() + np.mean(
@@ -70,7 +75,24 @@ def possible_distortion(placements: Table) -> Distortion:
     )
     shared = _SHARED_LEAN_RAD**2 + _DOWNHILL_SHARE**2 * gradient @ gradient + (blind * _BLIND_TILT_RAD) ** 2
     tilt_sigma_rad = float(np.sqrt(leans / len(flat) + shared))
-    return Distortion(blindness * _IRONED_M**2 + detour_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad)
+    return Distortion(
+        blindness * _IRONED_M**2 + detour_m2, unfolded_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad
+    )
+
+
+def _shared_lean_rad2(tops: Floats, neighbours: Ints) -> float:
+    """Return the square of the lean that neighbours have in common, less a standard error.
+
+    Sound that follows the ground over a crest fits a ridge that is partly unfolded. The two sides' arrays
+    then lean toward each other, and their heights turn into errors sideways.
+    """
+    lean = tops[:, :2] * (tops[:, 2:] > _UPRIGHT)
+    products = np.vecdot(lean[:, None], lean[neighbours])
+    return (
+        max(float(products.mean() - products.std() / np.sqrt(products.size / 2)), 0.0)
+        if products.size
+        else 0.0
+    )
 
 
 def share_left(misses_m: Floats, known_m2: Floats, possible_m2: Floats, spread: float) -> float:

@@ -80,7 +80,9 @@ class Tying:
                 stated = replace(stated, origin_lat_lon=fit.origin_lat_lon, tie_scale=fit.scale)
                 stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), mirrored=fit.mirrored)
                 added_m2 = fit.covariance_m2(own["position_m"])
-                added_m2 += share * distortion.variance_m2[:, None, None] * np.eye(2)
+                added_m2 += (share * distortion.variance_m2 + distortion.unfolded_m2)[:, None, None] * np.eye(
+                    2
+                )
             else:
                 stated = replace(stated, stretch_sigma=scale_sigma, middle_m=_middle_m(own))
             frames.append(self._name(frame, own, motion, stated))

@@ -22,6 +22,9 @@ from soundfix.model.measurement import MIN_RANGE_M, Sensing
 # and the second where only full ones did.
 _GENTLE_SLOPE, _GROUND_MARGINS = 0.04, (1.5, 5.0)
 _RIDGED_SLOPE = 0.08  # on gentler ground the errors of the heights make up most of any detour
+# Such a path comes from the crest, and every sound behind it repeats that error: so twice its climb is added
+# to the elevation's sigma, and a third of its detour to the time's.
+_RIDGE_SIGMAS = {"elevation_sigma_rad": 2.0, "time_sigma_s": 1e-3}
 _DETOUR_M = 3.4  # sound goes this far in one sigma of a term's prior
 _TYPICAL_SIGMA_S = 0.015  # only keeps the first two terms of one size
 
@@ -50,5 +53,8 @@ def survey(
         faintness[:, 1] = faintness[:, 0] * sounds["onset_sigma_s"][sound] / _TYPICAL_SIGMA_S
     if outdoors and slope > _RIDGED_SLOPE:
         ground_m, from_m = np.vstack([arrays_m, sounds["position_m"]]), nodes["position_m"][node]
-        faintness[:, 2] = detours_m(ground_m, from_m, path_m, roughness, slope) / _DETOUR_M
+        detour_m, observations = detours_m(ground_m, from_m, path_m, roughness, slope), observations.copy()
+        faintness[:, 2], climb_rad = detour_m / _DETOUR_M, np.sqrt(2 * detour_m / (range_m + MIN_RANGE_M))
+        for name, doubt in (("elevation_sigma_rad", climb_rad), ("time_sigma_s", detour_m)):
+            observations[name] = np.hypot(observations[name], _RIDGE_SIGMAS[name] * doubt)
     return Evidence(sounds, starts, observations, node, reach_m, faintness, share, ground_sigma_m)
