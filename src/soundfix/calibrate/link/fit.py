@@ -98,9 +98,9 @@ def _fit_all(
 
 @compiled
 def _weight_within(picks: Table, others: Table) -> float:
-    """Return the weight of the picks that fall in the others' time."""
+    """Return the weight of the lone sounds among the picks that fall in the others' time."""
     total = 1.0
     for pick in picks:
         if others[0]["time_s"] <= pick["time_s"] <= others[-1]["time_s"]:
-            total += pick["weight"]
+            total += pick["weight"] * pick["lone"]
     return total

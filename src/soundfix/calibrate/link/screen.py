@@ -123,7 +123,7 @@ def _signatures(picks: Picks, cell_s: float) -> tuple[Singles, Table]:
     rows = picks.rows
     cell, share = np.divmod(rows["time_s"] / cell_s + rows["kind"] * _CELLS_A_KIND, 1.0)
     index = picks.run * _CELLS + np.stack([cell, cell + 1]).astype(np.int64) % _CELLS
-    weights = rows["weight"] * np.sqrt(rows["odds"]) * np.stack([1 - share, share])
+    weights = rows["weight"] * np.sqrt(rows["odds"] * np.sqrt(rows["lone"])) * np.stack([1 - share, share])
 
     def laid(values: Table) -> Table:
         cells = np.zeros((len(picks), _CELLS), values.dtype)

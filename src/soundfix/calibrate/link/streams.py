@@ -1,8 +1,9 @@
 """Each array's reports as a stream of times and bearings, ready to be compared with another's.
 
 An array is levelled from the plane that its directions lie near, and its clock is centred on the time
-of receipt where that says anything. Sounds that repeat from one spot share the weight of a few, because
-a hundred of them constrain a pair of arrays no more than one does.
+of receipt where that says anything. Each report counts by its chance of being a lone sound, and not a bird's
+or a saw's. Sounds from one spot also share the weight of a few, because a hundred of them constrain a pair of
+arrays no more than one does.
 
 Nothing says which side of that plane is up. So a stream is two *nodes*: 2 * stream as it stands, and
 2 * stream + 1 turned over, with its bearings negated.
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 
 from soundfix.calibrate.link.jobs import MapJobs, run_jobs
 from soundfix.calibrate.resect.level import levelling
+from soundfix.calibrate.resect.lone import LEAST_LONE, lone_shares
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.measurement import Sensing
 from soundfix.model.sensing import flattened, sensing_of
@@ -24,7 +26,9 @@ from soundfix.model.sensing import flattened, sensing_of
 # Fewer reports cannot tell a link from chance. More add cost and little else.
 MIN_REPORTS = 8
 MAX_REPORTS = 240
-# Thinning leaves at least a tenth of a busy camp's reports, so older ones than this are never used.
+# They are the likeliest lone ones since the array heard this many lone sounds, so that neighbours keep the same.
+_SPAN_LONE_REPORTS = 200.0
+# In the densest chorus, an array hears enough lone sounds for a link in this many reports.
 _MAX_UNTHINNED = 10 * MAX_REPORTS
 # Over a longer time a clock wanders from a straight line by more than an onset's error.
 MAX_SPAN_S = 6 * 3600.0
@@ -37,17 +41,13 @@ _SPOT_WEIGHT, _USUAL_SECTORS = 3.0, 1.5
 _EVEN_REPORTS = 5.0
 # A report this many median elevations from level is half as likely to be a direct sound.
 _STRAY_ELEVATIONS, _LEAST_STRAY_RAD = 3.0, math.radians(1.0)
-# Reports lighter than this are dropped for whole slots of time, the same slots on every array.
-_LIGHTEST = 0.3
-_SLOT_S = 20.0
-# The rate of reports around one is taken from this many on each side.
-_RATE_REPORTS = 10
+# The rate of lone sounds around a report is taken from this many on each side.
+_RATE_REPORTS = 6
 # The quicker half of a backlog's delays vary by half its length in time, and a live radio's by far less.
 _BACKLOG_SHARE = 0.2
 # The median of so many newest times stands for the present, so that one absurd time cannot move it.
 _PRESENT_REPORTS = 5
 _STREAMS_A_JOB = 100  # about a thirtieth of a second of work
-_GOLDEN = (math.sqrt(5.0) - 1) / 2
 
 Singles = NDArray[np.float32]
 
@@ -56,8 +56,9 @@ PICK = np.dtype(
         ("time_s", "f8"),  # array time less the stream's origin
         ("bearing_rad", "f4"),  # in the levelled array's frame
         ("elevation_rad", "f4"),  # NaN from a flat array
-        ("weight", "f4"),  # 1 for a lone sound
+        ("weight", "f4"),  # 1 for a spot that has sounded little
         ("odds", "f4"),  # a pair's product is the odds of a match, against the chance of picks so dense
+        ("lone", "f4"),  # the chance that it is no repeat of a source beside the array
         ("kind", "i4"),
     ],
     align=True,
@@ -182,26 +183,27 @@ def _pick(reports: Table, origin_s: float) -> tuple[Floats, Table]:
     picks["bearing_rad"] = np.arctan2(y, x)
     picks["elevation_rad"] = np.arctan2(z, np.hypot(x, y))
     picks["kind"] = reports["kind"]
+    picks["lone"] = lone_shares(reports)
     kept = _weigh(picks)
     stray = picks["elevation_rad"] / (_STRAY_ELEVATIONS * np.median(np.abs(z)) + _LEAST_STRAY_RAD)
     direct = 1 / (1 + stray**2)
     picks["odds"] *= direct / direct.mean()
     picks["elevation_rad"] = picks["elevation_rad"] if full else np.nan
-    return level_from_array, picks[kept][-MAX_REPORTS:]
+    return level_from_array, picks[kept]
 
 
 def _weigh(picks: Table) -> Mask:
-    """Fill in one stream's weights and odds, and return which picks outlast thinning."""
-    count, time_s = len(picks), picks["time_s"]
+    """Fill in one stream's weights and odds, and return which picks to keep."""
+    time_s, lone = picks["time_s"], picks["lone"].astype(np.float64)
     degree = np.floor(np.degrees(picks["bearing_rad"])).astype(np.int64) % 360
-    around = np.bincount(degree, minlength=360)[_SECTORS].sum(axis=1)
-    weight = max(_SPOT_WEIGHT, _USUAL_SECTORS * np.median(around)) / around[degree]
-    kept_share = np.minimum(1.0, weight / _LIGHTEST)
-    picks["weight"] = np.clip(weight, _LIGHTEST, 1.0)
+    # A camp's sounds pass for repeats, yet they do match. So they fill a spot by more than their lone share.
+    around, spot = (np.bincount(degree, each, 360)[_SECTORS].sum(axis=1) for each in (lone, np.sqrt(lone)))
+    picks["weight"] = np.minimum(max(_SPOT_WEIGHT, _USUAL_SECTORS * np.median(spot)) / spot[degree], 1.0)
 
-    first = np.maximum(np.arange(count) - _RATE_REPORTS, 0)
-    last = np.minimum(np.arange(count) + _RATE_REPORTS, count - 1)
+    before = np.cumsum(lone)
+    first, last = np.searchsorted(before[:-1], [before - _RATE_REPORTS, before + _RATE_REPORTS])
     crowding = (around[degree] + _EVEN_REPORTS) / (around.mean() + _EVEN_REPORTS)
-    density = (last - first) / (time_s[last] - time_s[first]) / math.tau * crowding
-    picks["odds"] = density**-0.5
-    return np.asarray(np.floor(time_s / _SLOT_S) * _GOLDEN % 1.0 < kept_share)
+    density = (before[last] - before[first]) / (time_s[last] - time_s[first]) / math.tau * crowding
+    picks["odds"] = lone * density**-0.5
+    worth = lone * (before > before[-1] - _SPAN_LONE_REPORTS)
+    return np.asarray(worth >= max(np.sort(worth)[-MAX_REPORTS:][0], LEAST_LONE))
