@@ -84,16 +84,25 @@ def test_groups_join_only_on_strong_or_separate_links(bridges, groups):
     assert len(set(bind(6, links[:, :2].astype(np.int64), links[:, 2]))) == groups
 
 
+def evidence_of_twins(reports):
+    """Of the link between two arrays on one pole, which both make these reports."""
+    both = np.repeat(reports, 2)
+    both["array"][1::2] = 1
+    link = np.zeros(1, LINK)
+    link["second"] = 2
+    return refit_links(make_streams(both, map)[1], link, Hearing(), map)[0]["evidence"][0]
+
+
 def test_a_hundred_sounds_from_one_spot_weigh_as_a_few():
     rng = np.random.default_rng(5)
     bearing = rng.permutation(np.concatenate([rng.normal(1.0, 0.02, 100), rng.uniform(2.0, 6.0, 30)]))
     reports = np.zeros(len(bearing), REPORT)
     reports["doa"][:, 0], reports["doa"][:, 1], reports["reliability"] = np.cos(bearing), np.sin(bearing), 1
     reports["array_time_s"] = reports["received_s"] = 5.0 * np.arange(len(bearing))
-    picks = make_streams(reports, map)[1].rows
-    spot = np.abs(picks["bearing_rad"] - 1.0) < 0.2
-    assert 1 <= picks["weight"][spot].sum() <= 6
-    assert picks["weight"][~spot].sum() > 25
+    spot = np.abs(bearing - 1.0) < 0.2
+    alone, with_spot = evidence_of_twins(reports[~spot]), evidence_of_twins(reports)
+    assert alone > 30 * 5
+    assert alone * 25 / 30 < with_spot <= alone * 36 / 30
 
 
 def test_a_noisy_array_keeps_as_many_picks_on_the_largest_site_as_alone():
@@ -114,7 +123,7 @@ def random_picks(rng, runs, each=40):
     rows = np.zeros(runs * each, PICK)
     rows["time_s"] = np.sort(rng.uniform(-30, 30, (runs, each)), axis=1).ravel()
     rows["bearing_rad"], rows["kind"] = rng.uniform(-np.pi, np.pi, len(rows)), rng.integers(1, 4, len(rows))
-    rows["weight"], rows["odds"] = rng.uniform(0.3, 1.0, (2, len(rows)))
+    rows["weight"], rows["odds"], rows["lone"] = rng.uniform(0.3, 1.0, (3, len(rows)))
     return Picks(rows, starts_of(np.full(runs, each)))
 
 
@@ -124,7 +133,8 @@ def naive_signature(run, values, cell_s):
     for pick, value in zip(run, values, strict=True):
         at = pick["time_s"] / cell_s + 128 * pick["kind"]
         for cell in (int(np.floor(at)), int(np.floor(at)) + 1):
-            cells[cell % 384] += value * pick["weight"] * pick["odds"] ** 0.5 * (1 - abs(at - cell))
+            weight = pick["weight"] * pick["odds"] ** 0.5 * pick["lone"] ** 0.25
+            cells[cell % 384] += value * weight * (1 - abs(at - cell))
     cells = np.array([cell - np.roll(cells, 50 - k)[:101].mean() for k, cell in enumerate(cells)])
     return cells / np.sqrt(np.abs(cells) * np.abs(cells).sum() + 1e-30)
 

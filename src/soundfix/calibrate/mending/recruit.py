@@ -20,6 +20,7 @@ from soundfix.model.calibration import NO_ROW
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 2.5, 5e-4  # of searching in one round
 _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
+_SIFTED_REPORTS = 2500  # they are picked from so many, since birds can make fifty for each one of use
 _PATIENCE, _MAX_WAIT_REPORTS = 0.08, 2000  # after a failure, wait for this share more reports
 # A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
 _THOROUGH_REPORTS, _THOROUGH_BUDGET_S = 60, 1.0
@@ -69,7 +70,7 @@ class Recruiter:
         if not len(due) or not len(self._evidence.landmarks):
             return due[:0]
         landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), chart.frames()
-        resector = Resector(due, chart, self._intake, landmarks, effort, 2 * _MOST_REPORTS)
+        resector = Resector(due, chart, self._intake, landmarks, effort, _SIFTED_REPORTS)
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
@@ -87,7 +88,8 @@ class Recruiter:
         return np.asarray(due[arrays["placement"][due] != NO_ROW])
 
     def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
-        if sample := resector.sample(array, self._chart.arrays["since_id"][array], _MOST_REPORTS):
+        since_id = self._chart.arrays["since_id"][array]
+        if sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS):
             searches = ((frame, resector.search(sample, frame, None, thorough=thorough)) for frame in frames)
             self._amender.settle_first(array, searches)
 

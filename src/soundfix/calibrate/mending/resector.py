@@ -8,6 +8,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.resect.case import Case, Guess, RoughClock, sigmas, tabulate_heard
 from soundfix.calibrate.resect.fit import Fit
+from soundfix.calibrate.resect.lone import lone_shares
 from soundfix.calibrate.resect.search import LAG_REACH_S, find_clock, find_placement
 from soundfix.calibrate.resect.vote import Atlas, Scope
 from soundfix.calibrate.state.chart import WANDER, Chart
@@ -16,7 +17,6 @@ from soundfix.calibrate.state.evidence import spot_weights
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Refusal
-from soundfix.model.tables import joined
 
 PLACEMENT_REPORTS = 20  # the fewest that a placement is sought with
 CARRY_M = 600.0  # an array that has moved is sought this far away first
@@ -86,10 +86,11 @@ class Resector:
         self._reports = reports.take(np.argsort(reports["array"], kind="stable"))
         self._starts = np.concatenate([[0], np.cumsum(np.bincount(reports["array"], minlength=len(wanted)))])
 
-    def sample(self, array: int, run_id: int | None, max_reports: int) -> Sample | None:
+    def sample(self, array: int, run_id: int | None, max_reports: int, among: int = 0) -> Sample | None:
         """Return an array's newest reports, with a run from this id on, or of them all. None if it is empty.
 
-        Those from before the run are only the ones that its present clock covers, if it has one.
+        Those from before the run are only the ones that its present clock covers, if it has one. With
+        `among`, they are the likeliest lone sounds among that many of the newest.
         """
         reports, clock = (
             self._reports[self._starts[array] : self._starts[array + 1]],
@@ -101,16 +102,18 @@ class Resector:
             # By a clock that has stepped back, the reports from before the step came before their sounds.
             early_s = reports["array_time_s"] - self._chart.clocks["offset_s"][clock] - reports["received_s"]
             covered &= early_s < _MARGIN_S
-        reports = reports[covered if run_id is None else covered | (reports["id"] >= run_id)][-max_reports:]
-        start = int(np.searchsorted(reports["id"], run_id or 0))
-        if start == len(reports):
-            return None
-        reports = joined(
-            *(part[np.argsort(part["array_time_s"])] for part in (reports[:start], reports[start:]))
-        )
+        reports = reports[covered if run_id is None else covered | (reports["id"] >= run_id)]
+        reports = reports[-max(max_reports, among) :]
+        reports = reports[np.lexsort((reports["array_time_s"], reports["id"] >= (run_id or 0)))]
         self._effort.spend(Task.FIT_REPORT, _FILING_WORK * len(reports))
+        lone = lone_shares(reports)
+        chosen = np.sort(np.argsort(lone, kind="stable")[-max_reports:])
+        reports, lone = reports[chosen], lone[chosen]
+        if (start := int(np.count_nonzero(reports["id"] < (run_id or 0)))) == len(reports):
+            return None
         wander = WANDER if clock == NO_ROW else float(self._chart.clocks["wander"][clock])
-        return Sample(array, reports, start, tabulate_heard(reports, self._chart.calibration.noise, wander))
+        heard = tabulate_heard(reports, lone, self._chart.calibration.noise, wander)
+        return Sample(array, reports, start, heard)
 
     def case(self, sample: Sample, frame: int, position_m: Floats | None, reach_m: float = 0.0) -> Case:
         """Return the case for an array within reach of a position, or anywhere in the frame."""

@@ -106,8 +106,8 @@ class Case:
         return float(self.heard["array_time_s"][len(self.heard) // 2])
 
 
-def tabulate_heard(reports: Table, noise: Noise, wander: float) -> Table:
-    """Return `HEARD` rows for one array's reports."""
+def tabulate_heard(reports: Table, lone: Floats, noise: Noise, wander: float) -> Table:
+    """Return `HEARD` rows for one array's reports, given the chance that each is of a lone sound."""
     heard = np.zeros(len(reports), HEARD)
     time_s = heard["array_time_s"] = reports["array_time_s"]
     doa = heard["doa"] = reports["doa"]
@@ -118,15 +118,16 @@ def tabulate_heard(reports: Table, noise: Noise, wander: float) -> Table:
         reports["reliability"], RELIABILITY_KNOTS, noise.elevation_sigma_rad
     )
     # Sounds come in bursts and from favourite spots, so chance is taken from the array's own habits.
-    in_burst = (
-        np.diff(np.searchsorted(np.sort(time_s), [time_s - _BURST_S, time_s + _BURST_S]), axis=0)[0] - 1
-    )
-    rate_hz = np.maximum(in_burst / (2 * _BURST_S), _MIN_CHANCE_HZ)
+    order = np.argsort(time_s)
+    before = np.concatenate([[0.0], np.cumsum(lone[order])])
+    first, stop = before[np.searchsorted(time_s[order], [time_s - _BURST_S, time_s + _BURST_S])]
+    usual_hz = before[-1] / (np.ptp(time_s) + 2 * _BURST_S)
+    rate_hz = np.maximum(np.maximum((stop - first - lone) / (2 * _BURST_S), usual_hz) / lone, _MIN_CHANCE_HZ)
     cell_sr = np.pi * _SAME_WAY_RAD**2
     if (sensing := sensing_of(doa)) != Sensing.FULL:
         doa, cell_sr = flattened(doa), 2 * _SAME_WAY_RAD * HORIZON_RAD
-    same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)).sum(axis=1) - 1
-    density = np.maximum(same_way / (len(doa) + _EVEN_REPORTS) / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
+    same_way = (doa @ doa.T > np.cos(_SAME_WAY_RAD)) @ lone - lone
+    density = np.maximum(same_way / (before[-1] + _EVEN_REPORTS) / cell_sr, 1 / (2 * np.pi * HORIZON_RAD))
     heard["sensing"] = sensing
     heard["chance_hz"] = rate_hz * np.where(aimed, density, 1.0)
     return heard
