@@ -5,7 +5,8 @@ import pytest
 
 from soundfix.calibrate.link import graph, screen
 from soundfix.calibrate.link.bind import BINDING_NATS, LIKELY_NATS, SURE_NATS, bind
-from soundfix.calibrate.link.link import BASE_Y, HEADING, LINK, UNKNOWNS, ends_of, reread
+from soundfix.calibrate.link.fit import refit_links
+from soundfix.calibrate.link.link import BASE_Y, HEADING, LINK, UNKNOWNS, Hearing, ends_of, reread
 from soundfix.calibrate.link.streams import MIN_REPORTS, PICK, Picks, make_streams, starts_of
 from soundfix.calibrate.link.survey import Sketch, sketch, slit_candidates
 from soundfix.calibrate.link.triangles import misclosures

@@ -197,7 +197,7 @@ def _weigh(picks: Table) -> Mask:
     time_s, lone = picks["time_s"], picks["lone"].astype(np.float64)
     degree = np.floor(np.degrees(picks["bearing_rad"])).astype(np.int64) % 360
     # A camp's sounds pass for repeats, yet they do match. So they fill a spot by more than their lone share.
-    around, spot = (np.bincount(degree, each, 360)[_SECTORS].sum(axis=1) for each in (lone, np.sqrt(lone)))
+    around, spot = (np.bincount(degree, each, 360)[_SECTORS].sum(axis=1) for each in (lone, lone**0.3))
     picks["weight"] = np.minimum(max(_SPOT_WEIGHT, _USUAL_SECTORS * np.median(spot)) / spot[degree], 1.0)
 
     before = np.cumsum(lone)
