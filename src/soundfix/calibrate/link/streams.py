@@ -26,7 +26,7 @@ from soundfix.model.sensing import flattened, sensing_of
 # Fewer reports cannot tell a link from chance. More add cost and little else.
 MIN_REPORTS = 8
 MAX_REPORTS = 240
-# They are the likeliest lone ones since the array heard this many lone sounds, so that neighbours keep the same.
+# They are picked from the time of the last so many lone sounds, so that neighbours keep the same sounds.
 _SPAN_LONE_REPORTS = 200.0
 # In the densest chorus, an array hears enough lone sounds for a link in this many reports.
 _MAX_UNTHINNED = 10 * MAX_REPORTS

@@ -17,7 +17,7 @@ from soundfix.model.jit import compiled
 
 # A report that is less likely to be lone than this adds only work.
 LEAST_LONE = 0.01
-# A source fades from memory over this many reports, a minute or two of a chorus, and is forgotten at the last.
+# A source fades from memory over this many reports, a minute or two of a chorus, and is then forgotten.
 _MEMORY_REPORTS, _FORGOTTEN_REPORTS = 120.0, 300
 # Two reports of one source differ by about this much in bearing, in decibels, and in the log of their length.
 _SPREAD_RAD, _SPREAD_DB, _SPREAD_LOG = math.radians(5.0), 4.0, 0.3
@@ -69,8 +69,8 @@ def _likeness(time_s: Floats, traits: Floats, kind: Ints) -> Floats:
     sample = np.arange(0, count, count // _SAMPLE_REPORTS + 1)
     for i in range(count):
         usual = _alike(traits, i, i)
-        for j in sample:
-            usual += _alike(traits, i, j)
+        for other in sample:
+            usual += _alike(traits, i, int(other))
         for source in range(2):
             sums[i, source] *= (len(sample) + 1) / usual / around[i]
     return sums

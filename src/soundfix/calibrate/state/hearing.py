@@ -79,14 +79,15 @@ class Hearing:
     def trusted(self) -> "Hearing":
         """Return the sounds that are surely real, and only their reports."""
         sure = self.sounds["log_odds"] >= _MIN_LOG_ODDS
-        sure &= (self.sounds["support"] >= _LEAST_SUPPORT_IN_SURGE) | (self._mean("surge_hz") < _SURGE_HZ)
+        calm = self.mean(self.matches["surge_hz"]) < _SURGE_HZ
+        sure &= calm | (self.sounds["support"] >= _LEAST_SUPPORT_IN_SURGE)
         return self.part(np.append(sure, False)[self.matches["sound"]])
 
-    def _mean(self, name: str) -> Floats:
-        """Return, for each sound, the mean of a field of its matches."""
+    def mean(self, values: Floats) -> Floats:
+        """Return, for each sound, the mean of a value that each of its reports has."""
         sound, count = self.matches["sound"], len(self.sounds)
         used = sound != NO_ROW
-        total = np.bincount(sound[used], self.matches[name][used], count)
+        total = np.bincount(sound[used], values[used], count)
         return total / np.maximum(np.bincount(sound[used], minlength=count), 1)
 
     def placements(self, chart: Chart) -> Ints:
@@ -117,8 +118,8 @@ class Hearing:
         landmarks["sigma_m"] = np.sqrt(np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
         landmarks["onset_sigma_s"] = noise.onset_sigma_s[sounds["kind"]]
         # Rain shortens the range, and an array beyond it must not seem to have missed the sound.
-        masked = self._mean("surge_hz") >= _SURGE_HZ
-        carried_m = np.where(masked, _RADIUS_PER_MEAN_RANGE * self._mean("range_m"), np.inf)
+        masked = self.mean(self.matches["surge_hz"]) >= _SURGE_HZ
+        carried_m = np.where(masked, _RADIUS_PER_MEAN_RANGE * self.mean(self.matches["range_m"]), np.inf)
         landmarks["half_range_m"] = np.minimum(noise.half_range_m[sounds["kind"]], carried_m)
         landmarks["weight"], landmarks["region"] = 1.0, sounds["region"]
         return landmarks

@@ -14,6 +14,9 @@ from soundfix.model.tables import Recent
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
 _REPORTS_PER_ARRAY, _CAPACITY = 1000, (20_000, 3_000_000)
+# In birdsong it takes this many, which are kept while unplaced arrays have sent this share of the reports.
+_STARTING_REPORTS_PER_ARRAY, _STARTING_SHARE = 2500, 0.05
+_ROOM_PER_REPORT = 50  # a name that has said little claims no more room than this for each report
 _THERMOMETER_MEMORY_S = 1800.0  # the air changes by about a degree in this time
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
 _MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
@@ -55,7 +58,7 @@ class Intake:
         sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
-        self._recent.append(kept, int(np.clip(_REPORTS_PER_ARRAY * len(chart.arrays), *_CAPACITY)))
+        self._recent.append(kept, _capacity(chart.arrays))
         self.last_id = int(reports["id"][-1])
 
     def bar_shared_names(self, now_s: float) -> None:
@@ -103,6 +106,13 @@ class Intake:
         return np.asarray(
             (missed > _MISSED_DELIVERIES) & (now_s - arrays["last_received_s"] > _MIN_SILENCE_S)
         )
+
+
+def _capacity(arrays: Table) -> int:
+    sent = arrays["num_reports"]
+    starting = sent @ (arrays["placement"] == NO_ROW) > _STARTING_SHARE * sent.sum()
+    most = _STARTING_REPORTS_PER_ARRAY if starting else _REPORTS_PER_ARRAY
+    return int(np.clip(np.minimum(_ROOM_PER_REPORT * sent, most).sum(), *_CAPACITY))
 
 
 @compiled

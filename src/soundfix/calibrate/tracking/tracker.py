@@ -20,7 +20,7 @@ from soundfix.calibrate.tracking.receipts import read_receipts
 from soundfix.calibrate.tracking.rivals import Rivals
 from soundfix.calibrate.tracking.together import Together
 from soundfix.calibrate.tracking.watch import watch
-from soundfix.calibrate.tracking.weather import calm_part
+from soundfix.calibrate.tracking.weather import calm_part, without_chorus
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.runs.handover import NO_RUNS
@@ -128,6 +128,7 @@ class Tracker:
 def learn(hearing: Hearing, chart: Chart, effort: Effort) -> None:
     """Move the chart's noise laws toward what some reports show."""
     effort.spend(Task.LEARN_REPORT, len(hearing.reports))
+    hearing = without_chorus(hearing)
     # The laws are to cover a report's whole error. If they left out the gusts, which are learned as what
     # the laws leave out, one of the two would swallow the other.
     used, matches = hearing.matches["sound"] != NO_ROW, hearing.matches.copy()

@@ -6,6 +6,7 @@ followed it too they would be wrong for long after it ended, since they are slow
 
 import numpy as np
 
+from soundfix.calibrate.resect.lone import lone_shares
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.model.arrays import Mask
@@ -15,6 +16,11 @@ from soundfix.model.calibration import NO_ROW
 _SURGING_SHARE = 0.1
 # At the usual density of arrays a sound has this many reports for each of its forerunners.
 _REPORTS_PER_FORERUNNER = 10.0
+# A song repeats, and its arrays are on average under this share as far off as those of the sounds that carry.
+_SONG_LONE_SHARE, _SONG_RANGE_SHARE = 0.3, 0.6
+# Those are at this quantile of the ground that sounds cover, which a chorus cannot fill.
+_CARRYING_QUANTILE = 0.75
+_LEAST_CHORUS_STRAYS = 0.4  # of all reports; the thinnest chorus that doubles them leaves more
 
 
 def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
@@ -35,6 +41,29 @@ def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
     shared[matches["sound"][wet]] = True
     shared[NO_ROW] = False
     return lesson.part(~wet & ~shared[matches["sound"]])
+
+
+def without_chorus(lesson: Hearing) -> Hearing:
+    """Return a lesson without its songs and its repeating strays, if those outnumber the matched reports.
+
+    A site that is switched on in birdsong has no calm to learn from, and no laws that show a surge.
+    """
+    reports, sound = lesson.reports, lesson.matches["sound"]
+    strays = sound == NO_ROW
+    if strays.all() or strays.mean() < _LEAST_CHORUS_STRAYS:
+        return lesson
+    lone, order = np.zeros(len(reports)), np.lexsort((reports["array_time_s"], reports["array"]))
+    for rows in np.split(order, np.flatnonzero(np.diff(reports["array"][order])) + 1):
+        lone[rows] = lone_shares(reports[rows])
+    range_m = lesson.mean(lesson.matches["range_m"])
+    ground = lesson.sounds["support"] * range_m**2
+    carrying_m = np.quantile(range_m, _CARRYING_QUANTILE, weights=ground, method="inverted_cdf")
+    songs = (lesson.mean(lone) < _SONG_LONE_SHARE) & (range_m < _SONG_RANGE_SHARE * carrying_m)
+    # One stray is kept each time that their lone shares add up to a whole one.
+    sampled = np.zeros(len(reports), bool)
+    sampled[order] = np.diff(np.floor(np.cumsum((lone * strays)[order])), prepend=0) > 0
+    matched = np.append(~songs, False)[sound]
+    return lesson.part(matched | sampled) if np.sum(~matched & ~sampled) > matched.sum() else lesson
 
 
 def swamped(hearing: Hearing, chart: Chart) -> Mask:
