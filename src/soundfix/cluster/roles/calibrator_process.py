@@ -55,36 +55,44 @@ class CalibratorHost:
 
     def __init__(self, prepare: Prepare) -> None:
         self._archive = Archive(Path(prepare.archive))
-        self._withdrawals = prepare.exclude.withdrawals
-        state, workers = self._archive.state(), SiteWorkers(Roster(), prepare.processes)
+        self._prepare, self._workers = prepare, SiteWorkers(Roster(), prepare.processes)
+        state = self._archive.state()
         settings = msgspec.msgpack.encode([state.cursor_base, state.gaps, prepare.options, prepare.exclude])
         self._progress = Progress(Path(prepare.archive).with_name(_PROGRESS_FILE), settings, SiteWorkers)
         stored = self._archive.calibration(state.stored_epoch)
-        saved: _Work | None = self._progress.load(workers) if prepare.reread else None
+        saved: _Work | None = self._progress.load(self._workers) if prepare.reread else None
         if (
             saved
             and 0 <= state.next_report_id - saved.next_id <= _MOST_REREAD
             and _is_among(stored, saved.newest, saved.committed)
         ):
             self._work, self._unsent = saved, not _is_among(stored, saved.newest)
+            self._workers.roster = saved.shortlist.roster
         else:
-            self._work, self._unsent = self._begin(prepare, stored, workers), False
-        workers.roster = self._work.shortlist.roster
+            self._work, self._unsent = self._begin(stored), False
         self._base: Calibration | None = None
         self._num_packed, self._unsaved_s = 0, 0.0
 
-    def _begin(self, prepare: Prepare, stored: Calibration, workers: SiteWorkers) -> _Work:
-        state, roster = self._archive.state(), self._archive.roster()
+    def _begin(self, stored: Calibration) -> _Work:
+        prepare, state, roster = self._prepare, self._archive.state(), self._archive.roster()
         listed, next_id = Shortlist(roster, stored), state.next_report_id
         if prepare.reread:
             since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
             next_id = max(self._archive.first_id_since(since_s, next_id), next_id - _MOST_REREAD)
-        calibrator = calibrator_for(listed.roster, listed.previous, prepare.options, workers)
+        self._workers.roster = listed.roster
+        calibrator = calibrator_for(listed.roster, listed.previous, prepare.options, self._workers)
         absent = np.flatnonzero(prepare.exclude.absent_mask())
         return _Work(roster, listed, calibrator, next_id, absent, stored, stored)
 
     def run(self, request: Calibrate) -> Calibrated:
         """Run one round, or hand over a calibration that an earlier process did not see committed."""
+        if (
+            request.ties != self._work.ties
+            and self._prepare.options.true_clocks
+            and not self._work.newest.frames
+        ):
+            # A survey can locate with an array's only report, which was passed over while it had no tie.
+            self._work = self._begin(self._work.newest)
         work, pause_s, is_new = self._work, 0.0, self._unsent
         if not self._unsent:
             try:
@@ -128,7 +136,7 @@ class CalibratorHost:
         extend_roster(work.roster, roster.arrays.names, roster.kinds.names)
         for first_id in range(work.next_id, stop_id, _SLICE_REPORTS):
             reports = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
-            reports = without_withdrawn(reports, self._withdrawals)
+            reports = without_withdrawn(reports, self._prepare.exclude.withdrawals)
             reports = reports.compress(~np.isin(reports["array"], work.absent))
             work.calibrator.observe(work.shortlist.take(reports))
         work.next_id, work.absent = stop_id, work.absent[:0]

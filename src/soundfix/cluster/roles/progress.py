@@ -16,8 +16,6 @@ from typing import Any
 
 import zstandard
 
-import soundfix
-
 _logger = logging.getLogger(__name__)
 
 
@@ -66,7 +64,7 @@ def _is_whole(read: Callable[[int], bytes]) -> bool:
 @functools.cache
 def _source_digest() -> bytes:
     digest = hashlib.sha256()
-    for path in sorted(Path(soundfix.__file__).parent.rglob("*.py")):
+    for path in sorted(Path(__file__).parents[2].rglob("*.py")):
         digest.update(path.read_bytes())
     return digest.digest()
 
