@@ -4,10 +4,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from bench.corruptions import corrupted, judge, resume
-from soundfix.model.calibration import MAP_FAULTS, Reason
+from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
+from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
 from soundfix.simulator.laws import DIRECT
-from tests.calibrate.driving import Drive, after, calibrated, errors_m, grove, present, true_xy
+from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
 
 START_S = 130.0
 
@@ -26,7 +26,7 @@ def fewest_in_use(drive):
     return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
-@pytest.mark.parametrize("name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "shuffle"])
+@pytest.mark.parametrize("name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle"])
 def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     world, good = calibrated_site()
     previous, touched = corrupted(good, name, seed=1)
@@ -39,6 +39,32 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     wrong, right = judge(world, drive.last, drive.now_s)
     assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
     assert not drive.last.regions["fault"].any()
+
+
+def test_clocks_that_step_too_little_for_receipts_to_show_keep_their_past():
+    world, good = calibrated_site()
+    reports, stepped = world.reports.copy(), central(world, 40)
+    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.2
+    drive = Drive(world, reports, good, START_S).until(START_S + 120)
+    for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
+        rows = after(world, reports, calibrated(good), since_s) & ~after(
+            world, reports, calibrated(good), until_s
+        )
+        error_s = ClockIndex(drive.last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
+        assert np.mean(np.abs(error_s - np.nanmedian(error_s)) < RIGHT_WITHIN_S) > 0.95
+
+
+def test_a_ridge_that_sound_crosses_only_at_a_pass_is_no_crack():
+    world, good = calibrated_site()
+    middle = true_xy(world, calibrated(good)).mean()
+    sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j] - middle
+    array = true_xy(world, world.reports["array"]) - middle
+    shadowed = (world.origins["path"] == DIRECT) & (sound.real * array.real < 0) & (array.imag < 900)
+    kept = ~shadowed & (world.reports["received_s"] > world.header.start + START_S - 60)
+    drive = Drive(world, world.reports[kept], good, START_S).until(START_S + 150)
+    assert drive.calibrator._checker._record.entries["examined_reports"].any()
+    assert not faults(drive) and len(drive.last.frames) == 1
+    assert fewest_in_use(drive) > 0.95 * len(calibrated(good))
 
 
 def test_an_outage_across_the_site_and_a_silence_part_nothing():

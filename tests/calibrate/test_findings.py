@@ -34,6 +34,7 @@ def lattice(side_of, num_sounds=1500, dead=None):
                     (place.real, place.imag),
                 )
                 part["placement_id"], part["heard"], part["near"] = rows, heard[rows], range_m[rows] < NEAR_M
+                part["fits"] = part["heard"]
                 parts.append(part)
     trials, places_m = (
         np.concatenate(parts, dtype=TRIAL),

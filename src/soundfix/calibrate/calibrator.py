@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
-from soundfix.calibrate.growing.survey import Surveyor
+from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
 from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.link import MAX_SPAN_S
@@ -135,7 +135,10 @@ class Calibrator:
             self._checker.note(self._tracker.advance(now_s, effort), effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
-        return [] if self._refiner.busy or self._surveyor.due else self._founder.link(now_s, effort)
+        """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""
+        return (
+            [] if self._refiner.busy or unsettled_frames(self._chart) else self._founder.link(now_s, effort)
+        )
 
     def _adjust(self, now_s: float, effort: Effort) -> list[Step]:
         """Do the most pressing piece of work on whole frames."""

@@ -24,7 +24,8 @@ from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
 from soundfix.calibrate.checking.second_opinion import hear_the_same_sounds
 from soundfix.calibrate.checking.trials import Window, apart_by_frame, hold_trials
-from soundfix.calibrate.growing.survey import Area
+from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS
+from soundfix.calibrate.growing.survey import Area, unsettled_frames
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
@@ -111,7 +112,7 @@ class Checker:
     def _look(self, window: Window, effort: Effort) -> Findings | None:
         """An open seam looks just like a crack, so placements that a survey is about to move are left out."""
         placements, frames = self._chart.placements, self._chart.frame_of_placements()
-        moving = np.array([sheet.passes_due > 0 for sheet in self._chart.sheets], bool)[frames]
+        moving = np.isin(frames, unsettled_frames(self._chart))
         moving &= placements["unsurveyed"] | placements["withheld"]
         trials = window.trials(placements["id"][~moving & ~self.in_doubt()])
         effort.spend(Task.TRIAL, len(trials))
@@ -126,7 +127,7 @@ class Checker:
         """Take out of each frame the shown placements that the kept sounds do not hold to its main body."""
         chart = self._chart
         self._evidence.prune(chart)
-        for frame in [frame for frame in chart.frames() if not chart.sheets[frame].passes_due]:
+        for frame in np.setdiff1d(chart.frames(), unsettled_frames(chart)):
             rows = np.flatnonzero((chart.frame_of_placements() == frame) & ~self.in_doubt())
             placements = chart.placements[rows]
             body = rigid_bodies(
@@ -138,20 +139,23 @@ class Checker:
 
     def _answer(self, found: Findings, effort: Effort) -> None:
         banks = self._examine_conflicts(found, effort)
-        frames, group = self._chart.frame_of_placements(), found.groups(banks[Verdict.CRACK])
-        cracked, ridged = (
-            {group[side[0]] for each in banks[verdict] for side in each}
-            for verdict in (Verdict.CRACK, Verdict.RIDGE)
+        frames, group = (
+            self._chart.frame_of_placements(),
+            found.groups(banks[Verdict.CRACK] + banks[Verdict.LAG]),
         )
+        order = Verdict.RIDGE, Verdict.LAG, Verdict.CRACK
+        verdicts = {group[side[0]]: verdict for verdict in order for each in banks[verdict] for side in each}
         for frame in np.unique(frames[found.row]).tolist():
             sizes = np.bincount(group[own := (frames == frame) & ~self.in_doubt()])
             for each in np.setdiff1d(np.flatnonzero(sizes), sizes.argmax()):
                 members = own & (group == each)
-                if each in cracked or (each not in ridged and found.is_severed(members)):
-                    self._answer_group(
-                        members, Reason.DOUBLED if each in cracked else Reason.DETACHED, effort
-                    )
-                    own &= ~members
+                if (verdict := verdicts.get(each)) == Verdict.CRACK:
+                    self._loosen(np.flatnonzero(members), Reason.DOUBLED)
+                elif verdict == Verdict.LAG:
+                    self._answer_group(members, Reason.DOUBLED, effort)
+                elif verdict is None and found.is_severed(members):
+                    self._answer_severance(members, own & (group == sizes.argmax()), found, effort)
+                own &= ~members
             self._answer_deafness(own, found)
 
     def _examine_conflicts(self, found: Findings, effort: Effort) -> dict[Verdict, list[Banks]]:
@@ -160,14 +164,23 @@ class Checker:
         num_new = (chart.arrays["num_reports"] - entries["examined_reports"])[chart.placements["array"]]
         due = (banks for banks in found.conflicts() if np.median(num_new[banks.smaller]) >= _EXAMINED_REPORTS)
         for banks in islice(due, _MOST_EXAMINED):
-            rows = np.concatenate(banks)
-            first_id = self._intake.first_id_after(found.trials["time_s"][np.isin(found.row, rows)].min())
-            verdicts[verdict := examine(banks, first_id, chart, self._intake, effort)].append(banks)
-            if verdict != Verdict.CRACK:
-                arrays = self._arrays_of(rows)
+            verdicts[verdict := self._examine(banks, found, effort)].append(banks)
+            if verdict in (Verdict.RIDGE, Verdict.UNKNOWN):
+                arrays = self._arrays_of(np.concatenate(banks))
                 entries["examined_reports"][arrays] = chart.arrays["num_reports"][arrays]
                 entries["num_ridges"][arrays] += verdict == Verdict.RIDGE
         return verdicts
+
+    def _examine(self, banks: Banks, found: Findings, effort: Effort) -> Verdict:
+        first_s = found.trials["time_s"][np.isin(found.row, np.concatenate(banks))].min(initial=np.inf)
+        return examine(banks, self._intake.first_id_after(first_s), self._chart, self._intake, effort)
+
+    def _answer_severance(self, group: Mask, main: Mask, found: Findings, effort: Effort) -> None:
+        """A ridge may cut a group off along most of its edge, and yet a pass may hold it."""
+        if self._examine(found.best_joint(group, main), found, effort) == Verdict.RIDGE:
+            self._record.entries["num_ridges"][self._arrays_of(found.rim(group))] += 1
+        else:
+            self._answer_group(group, Reason.DETACHED, effort)
 
     def _answer_group(self, group: Mask, fault: Reason, effort: Effort) -> None:
         rows = np.flatnonzero(group)
@@ -230,6 +243,10 @@ class Checker:
         self._record.note_failure(arrays := self._arrays_of(rows))
         self._record.note_fault(arrays, fault)
         self._forget(rows)
+        # A map that has failed in one place may be bent in others, so what was inherited soon gives way.
+        frames, placements = self._chart.frame_of_placements(), self._chart.placements
+        inherited = placements["inherited"] & (frames == frames[rows[0]])
+        placements["num_observations"][inherited] = SHOWN_OBSERVATIONS
         return arrays
 
     def _loosen(self, rows: Ints, fault: Reason) -> None:

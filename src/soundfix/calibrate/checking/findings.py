@@ -20,8 +20,8 @@ from soundfix.calibrate.state.evidence import spot_weights
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.tables import ranks
 
-# Where the map is right, an array hears about four in five near sounds. The window's own share is used,
-# within these bounds. Across a crack it hears this part of that, since a saw's vague onset still matches.
+# Where the map is right, an array hears about four in five near sounds on time. The window's own share
+# is used, within these bounds. Across a crack it hears this part of that, since a saw's onset is vague.
 _WHOLE_SHARES, _BROKEN_PART = (0.6, 0.8), 0.3
 _FAR_HIT_NATS = 0.05  # far sounds match across a crack too often to be evidence, but they link a thin window
 _SEVERED_SHARE = 0.25  # of the near sounds; a group that hears fewer of its neighbours' is not held by them
@@ -53,12 +53,19 @@ class Findings:
         """Yield each place where two groups miss each other's sounds, the worst first."""
         seen_m = np.full((1, 3), np.inf)
         for one, other in self._grouping.conflicts():
-            against = self._nats @ other + other @ self._nats
-            worst_m = self.places_m[np.where(one, against, np.inf).argmin()]
+            worst_m = self.places_m[np.where(one, self._nats_with(other), np.inf).argmin()]
             if np.linalg.norm(seen_m - worst_m, axis=1).min() > _SAME_CONFLICT_M:
-                seen_m, away_m = np.vstack([seen_m, worst_m]), np.linalg.norm(self.places_m - worst_m, axis=1)
-                rows = np.argsort(away_m, kind="stable")
-                yield Banks(rows[one[rows]][:_BANK_ARRAYS], rows[other[rows]][:_BANK_ARRAYS])
+                seen_m = np.vstack([seen_m, worst_m])
+                yield self._banks(one, other, worst_m)
+
+    def best_joint(self, one: Mask, other: Mask) -> Banks:
+        """Return the place where two groups hear each other's sounds best."""
+        return self._banks(one, other, self.places_m[np.where(one, self._nats_with(other), -np.inf).argmax()])
+
+    def rim(self, group: Mask) -> Ints:
+        """Return the placements, on either side of a group's edge, that have missed sounds from across it."""
+        across = self._across(group)
+        return np.unique(self.row[across[~self.trials["fits"][across]]])
 
     def groups(self, cracks: Sequence[Banks]) -> Ints:
         """Return a number for each placement, which differs between groups that end up in conflict.
@@ -74,14 +81,17 @@ class Findings:
     def is_severed(self, group: Mask) -> bool:
         """Return whether a group and the other arrays hear each other's sounds little more than by chance."""
         across = self._across(group)
-        heard, weights = self.trials["heard"][across], self._weights[across]
-        return bool(weights @ heard < _SEVERED_SHARE * weights.sum())
+        inward, weights = group[self.row[across]], self._weights[across]
+        heard, tried = (
+            np.bincount(inward, each, 2) for each in (weights * self.trials["heard"][across], weights)
+        )
+        return bool((heard < _SEVERED_SHARE * tried).all())
 
     def held_until_s(self, group: Mask) -> float | None:
         """Return until when a group and the other arrays heard each other's sounds, if they ever did here."""
         trials, across = self.trials, self._across(group)
         across = across[np.argsort(trials["time_s"][across], kind="stable")]
-        lead = np.cumsum(np.where(trials["heard"][across], 1.0, -1.0) * self._weights[across])
+        lead = np.cumsum(np.where(trials["fits"][across], 1.0, -1.0) * self._weights[across])
         return float(trials["time_s"][across[lead.argmax()]]) if lead.max(initial=0) >= _HELD_LEAD else None
 
     @cached_property
@@ -95,6 +105,13 @@ class Findings:
         np.minimum.at(first_s, self.row[lately], self.trials["time_s"][lately])
         return np.bincount(self.row[lately], self._weights[lately], count) * self.miss_weights, first_s
 
+    def _nats_with(self, group: Mask) -> Floats:
+        return np.asarray(self._nats @ group + group @ self._nats)
+
+    def _banks(self, one: Mask, other: Mask, place_m: Floats) -> Banks:
+        rows = np.argsort(np.linalg.norm(self.places_m - place_m, axis=1), kind="stable")
+        return Banks(rows[one[rows]][:_BANK_ARRAYS], rows[other[rows]][:_BANK_ARRAYS])
+
     def _across(self, group: Mask) -> Ints:
         """Return the near trials of a group's arrays with the others' sounds, and the other way round."""
         own = (group @ self._shares > 1 / 2)[self.trials["sound"]]
@@ -107,17 +124,17 @@ class Findings:
     @cached_property
     def _nats(self) -> sparse.csr_array:
         """(placements, placements): the evidence that the second hears the sounds of the first."""
-        heard, near = self.trials["heard"], self.trials["near"]
-        whole = np.clip(heard[near].sum() / max(near.sum(), 1), *_WHOLE_SHARES)
+        fits, near = self.trials["fits"], self.trials["near"]
+        whole = np.clip(fits[near].sum() / max(near.sum(), 1), *_WHOLE_SHARES)
         miss_nats = np.log((1 - _BROKEN_PART * whole) / (1 - whole)) * self.miss_weights[self.row]
-        nats = np.select([~heard, near], [-miss_nats, -np.log(_BROKEN_PART)], _FAR_HIT_NATS)
+        nats = np.select([~near, fits], [_FAR_HIT_NATS, -np.log(_BROKEN_PART)], -miss_nats)
         return (self._shares @ self._matrix(nats * self._weights).T).tocsr()
 
     @cached_property
     def _shares(self) -> sparse.csr_array:
-        """(placements, sounds): each hearer's part of a sound."""
-        sound, heard = self.trials["sound"], self.trials["heard"]
-        return self._matrix(heard / np.bincount(sound, heard).clip(1)[sound])
+        """(placements, sounds): each one's part of a sound, among the hearers that were on time."""
+        sound, fits = self.trials["sound"], self.trials["fits"]
+        return self._matrix(fits / np.bincount(sound, fits).clip(1)[sound])
 
     @cached_property
     def _weights(self) -> Floats:

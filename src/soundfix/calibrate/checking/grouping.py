@@ -14,9 +14,7 @@ from scipy.sparse.csgraph import connected_components
 from soundfix.model.arrays import Floats, Ints, Mask
 
 MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the mender
-# Two groups are in conflict on this much evidence in both directions together, and this much in each. An
-# array that matches nothing misses sounds in one direction only, and so parts no groups.
-_CONFLICT_NATS, _EACH_WAY_NATS = 24.0, 6.0
+_CONFLICT_NATS = 24.0  # in both directions together; arrays that match nothing form no group
 _JOINT_NATS = (240.0, 120.0, 60.0, 30.0, 0.0)  # groups that are not small are joined at each of these in turn
 _SMALL_ARRAYS = 12  # about as many as hear one sound
 _BOUND_NATS, _BARRED_NATS = 1e5, 1e9  # outweigh all evidence, and then all bonds
@@ -67,7 +65,7 @@ def group_arrays(nats: sparse.csr_array, apart: Sequence[tuple[Ints, Ints]] = ()
     for joint_nats in _JOINT_NATS:
         while True:
             sizes, both = np.bincount(group), (nats + nats.T).tocoo()
-            stage = _stage(group, sizes, nats, both)
+            stage = _stage(group, sizes, both)
             if (merged := _merged(sizes, both, joint_nats)) is None:
                 break
             if len(stage.nats):
@@ -77,12 +75,9 @@ def group_arrays(nats: sparse.csr_array, apart: Sequence[tuple[Ints, Ints]] = ()
     return Grouping([*stages, stage])
 
 
-def _stage(group: Ints, sizes: Ints, nats: sparse.csr_array, both: sparse.coo_array) -> _Stage:
+def _stage(group: Ints, sizes: Ints, both: sparse.coo_array) -> _Stage:
     rows = np.flatnonzero((both.data < -_CONFLICT_NATS) & (both.row < both.col))
     rows = rows[np.minimum(sizes[both.row[rows]], sizes[both.col[rows]]) >= MIN_GROUP_ARRAYS]
-    if len(rows):
-        one_way = nats[both.row[rows], both.col[rows]]
-        rows = rows[np.maximum(one_way, both.data[rows] - one_way) < -_EACH_WAY_NATS]
     one, other = both.row[rows], both.col[rows]
     swap = sizes[one] > sizes[other]
     return _Stage(group, np.where(swap, other, one), np.where(swap, one, other), both.data[rows])

@@ -26,7 +26,8 @@ class Verdict(Enum):
     """What lies between two banks."""
 
     RIDGE = "the sounds that cross bear the map out"
-    CRACK = "the sounds that cross put the banks somewhere else, or at another time"
+    CRACK = "the sounds that cross put the banks somewhere else"
+    LAG = "the sounds that cross put the banks where they are, but at another time"
     UNKNOWN = "too few sounds cross, in any alignment"
 
 
@@ -47,7 +48,10 @@ def examine(banks: Banks, first_id: int, chart: Chart, intake: Intake, effort: E
     )
     if isinstance(found := aligner.align(own[:_PROBES], other[:_PROBES]), Unaligned):
         return Verdict.UNKNOWN
-    places_m = chart.placements["position_m"][banks.smaller[:_PROBES]]
+    places_m = chart.placements["position_m"][banks.smaller]
     aligned_m, lag_m = found.alignment.motion.apply(places_m), found.alignment.shift_s * air["speed_mps"]
-    out_m = np.hypot(np.linalg.norm((aligned_m - places_m)[:, :2], axis=1), lag_m)
-    return Verdict.CRACK if (out_m > _DETOUR_M + _SIGMAS * found.sigmas_m(aligned_m)).all() else Verdict.RIDGE
+    moved_m = np.linalg.norm((aligned_m - places_m)[:, :2], axis=1)
+    limit_m = _DETOUR_M + _SIGMAS * found.sigmas_m(aligned_m)
+    if np.median(moved_m - limit_m) > 0:
+        return Verdict.CRACK
+    return Verdict.LAG if np.median(np.hypot(moved_m, lag_m) - limit_m) > 0 else Verdict.RIDGE

@@ -24,6 +24,7 @@ TRIAL = np.dtype(
         ("position_m", "f4", 2),
         ("frame", "i2"),
         ("heard", "?"),
+        ("fits", "?"),  # it was heard, and on time
         ("near", "?"),  # it could have counted as a miss
     ],
     align=True,
@@ -34,6 +35,8 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 # An array that sends this many times as much as a sound's hearers, and so many more, is swamped by rain
 # or noise of its own. Its misses say nothing about the map.
 _SWAMPED_RATIO, _SWAMPED_REPORTS = 2.0, 4
+# Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
+_ON_TIME_SIGMAS = 2.0
 _FRAMES_APART_M = 1e7  # wider than any site
 
 
@@ -68,10 +71,12 @@ def hold_trials(heard: Hearing, trusted: Hearing, chart: Chart) -> Table:
     missed = ~np.isin(tested * count + near, sound.astype(np.int64) * count + hearer)
     missed &= (sent > 0) & (sent <= _SWAMPED_RATIO * usual[tested] + _SWAMPED_REPORTS)
 
+    late_s, sigma_s = (trusted.matches[name][:, 0] for name in ("residual", "sigma"))
     trials = np.zeros(len(sound) + missed.sum(), TRIAL)
     trials["sound"] = np.append(sound, tested[missed])
     trials["placement_id"] = chart.placements["id"][np.append(hearer, near[missed])]
     trials["heard"][: len(sound)], trials["near"] = True, True
+    trials["fits"][: len(sound)] = np.abs(late_s) < _ON_TIME_SIGMAS * sigma_s
     trials["near"][: len(sound)] = trusted.matches["range_m"] < reach_m[sound]
     trials["time_s"], trials["frame"] = sounds["time_s"][trials["sound"]], frame[trials["sound"]]
     trials["position_m"] = sounds["position_m"][trials["sound"], :2]

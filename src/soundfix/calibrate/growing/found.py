@@ -27,18 +27,14 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import recast
 
-# Linking is tried at this many reports from the median array, and again after each such share more.
+# Linking is tried at this many reports from the median array, and again after each such share more. A try
+# that fails holds up the next, so the first also waits for as long as it will take, beyond one round.
 _FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
 # Where those take longer than this to come, a try costs little beside the wait. It is then made once the
 # busiest quarter of the arrays have sent this many, since resection can grow the rest from a small frame.
 _SLOW_S, _BUSY_QUANTILE, _SEED_REPORTS = 75.0, 0.75, 18
+_ROUND_S = 8.0  # the usual pause between the calibrator's rounds
 _SEED_FRAGMENTS = 1  # resection reaches a neighbouring fragment's arrays with fewer sounds than a seam needs
-# On a site this large a failed try takes longer than waiting for so many, which seldom fail.
-_LARGE_SITE_ARRAYS, _LARGE_SITE_REPORTS = 2000, 80
-# Seeking the arrays that a try leaves out costs the square of the site, so the wait grows with it.
-_VAST_SITE_ARRAYS, _VAST_SITE_REPORTS = 15_000, 110
-# More strangers outrank each true partner on a site this large. A noisy one is in pieces with fewer reports.
-_PARK_ARRAYS, _PARK_REPORTS = 20_000, 130
 _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
 _FLOODING_SHARE = 0.55  # of all reports, under one label
 _SEED_SHARE, _LINKED_SHARE = (
@@ -122,8 +118,7 @@ class Founder:
     def _link(self, reports: Table, speed_mps: float, effort: Effort) -> tuple[list[Table], int]:
         """Return the arrays of each linked frame, and how many arrays had enough reports."""
         count = int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS))
-        effort.spend(Task.LINK_ARRAY, count)
-        effort.spend(Task.LINK_PAIR, count**2 / 2)
+        _charge(effort, count)
         return [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)], count
 
     def _fragments_due(self, wanting: Mask, waited_s: float) -> int:
@@ -133,10 +128,11 @@ class Founder:
         sent, tried = (
             (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
         )
-        large = wanting.sum() >= _LARGE_SITE_ARRAYS
-        if _has_grown(sent, tried, 0.5, _reports_to_link(int(wanting.sum()))):
+        _charge(cost := Effort(len(arrays)), len(sent))
+        meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
+        if _has_grown(sent, tried, 0.5, _FIRST_REPORTS + round(meanwhile)):
             return _MOST_FRAGMENTS
-        seeding = waited_s > _SLOW_S and not large and not self._chart.frames()
+        seeding = waited_s > _SLOW_S and not meanwhile and not self._chart.frames()
         return _SEED_FRAGMENTS if seeding and _has_grown(sent, tried, _BUSY_QUANTILE, _SEED_REPORTS) else 0
 
     def _least_frame(self, largest: int, may_be_small: bool) -> float:
@@ -209,10 +205,9 @@ class Founder:
         return self._workers.call(work, [()] * len(jobs))
 
 
-def _reports_to_link(num_arrays: int) -> int:
-    sizes = _LARGE_SITE_ARRAYS, _VAST_SITE_ARRAYS, _PARK_ARRAYS
-    waits = _LARGE_SITE_REPORTS, _VAST_SITE_REPORTS, _PARK_REPORTS
-    return round(float(np.interp(num_arrays, sizes, waits, left=_FIRST_REPORTS)))
+def _charge(effort: Effort, num_arrays: int) -> None:
+    effort.spend(Task.LINK_ARRAY, num_arrays)
+    effort.spend(Task.LINK_PAIR, num_arrays**2 / 2)
 
 
 def _heard_enough(sent: Ints) -> Mask:

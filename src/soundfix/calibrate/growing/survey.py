@@ -67,6 +67,14 @@ class Area:
         )
 
 
+def unsettled_frames(chart: Chart) -> list[int]:
+    """Return the frames that are new, or have a new seam, and are not yet through their passes."""
+    due = ((frame, sheet) for frame in chart.frames() if (sheet := chart.sheets[frame]).passes_due)
+    return [
+        frame for frame, sheet in due if sheet.seamed or not sheet.refined_reports or sheet.passes_due > 1
+    ]
+
+
 class Surveyor:
     """Runs the passes that frames are due."""
 
