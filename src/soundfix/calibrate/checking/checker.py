@@ -255,7 +255,7 @@ class Checker:
 
     def _withdraw(self, rows: Ints, changed_s: float, fault: Reason) -> None:
         chart, arrays, since_s = self._chart, self._take_out(rows, fault), changed_s - _ONSET_MARGIN_S
-        since_id = self._intake.first_id_after(changed_s + _ONSET_MARGIN_S)
+        since_id = self._intake.first_id_after(since_s)
         timed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
         chart.withdraw_clocks(timed, since_s, since_id, self._intake.since(since_id), fault)
         self._evidence.forget_reports(chart.placements["id"][rows], since_s)

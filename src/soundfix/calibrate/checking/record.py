@@ -5,6 +5,7 @@ import numpy as np
 from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import joined
@@ -40,9 +41,12 @@ class Record:
         return self._entries
 
     def count_strays(self, heard: Hearing, trusted: Hearing) -> None:
+        """Rain and birdsong make strays of their own, so a run of them ends there as it does at a match."""
         num_strays, array = self.entries["num_strays"], heard.reports["array"]
+        excused = heard.reports[swamped(heard, self._chart)]
         matched_id = np.full(len(num_strays), -1)
-        np.maximum.at(matched_id, trusted.reports["array"], trusted.reports["id"])
+        for reports in (trusted.reports, excused):
+            np.maximum.at(matched_id, reports["array"], reports["id"])
         num_strays[matched_id >= 0] = 0
         num_strays += np.bincount(array[heard.reports["id"] > matched_id[array]], minlength=len(num_strays))
 
