@@ -5,7 +5,9 @@ import numpy as np
 import pytest
 
 from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
+from soundfix.calibrate.mending.mend import Mender
 from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
+from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
 
@@ -41,11 +43,13 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     assert not drive.last.regions["fault"].any()
 
 
-def test_clocks_that_step_too_little_for_receipts_to_show_keep_their_past():
+def test_clocks_whose_step_the_receipts_did_not_show_are_mended_and_keep_their_past(monkeypatch):
+    monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
     world, good = calibrated_site()
     reports, stepped = world.reports.copy(), central(world, 40)
-    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.2
+    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.6
     drive = Drive(world, reports, good, START_S).until(START_S + 120)
+    assert faults(drive) and len(drive.last.frames) == 1
     for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
         rows = after(world, reports, calibrated(good), since_s) & ~after(
             world, reports, calibrated(good), until_s
@@ -96,3 +100,19 @@ def test_a_district_that_was_saved_adrift_is_put_back():
     assert len(set(last.regions["frame"][present(last, calibrated(last))["region"]])) == 1
     assert len(calibrated(last)) > 144
     assert np.abs(errors_m(world, last)).max() < 25
+
+
+def test_a_downpour_that_deafens_every_array_alike_withdraws_nothing():
+    world, good = calibrated_site()
+    rng, start_s = np.random.default_rng(0), world.header.start + START_S
+    drops = world.reports[rng.integers(len(world.reports), size=5 * 160 * 40)]
+    shift_s = rng.uniform(start_s + 20, start_s + 60, len(drops)) - drops["received_s"]
+    drops["array_time_s"] += shift_s
+    drops["received_s"] += shift_s
+    drops["doa"] = rng.permutation(drops["doa"])
+    wet = np.abs(world.reports["received_s"] - start_s - 40) < 20
+    reports = joined(world.reports[~wet | (rng.random(len(wet)) < 0.4)], drops)
+    reports = reports[np.argsort(reports["received_s"])]
+    reports["id"] = np.arange(len(reports))
+    drive = Drive(world, reports, good, START_S).until(START_S + 90)
+    assert not faults(drive) and fewest_in_use(drive) > 0.9 * len(calibrated(good))

@@ -41,7 +41,7 @@ _PAUSE_S = 8.0  # a reboot is then noticed and mended within 20 s
 _EAGER_PAUSE_S = 1.5  # while an array waits for a clock or a place; a busy one sends about one report
 _QUIET_PAUSE_S = 15.0  # a lone shot's clocks and air still reach an epoch before the next
 _ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
-_QUIET_REPORTS = 50  # a round with fewer new reports than this is mostly overhead
+_QUIET_REPORTS = 50  # in one usual pause; a round with fewer is mostly overhead
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,7 +92,7 @@ class Calibrator:
         self._recruiter = Recruiter(chart, intake, evidence)
         self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous, options)
-        self._last_id, self._listen_s, self._due_s = -1, -math.inf, -math.inf
+        self._listen_s = self._due_s = -math.inf
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -111,7 +111,6 @@ class Calibrator:
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:
             return Round(None, effort.spent_s, min(self._due_s - now_s, _EAGER_PAUSE_S))
-        num_new, self._last_id = self._intake.last_id - self._last_id, self._intake.last_id
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
             self._listen(now_s, effort)
@@ -120,14 +119,9 @@ class Calibrator:
         self._merge(effort)
         self._register_arrays(now_s, effort)
         self._filter(now_s, effort)
-        calibration = self._publisher.publish(
-            now_s, self._checker.in_doubt() | self._merger.on_probation(now_s)
-        )
-        pause_s = self._pause_s(num_new)
-        if pause_s == _PAUSE_S and self._chart.frames():
-            # Clocks that step together publish every sound twice, so receipts are read between rounds too.
-            self._due_s, pause_s = now_s + effort.spent_s + pause_s, _EAGER_PAUSE_S
-        return Round(calibration, effort.spent_s, pause_s, tuple(steps))
+        hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
+        calibration = self._publisher.publish(now_s, hidden)
+        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps))
 
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + _PAUSE_S
@@ -176,9 +170,16 @@ class Calibrator:
         self._checker.note_solve()
         self._publisher.geometry_changed()
 
-    def _pause_s(self, num_new: int) -> float:
+    def _schedule(self, now_s: float, effort: Effort) -> float:
+        """Return how long to wait for the next run."""
         if self._surveyor.due and not self._refiner.busy:
             return 0.0
         if self._recruiter.behind or self._mender.behind or self._mender.awaits_clocks:
             return _EAGER_PAUSE_S
-        return _PAUSE_S if num_new >= _QUIET_REPORTS else _QUIET_PAUSE_S
+        if self._intake.last_id + 1 - self._intake.first_id_after(now_s - _PAUSE_S) < _QUIET_REPORTS:
+            return _QUIET_PAUSE_S
+        if not self._chart.frames():
+            return _PAUSE_S
+        # Clocks that step together publish every sound twice, so receipts are read between rounds too.
+        self._due_s = now_s + effort.spent_s + _PAUSE_S
+        return _EAGER_PAUSE_S

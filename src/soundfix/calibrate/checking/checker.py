@@ -40,11 +40,12 @@ from soundfix.model.tables import find_rows
 _SHORT_SOUNDS, _LONG_SOUNDS, _LONG_ROUNDS = 7, 42, 4
 _MOST_EXAMINED, _EXAMINED_REPORTS = 6, 15  # conflicts in a look; and reports before one is examined again
 _RIDGE_WEIGHT = 0.5  # what is left of the weight of an array's misses, each time that a ridge explains them
-_ONSET_MARGIN_S = 4.0  # a change is dated by sounds, which come some seconds apart
+_ONSET_MARGIN_S = 4.0  # a change is dated by sounds some seconds apart, and tends to be dated early
 _STRAY_REPORTS = 5  # in a row; with fewer, an array beside a deaf district may be well
 # A run of misses up to this long is usual. A district is deaf when its runs are this much longer in all. An
-# array there that the mender has lately found somewhere else counts as so many.
+# array there that the mender has set aside, or lately found somewhere else, counts as so many.
 _USUAL_MISSES, _DEAF_MISSES, _MOVED_MISSES, _MOVED_LATELY_S = 1.5, 14.0, 4.0, 60.0
+_ELSEWHERE = Reason.MOVED, Reason.TURNED, Reason.RESIDUALS
 _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to miss
 _UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
@@ -139,10 +140,8 @@ class Checker:
 
     def _answer(self, found: Findings, effort: Effort) -> None:
         banks = self._examine_conflicts(found, effort)
-        frames, group = (
-            self._chart.frame_of_placements(),
-            found.groups(banks[Verdict.CRACK] + banks[Verdict.LAG]),
-        )
+        frames = self._chart.frame_of_placements()
+        group = found.groups(banks[Verdict.CRACK] + banks[Verdict.LAG])
         order = Verdict.RIDGE, Verdict.LAG, Verdict.CRACK
         verdicts = {group[side[0]]: verdict for verdict in order for each in banks[verdict] for side in each}
         for frame in np.unique(frames[found.row]).tolist():
@@ -195,6 +194,7 @@ class Checker:
         placements, (misses, first_s) = self._chart.placements, found.missed_lately
         moved = placements["from_s"] > found.trials["time_s"].max() - _MOVED_LATELY_S
         first_s = np.where(moved, placements["from_s"], first_s)
+        moved |= np.isin(self._chart.arrays["reason"][placements["array"]], _ELSEWHERE) & (misses > 0)
         doubt = own * np.where(moved, _MOVED_MISSES, (misses > 0) * (misses - _USUAL_MISSES))
         if doubt.clip(0).sum() < _DEAF_MISSES:
             return
@@ -255,9 +255,9 @@ class Checker:
 
     def _withdraw(self, rows: Ints, changed_s: float, fault: Reason) -> None:
         chart, arrays, since_s = self._chart, self._take_out(rows, fault), changed_s - _ONSET_MARGIN_S
-        since_id = self._intake.first_id_after(since_s)
+        since_id = self._intake.first_id_after(changed_s + 2 * _ONSET_MARGIN_S)
         timed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
-        chart.withdraw_clocks(timed, since_s, since_id, self._intake.since(since_id), fault)
+        chart.withdraw_clocks(timed, changed_s, since_id, self._intake.since(since_id), fault)
         self._evidence.forget_reports(chart.placements["id"][rows], since_s)
         # The sounds that they have located since would bear their old clocks out.
         area, frame = (

@@ -11,6 +11,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import find_rows, joined, ranks, rows_of
@@ -60,16 +61,17 @@ def hold_trials(heard: Hearing, trusted: Hearing, chart: Chart) -> Table:
     tested, rank = np.nonzero(range_m < reach_m[:, None])
     near, count = listeners[nearest[tested, rank]], len(chart.placements)
 
+    sent_s, tested_s = heard.matches["site_time_s"][clocked], sounds["time_s"][tested]
     sent = _count_around(
-        sender,
-        heard.matches["site_time_s"][clocked],
-        np.append(hearer, near),
-        sounds["time_s"][np.append(sound, tested)],
+        sender, sent_s, np.append(hearer, near), np.append(sounds["time_s"][sound], tested_s)
     )
     usual = np.bincount(sound, sent[: len(sound)]) / np.bincount(sound)
     sent = sent[len(sound) :]
     missed = ~np.isin(tested * count + near, sound.astype(np.int64) * count + hearer)
     missed &= (sent > 0) & (sent <= _SWAMPED_RATIO * usual[tested] + _SWAMPED_REPORTS)
+    # In a downpour every array is swamped alike, and is deaf for half the time after its own false reports.
+    wet = swamped(heard, chart)[clocked]
+    missed &= _count_around(sender[wet], sent_s[wet], near, tested_s) == 0
 
     late_s, sigma_s = (trusted.matches[name][:, 0] for name in ("residual", "sigma"))
     trials = np.zeros(len(sound) + missed.sum(), TRIAL)
