@@ -18,7 +18,7 @@ from itertools import islice
 import numpy as np
 
 from soundfix.calibrate.checking.bodies import part, rigid_bodies
-from soundfix.calibrate.checking.findings import Banks, Findings, districts
+from soundfix.calibrate.checking.findings import Banks, Findings, districts, filled
 from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
@@ -202,9 +202,12 @@ class Checker:
         district = districts(found.places_m, ailing | (doubt > 0))
         for each in np.flatnonzero(np.bincount(district, doubt) >= _DEAF_MISSES):
             since_s = float(np.quantile(first_s[(district == each) & (doubt > 0)], _EARLY_QUANTILE))
-            rows = np.flatnonzero((district == each) & ailing & self._is_busy(since_s))
-            if len(rows) >= MIN_GROUP_ARRAYS:
-                self._withdraw(rows, since_s, Reason.UNEXPLAINED)
+            deaf = (district == each) & ailing & self._is_busy(since_s)
+            if deaf.sum() >= MIN_GROUP_ARRAYS:
+                # A chance match ends a run of strays, so some arrays inside the district will seem well.
+                self._withdraw(
+                    np.flatnonzero(own & filled(found.places_m, deaf)), since_s, Reason.UNEXPLAINED
+                )
 
     def _count_idleness(self, heard: Hearing, trusted: Hearing) -> None:
         frames, count = self._chart.frame_of_arrays() + 1, len(self._chart.sheets) + 1

@@ -153,7 +153,20 @@ class Findings:
 def districts(places_m: Floats, chosen: Mask) -> Ints:
     """Return a number for each place, the same for chosen ones that are joined through chosen neighbours."""
     rows, count = np.flatnonzero(chosen), len(places_m)
-    nearest = KDTree(places_m).query(places_m[rows], range(1, min(_NUM_NEIGHBOURS + 1, count) + 1))[1]
+    nearest = _rings(places_m, rows)
     one, rank = np.nonzero(chosen[nearest])
     links = sparse.coo_array((np.ones(len(one)), (rows[one], nearest[one, rank])), (count, count))
     return np.asarray(connected_components(links, directed=False)[1], np.int64)
+
+
+def filled(places_m: Floats, chosen: Mask) -> Mask:
+    """Return the chosen places, and those that stand among as many chosen neighbours as others."""
+    return np.asarray(
+        chosen | (2 * chosen[_rings(places_m, np.arange(len(chosen)))].sum(axis=1) >= _NUM_NEIGHBOURS)
+    )
+
+
+def _rings(places_m: Floats, rows: Ints) -> Ints:
+    """Return some places' nearest few, themselves among them."""
+    wanted = range(1, min(_NUM_NEIGHBOURS + 1, len(places_m)) + 1)
+    return np.asarray(KDTree(places_m).query(places_m[rows], wanted)[1])

@@ -11,6 +11,7 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import joined
 
 _RELAPSE_REPORTS = 300  # a fault this soon after the last shows that the last answer was wrong
+_ASKEW_SIGMAS = 3.0  # of azimuth; a wild direction is that far out once in ten or twenty
 _FAULTY_SHARE = 0.05  # of a region's arrays; while more are out, the region says why
 
 _ENTRY = np.dtype(
@@ -45,7 +46,9 @@ class Record:
         num_strays, array = self.entries["num_strays"], heard.reports["array"]
         excused = heard.reports[swamped(heard, self._chart)]
         matched_id = np.full(len(num_strays), -1)
-        for reports in (trusted.reports, excused):
+        # A mirrored district still agrees on its times, so a match must also fit in direction.
+        askew = np.abs(trusted.matches["residual"][:, 1]) > _ASKEW_SIGMAS * trusted.matches["sigma"][:, 1]
+        for reports in (trusted.reports[~askew], excused):
             np.maximum.at(matched_id, reports["array"], reports["id"])
         num_strays[matched_id >= 0] = 0
         num_strays += np.bincount(array[heard.reports["id"] > matched_id[array]], minlength=len(num_strays))
