@@ -21,7 +21,9 @@ def heard(rng, bearing_rad, level_db, kind):
 def test_songs_are_told_from_lone_sounds_whatever_they_are_called(labels):
     rng, songs, others = np.random.default_rng(1), 600, 60
     bird = rng.integers(8, size=songs)
-    bearing_rad = np.append(rng.uniform(0, 7, 8)[bird] + rng.normal(0, 0.05, songs), rng.uniform(0, 7, others))
+    bearing_rad = np.append(
+        rng.uniform(0, 7, 8)[bird] + rng.normal(0, 0.05, songs), rng.uniform(0, 7, others)
+    )
     level_db = np.append(rng.normal(55, 7, 8)[bird] + rng.normal(0, 2, songs), rng.normal(55, 7, others))
     kind = np.append(rng.choice(labels, songs), rng.integers(1, 4, others))
     reports, order = heard(rng, bearing_rad, level_db, kind)

@@ -33,14 +33,12 @@ _FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
 # Where those take longer than this to come, a try costs little beside the wait. It is then made once the
 # busiest quarter of the arrays have sent this many, since resection can grow the rest from a small frame.
 _SLOW_S, _BUSY_QUANTILE, _SEED_REPORTS = 75.0, 0.75, 18
+# Such tries follow each other this closely, until this share of the arrays has a place. A small frame may lie
+# in a pocket that few sounds leave, or rest on the birds that a few close arrays share.
+_SEED_PATIENCE, _SEEDED_SHARE = 0.15, 0.3
 _ROUND_S = 8.0  # the usual pause between the calibrator's rounds
 _SEED_FRAGMENTS = 1  # resection reaches a neighbouring fragment's arrays with fewer sounds than a seam needs
 _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
-_FLOODING_SHARE = 0.55  # of all reports, under one label
-_SEED_SHARE, _LINKED_SHARE = (
-    0.15,
-    0.9,
-)  # of the arrays, in a frame worth having and in one that needs no rival
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
 _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
@@ -85,7 +83,8 @@ class Founder:
         reports = self._intake.of(wanting | whole, first_id)
         reports = reports.compress(reports["boot"] == arrays["boot"][reports["array"]])
         speed_mps, scale_sigma = self._speed()
-        linked = self._link_either_way(reports, speed_mps, effort)
+        _charge(effort, int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS)))
+        linked = [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)]
         steps: list[Step] = []
         for rows in linked:
             # An array that seems upside down may be a mirror image. Resection tests that.
@@ -101,26 +100,6 @@ class Founder:
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         return steps
 
-    def _link_either_way(self, reports: Table, speed_mps: float, effort: Effort) -> list[Table]:
-        """Return the arrays of each linked frame, largest first.
-
-        A label that has most of the reports may be birds or insects, which no two arrays hear alike, or a
-        ranger's horn. Only linking can tell, so a try that leaves most arrays out is repeated without it.
-        """
-        by_kind = np.bincount(reports["kind"], minlength=1)
-        whole, count = self._link(reports, speed_mps, effort)
-        if by_kind.max() <= _FLOODING_SHARE * len(reports) or _largest(whole) > _LINKED_SHARE * count:
-            return whole
-        rest, _ = self._link(reports.compress(reports["kind"] != by_kind.argmax()), speed_mps, effort)
-        # A few arrays that hang close together do share birds, but nothing can be grown from their map.
-        return whole if _largest(whole) > max(_largest(rest), _SEED_SHARE * count) else rest
-
-    def _link(self, reports: Table, speed_mps: float, effort: Effort) -> tuple[list[Table], int]:
-        """Return the arrays of each linked frame, and how many arrays had enough reports."""
-        count = int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS))
-        _charge(effort, count)
-        return [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)], count
-
     def _fragments_due(self, wanting: Mask, waited_s: float) -> int:
         """Return how many small frames a try may found now. With none, no try is due."""
         arrays = self._chart.arrays
@@ -130,10 +109,12 @@ class Founder:
         )
         _charge(cost := Effort(len(arrays)), len(sent))
         meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
-        if _has_grown(sent, tried, 0.5, _FIRST_REPORTS + round(meanwhile)):
+        if _has_grown(sent, tried, 0.5, _FIRST_REPORTS + round(meanwhile), _PATIENCE):
             return _MOST_FRAGMENTS
-        seeding = waited_s > _SLOW_S and not meanwhile and not self._chart.frames()
-        return _SEED_FRAGMENTS if seeding and _has_grown(sent, tried, _BUSY_QUANTILE, _SEED_REPORTS) else 0
+        placed = arrays["placement"] != NO_ROW
+        if waited_s <= _SLOW_S or meanwhile or placed.sum() >= _SEEDED_SHARE * np.sum(placed | wanting):
+            return 0
+        return _SEED_FRAGMENTS * _has_grown(sent, tried, _BUSY_QUANTILE, _SEED_REPORTS, _SEED_PATIENCE)
 
     def _least_frame(self, largest: int, may_be_small: bool) -> float:
         """Return how many arrays a new frame needs, beside the largest from the same try."""
@@ -220,14 +201,10 @@ def _heard_enough(sent: Ints) -> Mask:
     return np.asarray(sent > _FAINT_SHARE * usual)
 
 
-def _largest(frames: list[Table]) -> int:
-    return len(frames[0]) if frames else 0
-
-
-def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int) -> bool:
+def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int, patience: float) -> bool:
     """Whether the arrays at this quantile have sent enough reports, and enough more than at the last try."""
     now, then = np.quantile(sent, quantile), np.quantile(tried, quantile)
-    return bool(now >= max(least, then + min(_PATIENCE * then, _MAX_WAIT_REPORTS)))
+    return bool(now >= max(least, then + min(patience * then, _MAX_WAIT_REPORTS)))
 
 
 def _overlay(linked: Table, known: Table) -> Motion | None:

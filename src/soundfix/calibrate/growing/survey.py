@@ -40,6 +40,7 @@ _WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (6, 300)
 # For so long a clock keeps to a straight line within about 2 ms, and so many reports take seconds to hear.
 _YOUNG_S, _YOUNG_REPORTS = 3600.0, 400_000
 _MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
+_LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, which learns none in a surge
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -194,7 +195,8 @@ class Surveyor:
         lesson = hearing.part(np.arange(len(hearing.reports))[::-1] < _MAX_LESSON_REPORTS)
         if not len((hearing := hearing.trusted()).sounds):
             return np.zeros(0, np.int64)
-        if whole and sheet.published is None and sheet.window_id is not None:
+        unlearned = sheet.published is None or chart.calibration.noise.evidence < _LEARNED_REPORTS
+        if whole and unlearned and sheet.window_id is not None:
             learn(lesson, chart, effort)
         matched = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
         inside = hearing.part(area.holds(hearing.sounds)[hearing.matches["sound"]])
