@@ -5,7 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from bench.promises.record import Record
+from bench.promises.safety import PROMPT_S
 from bench.promises.timing import STOPPAGES, Cost, Timing
+from soundfix.simulator.scoring.targets import failures
 
 MOST_MB = 2000
 """Of any process."""
@@ -19,6 +21,7 @@ Bounds = Iterator[tuple[str, float, float]]
 
 def bounds_of(record: Record, timing: Timing) -> Bounds:
     yield from _answers(timing)
+    yield from _spells(record, timing)
     yield from _faults([cost for cost in timing.costs if not cost.fault.outage])
     if restarts := [cost.ready_s for cost in timing.costs if cost.fault.kind in ("kill", "power", "stop")]:
         yield "longest from restart to ready, s", max(restarts), 10
@@ -47,6 +50,19 @@ def _answers(timing: Timing) -> Bounds:
             100 - 100 * figures.get(f"recall.{name}", 0),
             most,
         )
+    missed = failures(figures, timing.scenario, figures.get("tied", 0) > 0.5)
+    yield f"rows of the score's right answers that miss their Must {sorted(missed)}", len(missed), 0
+
+
+def _spells(record: Record, timing: Timing) -> Bounds:
+    for each in timing.spells:
+        name = f"in the {each.spell.what} from {each.spell.since - record.run.start_s:.0f} s"
+        yield f"{name}: ellipse misses, %", 100 * each.misses, 5
+        yield f"{name}: ghosts, %", 100 * each.ghosts, 2 if each.spell.what == "rain" else 0.5
+        yield f"{name}: never located, though three arrays heard it, %", 100 - 100 * each.recall, 10
+        yield f"{name}: located over 2 s from the third report, %", 100 * each.late, 1
+        yield f"{name}: sends that got 429", each.num_refused, 0
+        yield f"{name}: longest from due to acknowledged, s", each.longest_unacknowledged_s, PROMPT_S
 
 
 def _faults(costs: list[Cost]) -> Bounds:
@@ -67,10 +83,11 @@ def _calm(record: Record, timing: Timing) -> Bounds:
     figures = timing.calm_figures
     yield "over 2 s from the sound, %", 100 - 100 * figures["wait.within_2s_of_sound"], 1
     yield "over 2 s from the third report, %", 100 - 100 * figures["wait.within_2s_of_third"], 1
-    yield "third report to feed, p50, ms", 1000 * figures["wait.p50_s"], 30
-    yield "third report to feed, p99, ms", 1000 * figures["wait.p99_s"], 400
+    yield "third report to feed, p50, ms", 1000 * figures["wait.p50_s"], 25
+    yield "third report to feed, p99, ms", 1000 * figures["wait.p99_s"], 150
     yield "newest report to feed, p99, ms", 1000 * figures["wait.own_p99_s"], 50
     sent_s, waits_s = timing.acknowledgements_s()
+    yield "acknowledgement, p50, ms", 1000 * np.percentile(waits_s[timing.is_calm(sent_s)], 50), 27
     yield "acknowledgement, p99, ms", 1000 * np.percentile(waits_s[timing.is_calm(sent_s)], 99), 25
     if record.usage:
         nodes, times_s, busy = map(

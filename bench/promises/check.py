@@ -70,12 +70,18 @@ def report(folder: Path, site_folder: Path) -> int:
     for name, value, most in bounds:
         print(f"{'ok' if value <= most else 'MISSED':>14}  {name}: {value:.2f} (at most {most})")
     _print_costs(timing.costs, record.run.start_s)
+    for each in timing.spells:
+        print(
+            f"{each.spell.until - each.spell.since:.0f} s of {each.spell.what}: "
+            f"{each.reports_hz:,.0f} reports a second, {each.num_sounds:,} sounds. Third report to feed: "
+            f"p50 {1000 * each.wait_p50_s:.0f} ms, p99 {1000 * each.wait_p99_s:.0f} ms"
+        )
     _print_usage(record, timing)
     acks_ms = 1000 * np.percentile(timing.acknowledgements_s()[1], [50, 99])
     print(
         f"\nThe whole run, outages included. Acknowledgement p50 {acks_ms[0]:.0f} ms, p99 {acks_ms[1]:.0f} ms"
     )
-    print(render(timing.figures, "fernmoor"))
+    print(render(timing.figures, timing.scenario))
     return int(any(breaches.values()) or any(value > most for _, value, most in bounds))
 
 

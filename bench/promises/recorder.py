@@ -1,4 +1,4 @@
-"""Plays an uneven world to a running site, and records all that its clients send and get back.
+"""Plays a world to a running site, and records all that its clients send and get back.
 
 python -m bench.promises.recorder SITE RECORD fernmoor --duration 1800 --clients 200
 """
@@ -44,16 +44,21 @@ class Load:
     tied: bool = True
     searches: bool = False
     num_arrays: int | None = None
+    even: bool = False
+    start_s: float | None = None
+    """Of the live part, where other machines must know it beforehand."""
 
     @classmethod
     def of(cls, args: argparse.Namespace) -> "Load":
         world = args.scenario, args.duration, args.clients, args.seed, args.backlog
-        return cls(*world, not args.untied, args.searches, args.arrays)
+        return cls(*world, not args.untied, args.searches, args.arrays, args.even, args.start)
 
     def write_world(self, folder: Path) -> float:
         """Return the start of the live part, which is far enough ahead for the writing."""
-        start_s = time.time() + 5 + self.duration_s / 40 * max((self.num_arrays or 0) / _FERNMOOR_ARRAYS, 1)
-        command = [sys.executable, "-m", "soundfix", "simulate", self.scenario, "--uneven"]
+        writing_s = 5 + self.duration_s / 40 * max((self.num_arrays or 0) / _FERNMOOR_ARRAYS, 1)
+        start_s = self.start_s or time.time() + writing_s
+        command = [sys.executable, "-m", "soundfix", "simulate", self.scenario]
+        command += ["--even" if self.even else "--uneven"]
         command += [f"--arrays={self.num_arrays}"] if self.num_arrays else []
         span = [f"--start={start_s - self.backlog_s}", f"--duration={self.backlog_s + self.duration_s}"]
         subprocess.run([*command, *span, f"--seed={self.seed}", "--out", folder / "world"], check=True)
@@ -134,6 +139,8 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--backlog", type=float, default=0.0, help="seconds of earlier sound, sent at once")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--arrays", type=int, help="resize the site")
+    parser.add_argument("--even", action="store_true", help="give every district the same traffic")
+    parser.add_argument("--start", type=float, help="Unix time; by default, as soon as the world is written")
     parser.add_argument("--untied", action="store_true", help="give the site no ties")
     parser.add_argument("--searches", action="store_true", help="also read long pages of history throughout")
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from bench.promises.record import EXTRA_OFFERED, EXTRA_TAKEN, Fault, Holders, Record
 from bench.promises.safety import PROMPT_S, keys_in
+from bench.promises.spells import spell_figures
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.waits import first_seen_s, third_report_s, wait_figures
 from soundfix.simulator.world import load_world
@@ -45,6 +46,8 @@ class Timing:
         world = load_world(record.folder / "world")
         score = score_result(world, record.folder / "result")
         self.figures = score.figures
+        self.scenario = world.header.scenario
+        self.spells = [spell_figures(record, world, score, spell) for spell in world.header.spells]
         self._third_s = third_report_s(world)
         self._wait_s = first_seen_s(world, score.feed, score.feed.located) - self._third_s
         self.calm_figures = wait_figures(world, score.feed, self.is_calm(world.events["time_s"]))
@@ -59,6 +62,8 @@ class Timing:
         """By time: whether the load was the usual one, and every fault and its aftermath over."""
         run = self._record.run
         calm = (times_s > run.start_s + _BACKLOG_S) & (times_s < run.end_s - _EARLY_S)
+        for each in self.spells:
+            calm &= (times_s < each.spell.since - 2 * _EARLY_S) | (times_s > each.spell.until)
         for fault in self._record.faults:
             calm &= (times_s < fault.start_s - 2 * _EARLY_S) | (times_s > fault.end_s + _AFTERMATH_S)
         return calm
