@@ -60,6 +60,9 @@ class Reader:
 
     async def save_node(self, node: str, last_cursor: int) -> None:
         (self._folder / f"reports/{node}.jsonl").write_bytes(await self.call(node, "GET /v1/reports"))
+        if body := await self.call(node, "GET /v1/marks"):
+            notes = [mark["note"] for mark in msgspec.json.decode(body)["marks"]]
+            record.append(self._folder, record.Marks(node, notes))
         texts = await self._read_feed(node, last_cursor)
         (self._folder / f"feeds/{node}.jsonl").write_bytes(b"".join(texts))
 

@@ -1,4 +1,4 @@
-"""Rules of safety about what the nodes keep through faults: history, epochs, the map and the time."""
+"""Rules of safety about what the nodes keep through faults: history, marks, epochs, the map and the time."""
 
 import hashlib
 from collections import Counter
@@ -85,6 +85,17 @@ def history_is_the_feed_on_every_node(record: Record) -> Breaches:
         yield from (f"the history of {history.node} has an extra {each}" for each in got - wanted)
 
 
+def acknowledged_marks_are_kept_once(record: Record) -> Breaches:
+    taken = {marking.note for marking in record.markings if marking.status == 200}
+    if not taken:
+        yield "no mark was taken"
+    yield from (f"{node} gave no marks" for node in {*record.run.nodes} - {m.node for m in record.marks})
+    for held in record.marks:
+        counts = Counter(held.notes)
+        yield from (f"{held.node} lost {note}" for note in taken - counts.keys())
+        yield from (f"{held.node} has {note} {count} times" for note, count in counts.items() if count > 1)
+
+
 RULES = (
     lines_name_real_reports_and_events,
     a_delayed_line_is_located_or_retracted,
@@ -93,4 +104,5 @@ RULES = (
     every_node_keeps_every_epoch,
     every_node_keeps_the_same_reports,
     history_is_the_feed_on_every_node,
+    acknowledged_marks_are_kept_once,
 )

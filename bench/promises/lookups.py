@@ -24,6 +24,7 @@ _EVERY_S = 0.2
 _TIMEOUT_S = 15.0
 _READY_EVERY_S = 0.1
 _HOLDERS_EVERY_S = 2.0
+_MARK_EVERY_S = 0.5
 # Each call, and the roles that may make it besides the admin's.
 _ACCESS = {
     "POST /v1/reports": ["device"],
@@ -57,6 +58,7 @@ class Asker:
         """Ask until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_holders())
+            tasks.create_task(self._mark_in_turn(tasks))
             for node in self._site.names:
                 tasks.create_task(self._watch_readiness(node))
                 if searches:
@@ -85,6 +87,25 @@ class Asker:
                 lookup.status, lookup.answer = answer.status, query | _digest(call, body) if answer.ok else {}
         lookup.end_s = time.time()
         record.append(self._folder, lookup)
+
+    async def _mark_in_turn(self, tasks: asyncio.TaskGroup) -> None:
+        for number, node in enumerate(itertools.cycle(self._site.names)):
+            await asyncio.sleep(_MARK_EVERY_S)
+            if incident := self._newest.get("incident"):
+                tasks.create_task(
+                    self._mark(incident, record.Marking(f"mark {number}", node, record.NO_ANSWER))
+                )
+
+    async def _mark(self, incident: str, marking: record.Marking) -> None:
+        url = f"{self._site.urls[marking.node]}/v1/incidents/{incident}/mark"
+        body, headers = {"verdict": "seen", "note": marking.note}, self._site.bearer("viewer")
+        with contextlib.suppress(*FAILURES):
+            async with (
+                asyncio.timeout(_TIMEOUT_S),
+                self._session.put(url, json=body, headers=headers) as answer,
+            ):
+                marking.status = answer.status
+        record.append(self._folder, marking)
 
     async def _search(self, node: str) -> None:
         """Read a long page of history every second, so that the node moves its searches to a process."""

@@ -108,6 +108,21 @@ class OldEpoch(Struct):
     """0 if it gave none."""
 
 
+class Marking(Struct):
+    """One attempt to mark an incident, with a note that no other has."""
+
+    note: str
+    node: str
+    status: int
+
+
+class Marks(Struct):
+    """The notes of every mark that a node holds at the end."""
+
+    node: str
+    notes: list[str]
+
+
 class Usage(Struct):
     """One server over the last few seconds, by its own clock."""
 
@@ -158,6 +173,8 @@ LINES = {
     Access: "access",
     History: "histories",
     OldEpoch: "old-epochs",
+    Marking: "markings",
+    Marks: "marks",
     Usage: "usage",
 }
 
@@ -182,6 +199,7 @@ class Record:
         self.readiness, self.holders = read(folder, Readiness), read(folder, Holders)
         self.access, self.usage = read(folder, Access), read(folder, Usage)
         self.histories, self.old_epochs = read(folder, History), read(folder, OldEpoch)
+        self.markings, self.marks = read(folder, Marking), read(folder, Marks)
         self.faults = sorted(read(folder, Fault), key=lambda fault: fault.start_s)
         paths = sorted(folder.glob("clients/*"), key=lambda path: int(path.stem))
         self.followers = [msgspec.msgpack.decode(path.read_bytes(), type=Follower) for path in paths]

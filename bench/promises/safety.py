@@ -20,6 +20,7 @@ _NOTICE_S = 3.0  # for a fault to take hold, and for a node to find that it is c
 _ALWAYS = ("event", "revision", "epoch", "status", "published", "cursor")
 _POSITION = ("x", "y", "z", "ellipse")
 _LOCATED = ("solved_epoch", "reports", "delayed", "kind", "incident", "time", "frame", "region")
+_RESTATED = (*_POSITION, "frame", "region", "lat", "lon")
 
 Breaches = Iterator[str]
 
@@ -254,7 +255,7 @@ def _as_published(answer: dict) -> dict:
     if "as_published" not in answer:
         return answer
     kept = {name: value for name, value in answer.items() if name not in ("as_published", "lat", "lon")}
-    return kept | answer["as_published"]
+    return kept | {name: value for name, value in answer["as_published"].items() if name in _RESTATED}
 
 
 def what_was_read_never_changes(record: Record) -> Breaches:
@@ -264,6 +265,8 @@ def what_was_read_never_changes(record: Record) -> Breaches:
         if lookup.call == "event" and int(answer["cursor"]) <= record.run.last_cursor:
             if _as_published(answer) != by_cursor.get(answer["cursor"]):
                 yield f"{lookup.node} gave a line {answer['cursor']} that is not the feed's"
+            elif "as_published" in answer and any(answer.get(name) is None for name in _POSITION):
+                yield f"{lookup.node} restated line {answer['cursor']} without a position and an ellipse"
         elif lookup.call == "calibration" and answer["epoch"]:
             first_crc = crc_by_epoch.setdefault(answer["epoch"], answer["crc"])
             if answer["crc"] != first_crc:

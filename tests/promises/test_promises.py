@@ -184,6 +184,15 @@ def lose_a_page_of_history(record):
     del record.histories[-1].revisions[:100]
 
 
+def lose_a_mark(record):
+    record.marks[-1].notes.remove(next(each.note for each in record.markings if each.status == 200))
+
+
+def restate_a_time(record):
+    answer = next(each.answer for each in answered(record, "event") if "time" in each.answer)
+    answer |= {"as_published": answer | answer.get("as_published", {}), "time": 0}
+
+
 PLANTED = {
     refuse_without_saying_when: safety.answers_are_those_of_the_contract,
     drop_an_ellipse: safety.lines_have_their_fields,
@@ -210,6 +219,8 @@ PLANTED = {
     lose_an_old_epoch: keeping.every_node_keeps_every_epoch,
     change_an_old_epoch: keeping.every_node_keeps_every_epoch,
     lose_a_page_of_history: keeping.history_is_the_feed_on_every_node,
+    lose_a_mark: keeping.acknowledged_marks_are_kept_once,
+    restate_a_time: safety.what_was_read_never_changes,
 }
 
 
