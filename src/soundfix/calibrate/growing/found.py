@@ -31,8 +31,8 @@ from soundfix.model.tables import recast
 # that fails holds up the next, so the first also waits for as long as it will take, beyond one round.
 _FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
 # Where those take longer than this to come, a try costs little beside the wait. It is then made once the
-# busiest quarter of the arrays have sent this many, since resection can grow the rest from a small frame.
-_SLOW_S, _BUSY_QUANTILE, _SEED_REPORTS = 75.0, 0.75, 18
+# usual busy array has sent this many, since resection can grow the rest from a small frame.
+_SLOW_S, _SEED_REPORTS = 75.0, 18
 # Such tries follow each other this closely, until this share of the arrays has a place. A small frame may lie
 # in a pocket that few sounds leave, or rest on the birds that a few close arrays share.
 _SEED_PATIENCE, _SEEDED_SHARE = 0.15, 0.3
@@ -64,9 +64,8 @@ class Founder:
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
         arrays = self._chart.arrays
-        wanting = _heard_enough(
-            (arrays["clock"] == NO_ROW) * (arrays["num_reports"] - arrays["since_reports"])
-        )
+        sent = (arrays["clock"] == NO_ROW) * (arrays["num_reports"] - arrays["since_reports"])
+        wanting = sent > _FAINT_SHARE * _usual(sent)
         whole = wanting.sum() > _WHOLE_SITE_SHARE * np.count_nonzero(
             wanting | (arrays["placement"] != NO_ROW)
         )
@@ -109,12 +108,13 @@ class Founder:
         )
         _charge(cost := Effort(len(arrays)), len(sent))
         meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
-        if _has_grown(sent, tried, 0.5, _FIRST_REPORTS + round(meanwhile), _PATIENCE):
+        if np.median(sent) >= max(_FIRST_REPORTS + round(meanwhile), _next_try(np.median(tried), _PATIENCE)):
             return _MOST_FRAGMENTS
         placed = arrays["placement"] != NO_ROW
         if waited_s <= _SLOW_S or meanwhile or placed.sum() >= _SEEDED_SHARE * np.sum(placed | wanting):
             return 0
-        return _SEED_FRAGMENTS * _has_grown(sent, tried, _BUSY_QUANTILE, _SEED_REPORTS, _SEED_PATIENCE)
+        due = _usual(sent) >= _SEED_REPORTS and sent.mean() >= _next_try(tried.mean(), _SEED_PATIENCE)
+        return _SEED_FRAGMENTS if due else 0
 
     def _least_frame(self, largest: int, may_be_small: bool) -> float:
         """Return how many arrays a new frame needs, beside the largest from the same try."""
@@ -191,20 +191,14 @@ def _charge(effort: Effort, num_arrays: int) -> None:
     effort.spend(Task.LINK_PAIR, num_arrays**2 / 2)
 
 
-def _heard_enough(sent: Ints) -> Mask:
-    """Return the arrays that linking should wait for, given how many reports each has sent.
-
-    The usual count is a median weighted by its square, which names that say little cannot move, however many.
-    """
+def _usual(sent: Ints) -> int:
+    """Return the median count of reports, weighted by its square. Names that say little cannot move it."""
     counts = np.sort(sent.clip(0, MAX_REPORTS))
-    usual = counts[np.searchsorted(np.cumsum(counts**2), np.sum(counts**2) / 2) :][:1].sum()
-    return np.asarray(sent > _FAINT_SHARE * usual)
+    return int(counts[np.searchsorted(np.cumsum(counts**2), np.sum(counts**2) / 2) :][:1].sum())
 
 
-def _has_grown(sent: Ints, tried: Ints, quantile: float, least: int, patience: float) -> bool:
-    """Whether the arrays at this quantile have sent enough reports, and enough more than at the last try."""
-    now, then = np.quantile(sent, quantile), np.quantile(tried, quantile)
-    return bool(now >= max(least, then + min(patience * then, _MAX_WAIT_REPORTS)))
+def _next_try(tried_reports: float, patience: float) -> float:
+    return float(tried_reports + min(patience * tried_reports, _MAX_WAIT_REPORTS))
 
 
 def _overlay(linked: Table, known: Table) -> Motion | None:
