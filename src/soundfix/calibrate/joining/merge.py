@@ -50,8 +50,6 @@ class Merger:
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._probed = np.zeros(0, np.int64)
         """By array: how often it has been a probe, so that in time all are."""
-        self.refusals: dict[int, Unaligned] = {}
-        """By frame: why its last try did not join it to a larger one."""
         self._tried: dict[int, _Try] = {}
 
     def merge(self, effort: Effort) -> None:
@@ -103,7 +101,6 @@ class Merger:
             if not isinstance(found, Unaligned):
                 self._absorb(frame, host, found)
                 return True
-            self.refusals[frame] = found
         return False
 
     def _probes(self, arrays: Ints) -> Ints:
