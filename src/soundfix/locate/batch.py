@@ -14,6 +14,7 @@ from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory
 from soundfix.locate.onsets import allow_for_run
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
+from soundfix.locate.readings import allow_for_cracks
 from soundfix.locate.runs.handover import NO_RUNS, resume, sounding
 from soundfix.locate.runs.workspace import Workspace
 from soundfix.locate.scene import Scene, lay_out
@@ -177,7 +178,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         for axis in range(3):
             sound["position_m"][axis] = track["source"][axis]
         covariance = sound["covariance_m2"]
-        as_bang = honest_covariance(scene, memory, track)
+        as_bang = allow_for_cracks(track, honest_covariance(scene, memory, track))
         covariance[0, 0], covariance[0, 1], covariance[1, 1] = allow_for_run(scene, memory, track, as_bang)
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):

@@ -15,6 +15,8 @@ from soundfix.locate.scene import Scene
 # A run's event goes to a bang that has its reports only at these log odds, since the run may have just taken
 # it from that very track.
 _ODDS_OVER_RUN = 8.0
+# A published covariance is about this many times the fit's own.
+_USUAL_WIDENING = 4.0
 
 
 @kernel
@@ -158,6 +160,8 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
     event["line"] = desk["last_line"] = desk["last_line"] + 1
     event["count"], event["kind"], event["region"] = line["count"], line["kind"], line["region"]
     event["spread"] = line["covariance"][0, 0] + line["covariance"][1, 1]
+    # A line that was widened for cracks is worth revising once they are ruled out.
+    event["spread"] += (line["crack_spread"][0] + line["crack_spread"][2]) / _USUAL_WIDENING
     event["xx"], event["xy"], event["yy"] = covariance
     for axis in range(4):
         event["source"][axis] = line["source"][axis]

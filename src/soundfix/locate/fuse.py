@@ -109,10 +109,10 @@ def fold_in(laws: Record, track: Record, heard: Record, gain: float) -> None:
     track["count"] += 1
     seen = compare(laws, track, heard)
     time_weight, direction_weight = robust_weights(laws, foreseen(track, seen))
-    moved = _update(track, seen.time, time_weight, (0.0, 0.0, 0.0, 0.0))
+    moved = update(track, seen.time, time_weight, (0.0, 0.0, 0.0, 0.0))
     if heard["aimed"]:
-        moved = _update(track, seen.azimuth, direction_weight, moved)
-        moved = _update(track, seen.elevation, direction_weight, moved)
+        moved = update(track, seen.azimuth, direction_weight, moved)
+        moved = update(track, seen.elevation, direction_weight, moved)
     for axis in range(4):
         track["source"][axis] += moved[axis]
 
@@ -133,7 +133,7 @@ def remove_member(track: Record, place: int) -> None:
 
 
 @kernel
-def _update(
+def update(
     track: Record, row: Row, weight: float, moved: tuple[float, float, float, float]
 ) -> tuple[float, float, float, float]:
     covariance = track["covariance"]

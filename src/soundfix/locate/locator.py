@@ -16,6 +16,7 @@ from soundfix.locate.memory import (
     RADIO_LAW,
     REFUSALS,
     RETENTION_S,
+    RIFLES,
     empty_memory,
     with_room,
 )
@@ -113,7 +114,7 @@ class Locator:
         """Take what another has learned of the radio and of each array's habits, where it has heard more."""
         desk, known = self._memory.desk, elder._memory
         if known.desk["num_delays"] > desk["num_delays"]:
-            for name in RADIO_LAW:
+            for name in (*RADIO_LAW, *RIFLES):
                 desk[name] = known.desk[name]
         ours, theirs = (
             self._memory.listeners[: len(known.listeners)],

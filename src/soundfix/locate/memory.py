@@ -33,8 +33,9 @@ BEAMS = 8
 MAX_KIN = 8
 MAX_PARTNERS = 48
 MAX_STARTS = 4
-LINE, RIVALS_LINE, DEAL, BEST_DEAL = 2, 3, 4, 6
+LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT = 2, 3, 4, 6, 8, 9, 10, 11
 """Places among the drafts. A deal takes two."""
+SHOT_STATE = 8
 DELAY_BINS = 640
 BEARING_BINS = 64
 ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS = 17, 11, 24
@@ -126,6 +127,7 @@ TRACK = np.dtype(
         ("fitted_at", "f8", 2),  # where it was last linearised
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
+        ("crack_spread", "f8", 3),  # xx, xy and yy, for the chance that it has cracks: see readings.py
         ("nearest_m", "f8"),
         ("ground_m", "f8"),  # at `ground_at`, from where it rises by `ground_gradient`
         ("ground_at", "f8", 2),
@@ -218,6 +220,7 @@ LISTENER = np.dtype(
         ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
         ("sounds", "f4", 2),
         ("carried", "f4", (2, len(CARRIES))),
+        ("front_s", "f8"),  # when it last heard a far front: see fronts.py
         ("settled_s", "f8"),  # its reports up to this time are counted in the next two
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
@@ -274,6 +277,25 @@ MARKS = np.dtype(
     ]
 )
 
+# The supersonic shot that is being fitted: see bullets.py.
+_SHOT = np.dtype(
+    [
+        ("state", "f8", SHOT_STATE),
+        ("covariance", "f8", (SHOT_STATE, SHOT_STATE)),
+        ("mean", "f8", SHOT_STATE),  # the prior's, and its information
+        ("prior", "f8", (SHOT_STATE, SHOT_STATE)),
+        ("prior_volume", "f8"),  # the determinant of the prior's covariance
+        ("half_range_m", "f8"),  # this and the next are the blast's
+        ("onset_var", "f8"),
+        ("behind", "f8"),  # what its cracks from behind the muzzle have lost, in log odds
+        ("gradient", "f8", SHOT_STATE),
+        ("slopes", "f8", SHOT_STATE),
+        ("moves", "f8", (SHOT_STATE, 4)),
+        ("headings_rad", "f8", MAX_MEMBERS),  # that its reports suggest
+        ("readings", [("odds", "f8"), ("square", "f8", 3)], 32),
+    ]
+)
+
 # Counters, and working space for the kernels.
 DESK = np.dtype(
     [
@@ -287,6 +309,8 @@ DESK = np.dtype(
         ("runs_seen", "f8", FAMILIES),  # lately, and the tracks made meanwhile, up to this one
         ("tracks_seen", "f8"),
         ("last_counted", "i8"),
+        ("shots_seen", "f8", FAMILIES),  # lately, and those of them that had a bullet: see cracks.py
+        ("bullets_seen", "f8", FAMILIES),
         ("last_number", "i8"),
         ("last_line", "i8"),
         ("num_deadlines", "i8"),
@@ -322,6 +346,8 @@ DESK = np.dtype(
         ("start_at", "f8", (MAX_STARTS, 2)),
         ("start_partners", "i8", (MAX_STARTS, 2)),
         ("point", "f8", 4),
+        ("shot", _SHOT),
+        ("front", "f8", 4),
         ("gradient", "f8", 4),
         ("air_shift", "f8", (3, 2)),
     ],
@@ -330,6 +356,8 @@ DESK = np.dtype(
 
 RADIO_LAW = ("delay_counts", "delivered", "num_delays", "median_delay_s", "usual_delay_s")
 """What is learned of the radio."""
+RIFLES = ("shots_seen", "bullets_seen")
+"""What is learned of the site's shots."""
 
 # One step may revise every track that it gathers from or robs, and retract their events.
 PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
@@ -369,7 +397,7 @@ def empty_memory(streaming: bool) -> Memory:
         reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
         heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
         tracks=np.zeros(1, TRACK),
-        drafts=np.zeros(BEST_DEAL + 2, TRACK),
+        drafts=np.zeros(FRONT + 1, TRACK),
         runs=np.zeros(_LEAST_RUNS, RUN),
         events=np.zeros(1, EVENT),
         listeners=_new_listeners(1),

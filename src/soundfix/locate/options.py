@@ -47,6 +47,14 @@ class LocatorOptions:
     """Where the average array makes more strays than this, only directions that agree start a sound."""
     crowded_surge_hz: float = 0.15
     """The same where this many of them are a surge."""
+    crack_doubt: float = 0.05
+    """With this chance that some of a bang's reports are a bullet's cracks, its ellipse must hold if so."""
+    patient_doubt: float = 0.02
+    """With this chance that they are the cracks of a shot far off, its first line waits for more evidence."""
+    patience_s: float = 0.9
+    """It waits no longer than this."""
+    patient_odds: float = 5.0
+    """Until then it also waits if a known shot's cracks, or a far front, are less than this far behind."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

@@ -23,7 +23,9 @@ from soundfix.locate.evidence import count_aimed
 from soundfix.locate.fuse import fit, remove_member, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
+from soundfix.locate.mimics import find_cracks_event, may_be_mimic
 from soundfix.locate.onsets import allow_for_run, is_in_beams
+from soundfix.locate.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.scene import Scene
 from soundfix.locate.threshold import odds_to_publish
 
@@ -100,14 +102,25 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     named = track["number"] != NOBODY
     if not (deserves_revision(scene, memory, track, prompted) if named else _is_ready(scene, memory, track)):
         return
+    patient = not named and memory.desk["now_s"] < track["born_s"] + scene.options["patience_s"]
+    if not named and may_be_mimic(scene, memory, track, patient):
+        return
     line, memory.drafts[LINE] = memory.drafts[LINE], track
     _drop_doubtful(scene, memory, line)
+    doubt = weigh_readings(scene, memory, line)
+    for place in range(3):
+        track["crack_spread"][place] = line["crack_spread"][place]
+    if patient and doubt > scene.options["patient_doubt"]:
+        return
     # A line that is sure only of other reports than the last would give the name to another sound.
     if has_left(memory, line) if named else not _christen(scene, memory, track, line):
         return
     _settle_claims(scene, memory, line, track["number"])
     if not named or deserves_revision(scene, memory, line, prompted):
         _propose(scene, memory, line, track["number"])
+        cracks_event = find_cracks_event(scene, memory, track)
+        if cracks_event != NOBODY:
+            retract(memory, cracks_event, track["number"])
 
 
 @kernel
@@ -148,6 +161,8 @@ def _christen(scene: Scene, memory: Memory, track: Record, line: Record) -> bool
         if near and count_listed(memory, line, number) and count_listed(memory, line, NOBODY) < 3:
             return False
         number = NOBODY
+    if number == NOBODY:
+        number = find_cracks_event(scene, memory, track)
     name(memory, track, number if line["count"] >= 3 else NOBODY)
     return True
 
@@ -195,6 +210,7 @@ def _revise_rival(scene: Scene, memory: Memory, number: int) -> bool:
         return False
     _refit(scene, memory, line)
     _drop_doubtful(scene, memory, line)
+    weigh_readings(scene, memory, line)
     _propose(scene, memory, line, number)
     return True
 
@@ -211,4 +227,5 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     covariance = (math.nan, math.nan, math.nan)
     if line["count"] > 2:
         covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
+        covariance = allow_for_cracks(line, covariance)
     revise(memory, number, line, covariance)

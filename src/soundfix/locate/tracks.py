@@ -8,6 +8,7 @@ import math
 
 from soundfix.locate.activity import note_sound
 from soundfix.locate.clutter import clear_strays
+from soundfix.locate.cracks import has_rifles, is_crack, note_shot, trace_bullet
 from soundfix.locate.drafts import YOUNG, absorb_twin, best_report
 from soundfix.locate.events import abandon, inheritance, orphan
 from soundfix.locate.evidence import (
@@ -26,6 +27,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival
 from soundfix.locate.memory import (
     BEST_DEAL,
+    CRACKS,
     LEAST_RETENTION_S,
     MAX_MEMBERS,
     NOBODY,
@@ -37,15 +39,17 @@ from soundfix.locate.memory import (
     note_expected,
     push_deadline,
 )
+from soundfix.locate.mimics import give_way
 from soundfix.locate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revision, publish, would_list
+from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
 
 # Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
 _FIRST_CHECK_S = 0.12
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
-# Odds that no silence could undo, so they need not be worked out again.
+# Odds that no silence could undo, so they need not be worked out again while the reports are many.
 _CERTAIN_ODDS = 60.0
 # A track of two must still be open when its wait for a third is over.
 _LEAST_LIFE_S = PAIR_WAIT_S + 0.2
@@ -73,6 +77,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     memory.tracks[serial & (len(memory.tracks) - 1)] = draft
     track["serial"] = desk["last_track"] = serial
     track["number"], track["born_s"] = NOBODY, desk["now_s"]
+    track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
@@ -130,6 +135,8 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
 def follow_up(scene: Scene, memory: Memory, track: Record, heard: Record) -> None:
     """Propose a track that a report has joined, now that any new sound has had its chance to take it."""
     if _is_wanted(scene, memory, track):
+        if has_rifles(memory.desk, track["family"]):
+            _set_cracks_aside(scene, memory, track)
         _untangle(scene, memory, track)
     # A revision comes with the report that it lists, so one that would be left out prompts none.
     if track["serial"] != NOBODY and (track["number"] == NOBODY or would_list(track, heard)):
@@ -200,7 +207,7 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
             break
         _release(memory, track, weakest)
     _claim_members(memory, track)
-    if not track["odds"] > _CERTAIN_ODDS:
+    if not (track["odds"] > _CERTAIN_ODDS and track["count"] > 2 * YOUNG):
         find_witnesses(scene, memory, track)
         pass_verdict(scene, memory, track, agreement(scene, memory, track))
 
@@ -215,12 +222,21 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         _gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
+        if track["serial"] != NOBODY and give_way(scene, memory, track):
+            _dissolve(memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
+            if track["count"] > YOUNG:
+                note_shot(desk, track["family"], _set_cracks_aside(scene, memory, track))
+            if not desk["streaming"]:
+                weigh_readings(scene, memory, track)
             _learn_from(scene, memory, track)
             publish(scene, memory, track, False)
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
         _review(scene, memory, track, -math.inf if spared else options["withdraw_odds"])
+        settled = track["serial"] != NOBODY and desk["streaming"] and age_s > options["reprieve_s"] / 2
+        if settled and give_way(scene, memory, track):
+            _dissolve(memory, track)
         # Each wait is as long as all those before it.
         close_s = min(close_s, desk["now_s"] + max(age_s, _FIRST_CHECK_S))
     if track["serial"] == NOBODY:
@@ -230,6 +246,26 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     memory.drafts[1] = track
     if absorb_twin(scene, memory):
         adopt(scene, memory, memory.drafts[1])
+
+
+@kernel
+def _set_cracks_aside(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Keep the cracks of a judged track's bullet out of every fit. Return whether it has a bullet."""
+    count, loose = track["count"], memory.drafts[CRACKS]
+    if count <= YOUNG or not trace_bullet(scene, memory, track):
+        return False
+    for k in range(loose["count"]):
+        heard = at(memory.heard, loose["members"][k])
+        if heard["track"] == NOBODY and is_crack(scene, memory, heard):
+            heard["usable"] = False
+    for k in range(count - 1, -1, -1):
+        heard = at(memory.heard, track["members"][k])
+        if track["count"] > YOUNG and is_crack(scene, memory, heard):
+            _release(memory, track, k)
+            heard["usable"] = False
+    if track["count"] < count:
+        _judge(scene, memory, track)
+    return True
 
 
 @kernel

@@ -1,0 +1,130 @@
+import numpy as np
+import pytest
+
+from bench.locator import figures, judge, learned_calibration, stream
+from soundfix.locate.batch import associate
+from soundfix.locate.bullets import aim_shot, stand_for
+from soundfix.locate.locator import Locator
+from soundfix.locate.memory import SHOT_STATE, STAND_IN, TRACK, empty_memory
+from soundfix.locate.options import LocatorOptions
+from soundfix.locate.scene import lay_out
+from soundfix.simulator.laws import CRACK
+from soundfix.simulator.truth import make_world
+
+from .forest import SPEED_MPS, START_S, error_m, forest, hear, numbered, play, sigmas2, standing
+
+SITE = forest(side=9)
+MUZZLE_M = (100.0, -70.0)
+HEADINGS_RAD = np.arange(24) * 2 * np.pi / 24
+
+
+def hear_cracks(heading_rad, time_s=0.0, muzzle_mps=850.0, flight_m=800.0):
+    """Each array's earliest sound from any point of the path, where that is neither of its ends."""
+    along_m = np.arange(0, flight_m, 0.25)
+    path_m = np.append(MUZZLE_M, 0) + np.outer(along_m, [np.cos(heading_rad), np.sin(heading_rad), 0])
+    # Drag here takes away speed evenly with distance, which is not the locator's law.
+    passed_s = -1400 / muzzle_mps * np.log1p(-along_m / 1400)
+    range_m = np.linalg.norm(SITE.placements["position_m"][:, None] - path_m, axis=2)
+    cracks = []
+    for array, point in enumerate(np.argmin(passed_s + range_m / SPEED_MPS, axis=1)):
+        if 0 < point < len(along_m) - 1 and range_m[array, point] < 420:
+            reports = hear(SITE, *path_m[point, :2], time_s + passed_s[point], count=20)
+            cracks.append(reports[reports["array"] == array])
+    return np.concatenate(cracks)
+
+
+def hear_rifle(heading_rad, time_s=0.0, masked=True):
+    cracks, blasts = hear_cracks(heading_rad, time_s), hear(SITE, *MUZZLE_M, time_s, count=22)
+    return cracks, blasts[~np.isin(blasts["array"], cracks["array"]) | (not masked)]
+
+
+def among_rifles():
+    """A locator that has heard ten shots, in the minutes before START_S."""
+    locator = Locator(SITE)
+    for shot in range(10):
+        play(locator, numbered(*hear_rifle(shot, -400.0 + 40 * shot)))
+    return locator
+
+
+def test_the_shed_point_moves_with_the_shot_as_its_slopes_say():
+    scene, memory, muzzle = lay_out(SITE, [0], LocatorOptions()), empty_memory(True), np.zeros(1, TRACK)[0]
+    muzzle["covariance"], muzzle["speed_mps"] = np.eye(4), SPEED_MPS
+    aim_shot(scene, memory, muzzle, 0.4)
+    shot, source = memory.desk["shot"], memory.drafts[STAND_IN]["source"]
+    shot["state"][5] = 0.1
+    for place in ({"x_m": 400.0, "y_m": 420.0, "z_m": 30.0}, {"x_m": 600.0, "y_m": 50.0, "z_m": -20.0}):
+        assert stand_for(memory, place, True) > 100
+        moves = shot["moves"].copy()
+        for index, step in zip(range(SHOT_STATE), [1e-3] * 4 + [1e-6] * 3 + [1e-9], strict=True):
+            ends = []
+            for change in (step, -2 * step):
+                shot["state"][index] += change
+                stand_for(memory, place, True)
+                ends.append(source.copy())
+            shot["state"][index] += step
+            assert (ends[0] - ends[1]) / (2 * step) == pytest.approx(moves[index], rel=2e-3, abs=1e-4)
+
+
+@pytest.mark.parametrize("masked", [True, False])
+def test_a_rifle_shot_is_published_once_and_every_line_holds_its_muzzle(masked):
+    locator = among_rifles()
+    for shot, heading_rad in enumerate(HEADINGS_RAD):
+        proposals = play(locator, numbered(*hear_rifle(heading_rad, 40.0 * shot, masked)))
+        assert len({each.track for each in proposals}) == 1
+        assert max(sigmas2(each, *MUZZLE_M) for each in proposals) < 6
+        assert error_m(proposals[-1], *MUZZLE_M) < 3
+
+
+def test_cracks_that_come_long_before_the_blast_leave_one_event_at_the_muzzle():
+    locator, handed_over = among_rifles(), 0
+    for shot, heading_rad in enumerate(HEADINGS_RAD):
+        cracks, blasts = hear_rifle(heading_rad, 40.0 * shot)
+        blasts["received_s"] += 2.5
+        proposals = play(locator, numbered(cracks, blasts))
+        (left,) = standing(proposals)
+        assert error_m(left, *MUZZLE_M) < 3
+        handed_over += proposals[0].track == left.track and error_m(proposals[0], *MUZZLE_M) > 50
+    assert handed_over
+
+
+def test_a_real_shot_down_range_of_a_rifle_is_still_found():
+    locator = among_rifles()
+    for shot, heading_rad in enumerate(HEADINGS_RAD):
+        spot_m = MUZZLE_M + 450 * np.array([np.cos(heading_rad), np.sin(heading_rad)])
+        other = hear(SITE, *spot_m, 40.0 * shot + 0.9)
+        sounds = standing(play(locator, numbered(*hear_rifle(heading_rad, 40.0 * shot), other)))
+        assert len(sounds) == 2
+        assert min(error_m(sound, *spot_m) for sound in sounds) < 1
+
+
+def test_a_site_without_rifles_never_waits_for_them():
+    locator, spots_m = Locator(SITE), np.random.default_rng(0).uniform(-900, 900, (60, 2))
+    for shot, spot_m in enumerate(spots_m):
+        reports = hear(SITE, *spot_m, 40.0 * shot)
+        first = play(locator, reports)[0]
+        assert shot < 20 or first.decided_s == reports["received_s"][2]
+
+
+def test_a_batch_gives_the_calibration_no_crack_and_one_sound_a_shot():
+    shots = [hear_rifle(heading_rad, 20.0 * shot) for shot, heading_rad in enumerate(HEADINGS_RAD)]
+    for cracks, _ in shots:
+        cracks["seq"] = 1
+    reports = numbered(*(part for shot in shots for part in shot))
+    found = associate(reports, SITE)
+    assert found.sounds["time_s"] - START_S == pytest.approx(20.0 * np.arange(len(shots)), abs=5e-3)
+    # A crack from the very edge of the cone is the blast, to within an onset's error.
+    used = found.matches[(reports["seq"] == 1) & (found.matches["sound"] >= 0)]
+    assert np.abs(used["residual"][:, 0]).max(initial=0) < 0.01
+
+
+def test_simulated_rifles_get_right_answers():
+    world = make_world("rifles", 7, num_arrays=100, duration_s=420)
+    assert (world.origins["path"] == CRACK).sum() > 500
+    judged = judge(world, stream(world, learned_calibration(world), LocatorOptions())[0])
+    row, rifle = figures(world, judged), world.events["sort"][judged.event] == "rifle"
+    assert judged.missed[rifle].mean() <= 0.05
+    assert judged.missed[rifle & judged.first].mean() <= 0.05
+    assert row["twin"] <= 1
+    assert row["ghost"] <= 0.5
+    assert row["recall4"] >= 99.5
+    assert row["wait99"] < 1000
