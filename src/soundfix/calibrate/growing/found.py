@@ -34,13 +34,14 @@ _FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
 # usual busy array has sent this many, since resection can grow the rest from a small frame.
 _SLOW_S, _SEED_REPORTS = 75.0, 18
 # Such tries follow each other this closely, until this share of the arrays has a place. A small frame may lie
-# in a pocket that few sounds leave, or rest on the birds that a few close arrays share.
+# in a pocket that few sounds leave.
 _SEED_PATIENCE, _SEEDED_SHARE = 0.15, 0.3
 _ROUND_S = 8.0  # the usual pause between the calibrator's rounds
 _SEED_FRAGMENTS = 1  # resection reaches a neighbouring fragment's arrays with fewer sounds than a seam needs
 _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
+# The first needs as many, on all but the smallest sites, since five close arrays can link by birds alone.
 _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
 # Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
 _MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
@@ -92,7 +93,7 @@ class Founder:
             ]
             if (arrays["placement"][rows["array"]] != NO_ROW).any():
                 self._lay_over(rows, first_id)
-            elif len(rows) >= self._least_frame(len(linked[0]), len(steps) < most_fragments):
+            elif len(rows) >= self._least_frame(len(linked[0]), len(steps) < most_fragments, wanting):
                 sheet = Sheet(scale_sigma, passes_due=NEW_FRAME_PASSES, window_id=first_id, rough=True)
                 sheet.founded_s, sheet.assumed = now_s, (speed_mps, scale_sigma)
                 self._found(rows, sheet, speed_mps, now_s)
@@ -116,10 +117,10 @@ class Founder:
         due = _usual(sent) >= _SEED_REPORTS and sent.mean() >= _next_try(tried.mean(), _SEED_PATIENCE)
         return _SEED_FRAGMENTS if due else 0
 
-    def _least_frame(self, largest: int, may_be_small: bool) -> float:
+    def _least_frame(self, largest: int, may_be_small: bool, wanting: Mask) -> float:
         """Return how many arrays a new frame needs, beside the largest from the same try."""
         if not self._chart.frames():
-            return MIN_FRAME_ARRAYS
+            return float(np.clip(_SEEDED_SHARE * wanting.sum(), MIN_FRAME_ARRAYS, _MIN_FURTHER_FRAME_ARRAYS))
         least = _MIN_FURTHER_FRAME_ARRAYS if may_be_small else _LARGE_FRAME_ARRAYS
         return max(least, _FRAGMENT_SHARE * largest)
 

@@ -34,6 +34,9 @@ _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, m
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
 _PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
+# The largest frame is a fragment too while its arrays make under this share of the reports. A later frame may
+# well outgrow it, and would then publish its sounds again.
+_SEED_SHARE = 0.15
 
 
 class _Try(NamedTuple):
@@ -66,10 +69,11 @@ class Merger:
 
     def on_probation(self, now_s: float) -> Mask:
         """Return the placements whose frames are not to be published yet."""
-        chart = self._chart
+        chart, frames, sent = self._chart, self._chart.frames(), self._chart.arrays["num_reports"]
+        leads = bool(frames) and sent @ (chart.frame_of_arrays() == frames[0]) >= _SEED_SHARE * sent.sum()
         waiting = [
             frame
-            for frame in chart.frames()[1:]
+            for frame in frames[int(leads) :]
             if chart.sheets[frame].published is None
             and now_s < chart.sheets[frame].founded_s + _PROBATION_S
             and len(chart.members(frame)) < _FRAGMENT_ARRAYS
