@@ -14,6 +14,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import cue_density, detection
 from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.scene import REACH, Scene, find_near
+from soundfix.locate.singers import chorus
 
 # Arrays differ in how often they report one run, as a gamma law of this shape does.
 _RATE_SHAPE = 4.0
@@ -43,6 +44,11 @@ _MOST_REPEATS = 4
 _WITNESSES = 40
 # However quiet it has been, an array that should hear a run is expected to at this share of the rate.
 _LEAST_BEAM_SHARE = 0.25
+# In a chorus each array has a dozen perches, which neighbours share. Somewhere enough of them point to one
+# place to give it these log odds, minute after minute.
+_CHORUS_ODDS = 10.0
+# A run that is not yet found makes a surge of up to the first rate itself. A chorus is thick at the second.
+_CHORUS_HZ = (0.12, 0.3)
 
 NEVER = (math.inf, math.inf)
 
@@ -95,7 +101,19 @@ def listen(
         work["range"][index] = range_m / (usual_m * post["range_scale"] * reach)
         from_s = max(span_s[0], run["began_s"] + range_m / run["speed_mps"])
         _ask(scene, memory, work, run, index, range_m, (from_s, span_s[1]), deaf_s)
-    return _weigh_loudness(scene, memory, work, run)
+    return _weigh_loudness(scene, memory, work, run) - _chorus_odds(scene, memory, run)
+
+
+@kernel
+def _chorus_odds(scene: Scene, memory: Memory, run: Record) -> float:
+    """Return the log odds that a chorus could have given the run, from perches that happen to line up."""
+    surge_hz = 0.0
+    for k in range(run["count"]):
+        surge_hz += at(memory.heard, run["members"][k])["district_surge_hz"] / run["count"]
+    thin, thick = _CHORUS_HZ
+    if surge_hz <= thin:
+        return 0.0
+    return _CHORUS_ODDS * min((surge_hz - thin) / (thick - thin), 1.0) * chorus(scene, memory, run)
 
 
 @kernel
