@@ -22,7 +22,7 @@ _RATE_SHAPE = 4.0
 # one may be shadowed or down. A far one reports at least this share as often as a near one.
 _PERSISTENCE, _MOST_HEARING, _LEAST_RATE_SHARE = 1.3, 0.92, 0.3
 # An array is taken to have one spot of its own sounding for each such rate of its clutter, up to this many.
-_STREAM_HZ, _MOST_STREAMS = 0.4, 3.0
+_STREAM_HZ, _MOST_STREAMS = 0.4, 12.0
 # A report that looks like a surge counts for at most this many times the surge's rate.
 _MOST_SURGE_FOCUS = 2.0
 # A run is louder or fainter than the bangs of its label by one of these factors, with these chances.
@@ -60,14 +60,18 @@ def is_loose(heard: Record, serial: int, frame: int) -> bool:
 
 
 @kernel
-def chance_hz(heard: Record) -> float:
-    return _CHANCE_MARGIN * (_clutter_hz(heard) + float(heard["echo_hz"]))
+def chance_hz(laws: Record, heard: Record) -> float:
+    return _CHANCE_MARGIN * (_clutter_hz(laws, heard) + float(heard["echo_hz"]))
 
 
 @kernel
-def _clutter_hz(heard: Record) -> float:
+def _clutter_hz(laws: Record, heard: Record) -> float:
     """A run that is not yet found passes for a surge from a few perches. That must not explain it away."""
-    excess = max(heard["surge_focus"] - _MOST_SURGE_FOCUS, 0.0) if heard["surge_hz"] else 0.0
+    most = _MOST_SURGE_FOCUS
+    if heard["district_surge_hz"] > _CHORUS_HZ[1]:
+        # A true surge may all bear one label, however rare that is among sounds.
+        most *= max(laws["label_odds"][1, heard["family"]], 1.0)
+    excess = max(heard["surge_focus"] - most, 0.0) if heard["surge_hz"] else 0.0
     return float(heard["clutter_hz"] - heard["surge_hz"] * excess)
 
 
@@ -156,7 +160,7 @@ def _ask(
         like = likeness(laws, run, heard)
         if deaf_s[0] <= run["source"][3] <= deaf_s[1]:
             continue
-        other_hz = max(chance_hz(heard), least_hz)
+        other_hz = max(chance_hz(laws, heard), least_hz)
         if like * usual_hz > _LEAST_SHARE * other_hz:
             cues = cue_density(laws, heard, relative_range * heard["reach"]) / heard["cue_chance"]
             other_hz /= min(max(cues, 1 / _MOST_CUE_ODDS), _MOST_CUE_ODDS)
@@ -164,7 +168,9 @@ def _ask(
         gain = (_RATE_SHAPE + count) / exposure_s * like / (other_hz * claim)
         share = gain / (1 + gain)
         odds, count = odds * (1 + gain), count + share
-        streams += share * min(min(max(_clutter_hz(heard), least_hz) / _STREAM_HZ, _MOST_STREAMS) / like, 1.0)
+        streams += share * min(
+            min(max(_clutter_hz(laws, heard), least_hz) / _STREAM_HZ, _MOST_STREAMS) / like, 1.0
+        )
         if share > _LEAST_SHARE and taken < _MOST_REPEATS:
             taken += 1
             _take(work, run, serial, share, range_m * taken)

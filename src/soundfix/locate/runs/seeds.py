@@ -115,7 +115,7 @@ def _may_meet(seed: Record, other: Record, reach_m: float) -> bool:
 def _vote(laws: Record, work: Record, seed: Record, other: Record) -> None:
     """Add, for each step, the odds that another report comes from a run there."""
     half_range_m = laws["half_range_m"][seed["family"]]
-    worth = USUAL_HZ * laws["label_odds"][1, seed["family"]] / (chance_hz(other) + other["lasting_hz"])
+    worth = USUAL_HZ * laws["label_odds"][1, seed["family"]] / (chance_hz(laws, other) + other["lasting_hz"])
     blur = seed["bearing_var"] + (_GROWTH - 1) ** 2 / 12
     for step in range(STEPS):
         step_m = work["step_m"][step]

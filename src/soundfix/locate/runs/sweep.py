@@ -51,7 +51,10 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
             return
         desk["last_seed"] = serial
         seed = at(memory.heard, serial)
-        if is_loose(seed, serial, seed["frame"]) and seed["lasting_hz"] < chance_hz(seed) + _OFF_BEAM_HZ:
+        if (
+            is_loose(seed, serial, seed["frame"])
+            and seed["lasting_hz"] < chance_hz(scene.laws, seed) + _OFF_BEAM_HZ
+        ):
             try_seed(scene, memory, work, drafts, seed)
     for run in memory.runs:
         if run["serial"] != NOBODY:
