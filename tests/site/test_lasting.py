@@ -103,6 +103,13 @@ def test_a_run_carries_on_the_incident_of_a_vague_bang_whose_ellipse_holds_it():
     assert len({revision.location.incident for revision in desk.feed}) == 1
 
 
+def test_the_start_of_a_saw_that_is_found_afterwards_joins_the_incident_of_its_end():
+    desk = Desk()
+    desk.run("follow", stretch(1, range(20, 30), sort=Sort.LASTING, time_s=400.0), now_s=401.0)
+    desk.run("offer", stretch(0, range(10), sort=Sort.LASTING, time_s=100.0, x_m=5.0), now_s=420.0)
+    assert len({revision.location.incident for revision in desk.feed}) == 1
+
+
 def test_a_bang_keeps_a_report_that_a_run_with_more_wants():
     desk = Desk()
     desk.run("follow", sound(1, [0, 1, 2]))

@@ -23,11 +23,13 @@ ALERT_KINDS = ("gunshot", "chainsaw")
 _GAP_S = {"chainsaw": 120.0}
 _DEFAULT_GAP_S = 30.0
 LONGEST_GAP_S = max(_GAP_S.values())
+# The backfill comes to the start of a run long after its end has been published live, from the same spot.
+_BACKFILL_LEAD_S = 600.0
 # A sawyer walks round a tree, so events this much farther apart than their ellipses are still one.
 _SLACK_M = 15.0
 # However wide the ellipses, events farther apart than this are shown apart.
 _MAX_APART_M = 100.0
-_MAX_VAGUE_M = 300.0  # the same for a run that carries on a vague incident
+_MAX_VAGUE_M = 300.0  # the same for saws and runs
 _CELL_M = 2 * _MAX_APART_M
 # An incident's spot moves to a newer event whose ellipse is at most this much wider.
 _FOLLOW_M = 5.0
@@ -171,40 +173,36 @@ class Incidents:
         self._cells: dict[tuple[str | None, str | None, int, int], list[_Spot]] = {}
 
     def find(
-        self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, ellipse: Ellipse
+        self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, ellipse: Ellipse, sort: Sort
     ) -> str | None:
-        """Return the nearest incident that a new event belongs to, if any."""
-        nearest, nearest_m = None, _MAX_APART_M
-        for spot in self._around(frame, kind, time_s, x_m, y_m, _MAX_APART_M):
-            apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
-            if apart_m < min(nearest_m, math.hypot(spot.radius_m, ellipse.semi_major_m) + _SLACK_M):
-                nearest, nearest_m = spot.name, apart_m
-        return nearest
+        """Return the nearest incident that a new event belongs to, if any.
 
-    def find_vague(self, frame: str, kind: str, time_s: float, x_m: float, y_m: float) -> str | None:
-        """Return the nearest incident that is so vague that its ellipse reaches this far to a new run.
-
-        The first lines of a run are often bangs whose ellipses allow for that, and they began its incident.
+        The first lines of a saw are often bangs whose wide ellipses allow for a run. So failing a near
+        incident, a saw or a run joins one as far off as such an ellipse reaches. A run's own does not count,
+        or it would stay with a neighbour for good.
         """
-        nearest, nearest_m = None, _MAX_VAGUE_M
-        for spot in self._around(frame, kind, time_s, x_m, y_m, _MAX_VAGUE_M):
-            apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
-            if apart_m < min(nearest_m, spot.radius_m):
-                nearest, nearest_m = spot.name, apart_m
+        gap_s = _GAP_S.get(kind, _DEFAULT_GAP_S)
+        lead_s = _BACKFILL_LEAD_S if sort == Sort.LASTING else gap_s
+        farthest_m = _MAX_VAGUE_M if sort != Sort.BANG or kind == "chainsaw" else _MAX_APART_M
+        nearest, nearest_m = None, farthest_m
+        for spot in self._around(frame, kind, x_m, y_m, farthest_m):
+            if spot.first_s - lead_s <= time_s <= spot.last_s + gap_s:
+                near_m = min(math.hypot(spot.radius_m, ellipse.semi_major_m) + _SLACK_M, _MAX_APART_M)
+                vague_m = max(spot.radius_m, ellipse.semi_major_m if sort == Sort.BANG else 0.0)
+                apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
+                if apart_m < min(nearest_m, max(near_m, vague_m)):
+                    nearest, nearest_m = spot.name, apart_m
         return nearest
 
-    def _around(
-        self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, reach_m: float
-    ) -> Iterator[_Spot]:
-        """Yield the open incidents of a kind, in the cells that a circle may touch."""
-        gap_s = _GAP_S.get(kind, _DEFAULT_GAP_S)
-        for column in range(math.floor((x_m - reach_m) / _CELL_M), math.floor((x_m + reach_m) / _CELL_M) + 1):
-            for row in range(
-                math.floor((y_m - reach_m) / _CELL_M), math.floor((y_m + reach_m) / _CELL_M) + 1
-            ):
-                for spot in self._cells.get((frame, kind, column, row), ()):
-                    if spot.first_s - gap_s <= time_s <= spot.last_s + gap_s:
-                        yield spot
+    def _around(self, frame: str, kind: str, x_m: float, y_m: float, reach_m: float) -> Iterator[_Spot]:
+        """Yield the incidents of a kind in the cells that a circle may touch."""
+        columns, rows = (
+            range(math.floor((at_m - reach_m) / _CELL_M), math.floor((at_m + reach_m) / _CELL_M) + 1)
+            for at_m in (x_m, y_m)
+        )
+        for column in columns:
+            for row in rows:
+                yield from self._cells.get((frame, kind, column, row), ())
 
     def learn(self, line: Location) -> None:
         """Take note of a published line."""

@@ -6,7 +6,7 @@ Which event a line is for is the arbiter's business.
 
 from collections.abc import Set
 
-from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
+from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
@@ -69,9 +69,9 @@ class Pen:
             if proposal.kin_ids and not incident:
                 kin = [(each.location, shared) for each, shared in self._published.owning(proposal.kin_ids)]
                 incident = carried_on(kin, frame.name, time_s, x_m, y_m, ellipse, proposal.sort)
-            incident = incident or self._published.incidents.find(frame.name, kind, time_s, x_m, y_m, ellipse)
-            if proposal.sort != Sort.BANG and not incident:
-                incident = self._published.incidents.find_vague(frame.name, kind, time_s, x_m, y_m)
+            incident = incident or self._published.incidents.find(
+                frame.name, kind, time_s, x_m, y_m, ellipse, proposal.sort
+            )
             incident = incident or make_id("i", self._cursor)
         location = Location(
             event=event,
