@@ -220,7 +220,9 @@ def _array(world: World, name: str) -> int:
 def _true_positions(world: World, array: Ints, time_s: float, *, namesake: bool = False) -> Floats:
     """NaN for a stranger. With `namesake`, a shared name stands for the other of its two devices."""
     row = row_in_force(world.placements, array, np.array(time_s))
-    row -= namesake & np.isin(array, world.namesakes)
+    # Until the second device is switched on, the row before is another array's.
+    both_on = (row > 0) & (world.placements["array"].take(row - 1, mode="clip") == array)
+    row -= namesake & np.isin(array, world.namesakes) & both_on
     true_m: Floats = world.placements["position_m"].take(row, axis=0, mode="clip")
     true_m[~np.isin(array, world.placements["array"])] = np.nan
     return true_m
