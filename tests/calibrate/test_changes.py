@@ -90,6 +90,15 @@ def test_a_backlog_beside_live_reports_is_no_second_device(pace):
     assert shared_names(in_order_of_receipt(reports)) == []
 
 
+@pytest.mark.parametrize(("modulus", "shared"), [(2**16, [0]), (16, [])])
+def test_two_counters_that_run_side_by_side_are_two_devices_and_one_that_wraps_soon_is_not(modulus, shared):
+    reports = grove().reports[grove().reports["array"] == 0][:100].copy()
+    reports["seq"] = np.arange(len(reports)) % modulus
+    if shared:
+        reports["seq"] = reports["seq"] // 2 + 5 * (reports["seq"] % 2)
+    assert shared_names(reports) == shared
+
+
 def test_a_name_is_free_again_once_one_device_has_it_alone():
     reports = grove(1, 900.0).reports.copy()
     reports = reports[(reports["array"] < 2) & (reports["kind"] != HEARTBEAT_KIND)]

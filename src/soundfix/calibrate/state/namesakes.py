@@ -3,6 +3,9 @@
 Each name's detections are sorted into two *streams*, each of one boot and a rising counter. A name is shared
 when its streams take turns, and the clocks of both keep pace with the service's. One device gives two streams
 as well, when it sends a backlog beside its live reports, but a backlog keeps no such pace for long.
+
+Two devices that were flashed and switched on alike have counters too near to be sorted. Then one counter
+goes over the values that the other has just used, in order, which also makes a name shared.
 """
 
 import numpy as np
@@ -25,6 +28,7 @@ _GAINED_S, _LOST_S = 3.0, LONGEST_DELAY_S
 # Each stream must take so many turns, over so long. A wrap or a reboot gives one or two. Where the clocks are
 # as far apart as a backlog is late, it takes longer to be sure.
 _TURNS, _SPAN_S, _FAR_SPAN_S = 3, 20.0, 100.0
+_USED_SEQS, _REUSED_SEQS = 62, 12  # so many values are remembered, and so many used again make two counters
 # A name is its device's own again when one stream has gone on alone for so many reports and so long.
 _ALONE_REPORTS, _ALONE_S = 60, 600.0
 
@@ -44,6 +48,12 @@ _NAME = np.dtype(
         ("since_s", "f8"),  # when the younger stream began
         ("turned_s", "f8"),  # the last turn, and the reports since
         ("num_alone", "i8"),
+        ("top_seq", "i8"),  # the highest lately
+        ("top_lead_s", "f8"),
+        ("used", "i8"),  # bit k is set if the value k below that has been used
+        ("risen", "?"),  # the highest has risen since the last value that was used again
+        ("reused_seq", "i8"),
+        ("num_reused", "i8"),  # in order; one out of order halves it
         ("shared", "?"),
     ],
     align=True,
@@ -94,9 +104,29 @@ def _follow(reports: Table, names: Table) -> None:
         stream["seq"] = max(stream["seq"], report["seq"])
         if name["num_alone"] == 0:
             name["turned_s"] = now_s
+        _note_reuse(name, report)
         name["last"], name["num_alone"] = own, name["num_alone"] + 1
         if name["num_alone"] > _ALONE_REPORTS and now_s - name["turned_s"] > _ALONE_S:
             name["shared"], stream["num_turns"], other["num_turns"] = False, 0, 0
+
+
+@kernel
+def _note_reuse(name: Table, report: Table) -> None:
+    behind, lead_s = name["top_seq"] - report["seq"], report["array_time_s"] - report["received_s"]
+    # A backlog from before a wrap goes over the same values too, but much later.
+    if not -_USED_SEQS < behind < _USED_SEQS or abs(lead_s - name["top_lead_s"]) > _LOST_S:
+        name["top_seq"], name["top_lead_s"], name["used"], name["num_reused"] = report["seq"], lead_s, 1, 0
+    elif behind < 0:
+        name["top_seq"], name["used"], name["risen"] = report["seq"], name["used"] << -behind | 1, True
+    elif behind > 0 and name["used"] >> behind & 1:
+        # A counter that wraps after a few values uses them again too, but its highest never rises.
+        in_order = 0 < report["seq"] - name["reused_seq"] <= _NEXT_SEQS
+        name["num_reused"] = name["num_reused"] + name["risen"] if in_order else name["num_reused"] // 2
+        name["reused_seq"], name["risen"] = report["seq"], False
+        if name["num_reused"] >= _REUSED_SEQS:
+            name["shared"], name["turned_s"], name["num_alone"] = True, report["received_s"], 0
+    else:
+        name["used"] |= 1 << behind
 
 
 @kernel
