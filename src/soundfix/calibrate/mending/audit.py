@@ -14,6 +14,7 @@ from soundfix.calibrate.mending.resector import (
     Sample,
     blur_of,
     guess_of,
+    hears_poorly,
 )
 from soundfix.calibrate.resect.case import sigmas
 from soundfix.calibrate.resect.fit import Fit, expected_matches, fit
@@ -128,7 +129,7 @@ class _Audit:
         own = fit(self._case, self._held, FREE_PLACEMENT, 2 * self._blur, sigmas())
         confirm(chart, row, own.spots.number)
         if own.spots.number < PLAIN_SPOTS:
-            found = self.seek_nearby()
+            found = self.seek_nearby(thorough=hears_poorly(own))
             if self.undo_misplacement(amender, found):
                 return
             confirm(chart, row, own.spots.number, unrivalled=isinstance(found, Fit) and self._is_near(found))
@@ -146,9 +147,9 @@ class _Audit:
             amender.misplaced(self._sample.array, self._frame, self._case, found.guess)
         return better
 
-    def seek_nearby(self) -> Fit | Refusal:
-        whole = replace(self._sample, run_start=0)
-        return self._resector.search(whole, self._frame, self._held.position_m, _MISPLACED_M, thorough=False)
+    def seek_nearby(self, thorough: bool = False) -> Fit | Refusal:
+        whole, reach_m = replace(self._sample, run_start=0), CARRY_M if thorough else _MISPLACED_M
+        return self._resector.search(whole, self._frame, self._held.position_m, reach_m, thorough)
 
     def _is_near(self, found: Fit) -> bool:
         return math.dist(found.guess.position_m[:2], self._held.position_m[:2]) < _CORRECTION_M

@@ -24,6 +24,7 @@ _EARSHOT_M = 1500.0  # about twice the range at which half the arrays hear a sho
 _MARGIN_S = 2 * LAG_REACH_S + 4.0  # a rough clock's error either way, and a sound's flight over an earshot
 # In the work of fitting one report: that of filing one, and that of starting a search for a clock.
 _FILING_WORK, _SEARCH_WORK = 0.25, 20
+_POOR_SHARE = 0.5  # of the sounds that it should hear; one young placement in twenty matches fewer
 _LEAF_LANDMARKS = 64  # the tree is built every round and asked little, so large leaves are cheaper
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
 # How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
@@ -146,6 +147,7 @@ class Resector:
         """Seek the placement that explains the run, within reach of a position or anywhere in the frame.
 
         It is taken to be upright, and on a radio like the others'. A `thorough` search then doubts both.
+        So does any search whose answer hears poorly, since a slow relay shifts a place along its ranges.
         """
         if position_m is None:
             atlas = self.atlas(frame)
@@ -156,16 +158,14 @@ class Resector:
             return Refusal.NO_MATCH
         usual = self.receipt_error(frame)
         clock = usual._replace(offset_s=sample.rough_offset_s + usual.offset_s)
-        scopes = [Scope(clock, False, position_m, reach_m)]
-        if thorough:
-            scopes.append(Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m))
+        wide = Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m)
         heard, path_sigma_s_per_m = (
             sample.heard[sample.run],
             self._chart.calibration.noise.path_sigma_s_per_m,
         )
-        for scope in scopes:
-            if isinstance(found := find_placement(heard, atlas, scope, path_sigma_s_per_m), Fit):
-                break
+        found = find_placement(heard, atlas, Scope(clock, False, position_m, reach_m), path_sigma_s_per_m)
+        if hears_poorly(found) if isinstance(found, Fit) else thorough:
+            found = find_placement(heard, atlas, wide, path_sigma_s_per_m)
         self._effort.spend(Task.VOTE, atlas.num_votes)
         self._effort.spend(Task.FIT_REPORT, atlas.num_fitted)
         atlas.num_votes = atlas.num_fitted = 0
@@ -204,6 +204,11 @@ class Resector:
     @cached_property
     def _times_s(self) -> Floats:
         return np.ascontiguousarray(self._landmarks["time_s"])
+
+
+def hears_poorly(found: Fit) -> bool:
+    """Whether a placement matches so few of the sounds round it that it may be the wrong one."""
+    return found.support < _POOR_SHARE * found.expected
 
 
 def _rough_offset_s(reports: Table) -> float:
