@@ -100,12 +100,15 @@ class Amender:
 
     def settle_first(self, array: int, searches: Iterable[tuple[int, Fit | Refusal]]) -> None:
         """Settle the array by the first search that succeeds in its frame, or note how far any came."""
-        furthest = Refusal.NO_MATCH
+        furthest, placed = Refusal.NO_MATCH, self._chart.arrays["placement"][array] != NO_ROW
         for frame, found in searches:
-            if isinstance(found, Fit):
+            if isinstance(found, Refusal):
+                furthest = max(furthest, found)
+            elif placed and (refusal := refusal_of(found, luck=0.0)):
+                furthest = max(furthest, refusal)
+            else:
                 self.settle(array, frame, found)
                 return
-            furthest = max(furthest, found)
         self._chart.note_refusal(array, furthest)
 
     def settle(self, array: int, frame: int, found: Fit) -> None:

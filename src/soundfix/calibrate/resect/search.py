@@ -36,7 +36,9 @@ _UPSIDE_DOWN_LEAD_SHARE = 0.25  # that is rare, and paths' biases alone can favo
 # Two spots fix a placement with nothing to spare, even if one is heard by its echo. However often they
 # sound, more must bear it out. The gain is in nats, with each spot counted once.
 _MIN_SPOTS, _MIN_SPOTS_GAIN = 4.75, 18.0
-_MAX_POSITION_SIGMA_M = 13.0
+# A placement replaces another only if it is as sharp as the first. A newcomer may be as vague as the second:
+# it is not published, but it helps to locate the sounds beyond the map, and those then sharpen it.
+_SHARP_SIGMA_M, _VAGUEST_SIGMA_M = 13.0, 26.0
 _SAME_PLACE_M = 25.0
 # The errors of a pile: in position and height, then in tilt and heading.
 _VOTE_CELLS, _VOTE_RAD = (0.7, 0.15), (0.1, 0.12)
@@ -80,7 +82,7 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
     guesses, luck = itertools.islice(atlas.guesses(heard, scope), _NUM_RIVALS), atlas.luck(scope)
     if (first := next(map(settle, guesses), None)) is None:
         return Refusal.NO_MATCH
-    if refusal := refusal_of(first, luck):
+    if refusal := refusal_of(first, luck, _VAGUEST_SIGMA_M):
         return refusal
     # Sounds from two spots, or along one track, fit a mirror image just as well.
     fits = [first, settle(_mirrored(first), _MIRROR_BLUR_SHARE), *map(settle, guesses)]
@@ -91,10 +93,10 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
     upside_down = best.guess.frame_from_array[2, 2] < 0
     lead = _PLACEMENT_LEAD + upside_down * _UPSIDE_DOWN_LEAD_SHARE * best.varied_score
     leads = all(best.varied_score > rival.varied_score + lead for rival in rivals)
-    return (refusal_of(best, luck) or best) if leads else Refusal.RIVAL
+    return (refusal_of(best, luck, _VAGUEST_SIGMA_M) or best) if leads else Refusal.RIVAL
 
 
-def refusal_of(found: Fit, luck: float = _USUAL_LUCK) -> Refusal:
+def refusal_of(found: Fit, luck: float = _USUAL_LUCK, most_sigma_m: float = _SHARP_SIGMA_M) -> Refusal:
     """Return NONE if a fitted placement is beyond chance, sharp, and hears what an array there should.
 
     `luck` is the log of the number of places and clocks that it was picked from.
@@ -105,7 +107,7 @@ def refusal_of(found: Fit, luck: float = _USUAL_LUCK) -> Refusal:
         return Refusal.FEW_SPOTS
     if not found.support > _MIN_HEARD_SHARE * found.expected:
         return Refusal.UNHEARD
-    return Refusal.NONE if found.sigmas[:2].max() < _MAX_POSITION_SIGMA_M else Refusal.VAGUE
+    return Refusal.NONE if found.sigmas[:2].max() < most_sigma_m else Refusal.VAGUE
 
 
 def _mirrored(found: Fit) -> Guess:
