@@ -17,6 +17,8 @@ change that was passed to the backfill. The bound is three of each kind for each
 On `churn` with 400 arrays, seed 1001 of both generators, 15 of 16 moves were recorded as `moved`, and the other as `turned`. So were all 14 turns, all 86 reboots and 20 of 22 steps.
 But 15 steps of 5 to 21 ms were recorded that never happened: the race of filters splits a clock for a gust now and then, which was harmless while nobody saw it. Steps under 25 ms are now followed, and not recorded.
 
+Moves of 10 to 22 m were taken for turns, because a first fit is too vague to tell, and the array then kept its old position. Such a placement is now reviewed, and the change is renamed.
+
 Keeping the record showed an old fault. A restarted calibrator reads ten minutes again, and took an array's earlier boot in them for a counter that had been reset. It now knows the report with which each boot began.
 
 ## Two devices with one name
@@ -31,6 +33,9 @@ The difficulty is that one device also sends two interleaved counters, when its 
 | Each in turn holds the newest time, as a backlog never does | 91 to 482 s, and one of five never. With clocks 2 or 3 s apart the slower seldom holds it. |
 | They take turns for 20 s, and both clocks keep pace with the service's | 23 to 26 s. But with a quarter of the counters out of order, it barred half a grove. |
 | **That, and they are of two boots, or over 48 counts apart** | The same times, and no false ones |
+
+Two clones whose counters stayed 30 apart then took 312 s. So a counter that goes over another's values in order also counts, which took 105 s there. At first that barred
+an array whose backlog from before a wrap crossed its live counter, so the two must be within 20 s by their clocks. On seeds 2010 to 2014 of both generators no shared name was `calibrated` for over 41 s.
 
 A backlog that drains at about the pace at which it was made, beside live reports, for 100 s, would pass for a second device. The name is free again ten minutes after it ends.
 

@@ -24,7 +24,7 @@ Both are kept, with one way to mend. Receipts come first. The check of a frame's
 Either ends the clock at the step and hands it to the search that follows a reboot. The old test for a stepped district was deleted.
 
 Rounds are 8 s apart, which alone would be half the allowance of doubles. So receipts are read every 1.5 s between them, which costs
-about 10 ms each time.
+under a millisecond each time at 150 arrays.
 
 ## A step, or a slow radio
 
@@ -71,11 +71,34 @@ It is wrong only for a report from before a step back that was held up for longe
 A report older than its array's newest is looked up in the archive. After a step back of years that was every report, for good, and each took the
 backlog's slower lane. The marks now hold two spans in which an array has sent nothing. After a step back of an hour the lookups last an hour.
 
+## Slight steps
+
+Half the clocks by 0.15 s, on a radio whose spread is 0.12 s, left 6 to 8% of the sounds published twice. Audits did find each clock, but late, and dated the step where its twins died out.
+So a run may now begin well inside the radio's spread. It needs a longer score, and only its own sounds can convict it. `python -m bench.clock_steps --arrays 100`, seed 1:
+
+| A run begins this far from the usual lead | Left twice at -0.15 s | At 0.1 s | At 0.07 s |
+|---|---|---|---|
+| 2.5 spreads | 7.8% | | |
+| 1 | 0.4% | 6.8% | |
+| **0.6, and the usual lead is a mean of 40 deliveries, not 16** | 0.2% | 1.5 to 2.3% | 6.9% |
+
+Calm, that led to one vote in 700 s of 150 arrays, and the whole watch took 1.7% of the calibrator's time. On a large site some suspects are always so by chance, so we left the acquitted out of a group's verdict.
+Then a gateway that was 30 s late was convicted on a chance pile of six votes. A step is now weighed against the old clocks of all the suspects whose receipts it would explain.
+
+## A backlog that spans the step
+
+An array that is cut off shows its step only when it is back, so its clock was ended then, and most of its backlog was misread or lost (28 to 41% read rightly). It now takes its group's moment. If the step
+is longer than the silence, both clocks cover all of it. That needed stragglers to be treated apart from the first group, which also removed the drafts by which a whole site's step was measured: with no other
+clocks to agree with, the receipts' median will do.
+
 ## Results
 
+`docs/method-tracking.md` has the table. All 40 runs of `steps` and `leap` on seeds 2000 to 2004 met every Must, with 0.4 to 0.8% and 0.1 to 0.4% ever published twice.
+With `rain`, `dawn`, `saws` or `flat` on top (seed 5), it was under 1% too. But when the leap came in heavy rain, the check of the frame's bonds withdrew nearly every clock first, and they were slow to return.
 
 ## What is left
 
+- A group's step of under about one spread of the radio is left to the audits and the check of bonds, which do not date it. Several percent of the sounds stay doubled.
 - If every clock steps back by under 4 s and no time is seen to go back, site time is put right by its routine check, within eleven minutes. Positions are not affected.
 - In a forest with one sound an hour and no heartbeats, a step back of all clocks by less than that passes for a backlog until three sounds have come. Those sounds are published with the wrong time, and then revised.
 - A device that numbers its reports out of order, on a radio that slows at that moment, gives false proof. That costs its clock for some seconds.

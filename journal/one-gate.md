@@ -47,10 +47,33 @@ A resection had been held to a sigma of 6 m and to the map's upper quartile of b
 | 0.3.0 | 249, 260, 304, 260 | 0.9, 0.6, 0.9, 1.0 | 99.8-99.9 | 89, 83, 46, 66 |
 | One gate | 247, 251, 305, 258 | 1.0, 0.5, 0.7, 0.9 | 99.8-99.9 | 92, 86, 48, 68 |
 
+On seeds 2000 to 2004, none of 18 cold starts of `camps` and `quiet` (both generators) called an array `calibrated` while it was over 50 m out and outside its ellipse. At the old rate, that
+would happen by luck about one time in four, so the argument above carries more weight than the count.
+
+## A wrong place that the wide ellipse did not cover
+
+A test with a tenth of the arrays behind a relay 0.8 s slow placed one 280 m out, on 5.3 spots. The search had assumed the usual radio delay, and so did every review. It matched 39% of
+what it should. Fewer than 5% of right young placements match under half, so any such answer is now sought again over all delays before it is taken, and in its reviews.
+
+## Vague newcomers
+
+With the gate deciding what is published, the search need not also refuse a vague newcomer. Placed unpublished, it helps to locate the sounds beyond the rim. `quiet` after 400 s, seeds 1 to 14:
+
+| A newcomer's largest sigma | Arrays calibrated, mean of 60 | Fewest | Worst error |
+|---|---|---|---|
+| 13 m | 37.5 | 13 | 22 m |
+| 20 m | 43.7 | 13 | 20 m |
+| **26 m** | 47.6 | 32 | 19 m |
+
+An array that had a place keeps 13 m, since a vaguer fit cannot tell a move from a turn.
+
 ## Young maps
 
 In the first ten hours of `rollout`, 0.3.0 missed over 10% in some stretches of two hours. Its docs put that down to a small frame's error of scale.
 With the ellipse's allowance for thermometers, the worst of 45 such stretches (seeds 1 to 9, without ties) missed 5.0%, and the next 3.5%. No array was wrong. The gate has no part in that.
 
-## Flags
+## The flags were not made one enum
 
+The plan was one enum for an array's life. Only `shown` and `provisional` are stages of one life, and the gate alone advances them. The others hold at the same time as any stage: `withheld` is about the frame,
+`unsurveyed` is work to do, `inherited` is where a prior came from, and `fresh` belongs to a clock. An enum of their products would be longer than the flags. The changes of life are now methods of
+the chart (`place`, `show`, `start_clocks`, `withdraw_clocks`, `unplace`), but the solves and filters still write their estimates into it directly.
