@@ -15,6 +15,7 @@ from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.joining.aligner import Aligner, Unaligned
 from soundfix.calibrate.joining.overlap import coincide_often, shared_places_m
 from soundfix.calibrate.joining.rigid_fit import RigidFit
+from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence
@@ -34,9 +35,9 @@ _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, m
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
 _PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
-# The largest frame is a fragment too while its arrays make under this share of the reports. A later frame may
-# well outgrow it, and would then publish its sounds again.
-_SEED_SHARE = 0.15
+# The largest frame is a fragment too while it has under this share of the arrays that could be linked. A later
+# frame may well outgrow it, and would then publish its sounds again.
+_SEED_SHARE = 0.3
 
 
 class _Try(NamedTuple):
@@ -69,8 +70,9 @@ class Merger:
 
     def on_probation(self, now_s: float) -> Mask:
         """Return the placements whose frames are not to be published yet."""
-        chart, frames, sent = self._chart, self._chart.frames(), self._chart.arrays["num_reports"]
-        leads = bool(frames) and sent @ (chart.frame_of_arrays() == frames[0]) >= _SEED_SHARE * sent.sum()
+        chart, frames = self._chart, self._chart.frames()
+        linkable = np.count_nonzero(chart.arrays["num_reports"] >= MIN_REPORTS)
+        leads = bool(frames) and len(chart.members(frames[0])) >= _SEED_SHARE * linkable
         waiting = [
             frame
             for frame in frames[int(leads) :]
