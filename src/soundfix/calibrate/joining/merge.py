@@ -35,8 +35,8 @@ _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, m
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
 _PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
-# The largest frame is a fragment too while it has under this share of the arrays that could be linked. A later
-# frame may well outgrow it, and would then publish its sounds again.
+# The largest frame is a fragment too while it has under this share of the arrays that could be linked.
+# A later frame may well outgrow it, and would then publish its sounds again.
 _SEED_SHARE = 0.3
 
 
