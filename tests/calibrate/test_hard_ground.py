@@ -31,7 +31,7 @@ def test_each_arrays_kind_is_learned_and_survives_a_restart_in_silence():
 
 @pytest.mark.parametrize(("scenario", "seed", "tied"), [("flat", 9, False), ("slope", 1, True)])
 def test_ellipses_hold(tmp_path, scenario, seed, tied):
-    assert run_trial(tmp_path, scenario, seed, tied=tied, **SMALL).failures == {}
+    assert run_trial(tmp_path, scenario, seed, tied=tied, num_arrays=60, duration_s=480).failures == {}
 
 
 @pytest.mark.parametrize(("effects", "height_m", "shape_m"), [([], 4, 2), (["flat"], 12, 5)])
@@ -50,7 +50,8 @@ def test_boxed_thermometers_are_covered_unless_the_operator_vouches_for_them(tmp
     assert covered.figures["arrays.scale_error"] > 0.005
     assert covered.failures == {}
     vouched = replay_and_score(tmp_path, options=["--thermometer-error", 1]).figures
-    assert vouched["final.semi_major_m"] < 0.7 * covered.figures["final.semi_major_m"]
+    # The allowance is 2.45 sigmas of 0.5%, along the 1.3 km to the usual sound.
+    assert 12**2 < covered.figures["final.semi_major_m"] ** 2 - vouched["final.semi_major_m"] ** 2 < 20**2
 
 
 @pytest.fixture(scope="module")

@@ -28,6 +28,9 @@ _SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
 _NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
 _DETOUR_M = 400.0  # times the square of the ground's roughness: what a solve's model of detours leaves
 _UNFOLDING_MARGIN = 3.0  # on its variance: it is all along one line, and every fix shares it
+# Sound is 1.1% slower for each kilometre of height, which only many thermometers show. That moves arrays by
+# this share of the hills' height.
+_LAPSE_SHARE = 0.02
 _UPRIGHT = 0.7  # a cosine; an array that leans further has fallen
 _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 # A site's distortion is anywhere from this share of that variance to the last, evenly in its logarithm.
@@ -62,6 +65,7 @@ def possible_distortion(placements: Table) -> Distortion:
 
     gradient = np.linalg.lstsq(xy_m, arm_m[:, 2], _NARROWEST)[0]
     hills_m = arm_m[:, 2] - xy_m @ gradient
+    detour_m2 += growth * _LAPSE_SHARE**2 * hills_m.var()
     lean_rad2 = _shared_lean_rad2(placements["frame_from_array"][:, :, 2], nearest[:, 1:])
     unfolded_m2 = _UNFOLDING_MARGIN * lean_rad2 * float(hills_m.var())
     # Ground that is turned over fits the map with twice its overall slope, which moves each hill sideways.
