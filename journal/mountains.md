@@ -38,6 +38,9 @@ reports fit a flatter ridge exactly. The solve went back to it from the true pos
 dropping the blocked paths, since in the unfolded map few look blocked. Only gravity shows it: the two sides' arrays lean 14° toward each other. That shared lean, times the height of the hills, is now in the ellipse.
 Misses fell from 48% to 0.5% untied, and from 21% to 3.0% with ties, at a semi-major of 54 m. With ties its worst kind still misses 7%.
 
+**With no thermometer** the fall of temperature does matter, since nothing corrects it. The ellipse is then a long needle for the scale, and 11% of one 800-array world's missed across it
+(second generator, seed 1011). 2% of the hills' height on each axis made that 2.8%.
+
 ## The vertical
 
 A frame's z is its arrays' mean top, and arrays on a hillside lean downhill. Ties now fit the tilt. Its prior is the scatter of the tops, and half the site's overall slope.
@@ -48,7 +51,8 @@ Before, a fixed 0.02 rad was treated as noise on each tie.
 [unseen-scale.md](unseen-scale.md) declined to cover 5 °C. But a sensor beside the electronics is the usual case, not a broken one, so 6 °C now lies two sigmas out, and a setting narrows it.
 Centring on 2.5 °C would halve the ellipse, and put every sound site 0.4% out.
 
-The ties' fit takes the same wide prior. A narrow one would bias small sites whose ties cannot overrule it. That costs little, because the heading, which has no prior, already sets the major axis.
+The ties' fit takes the same wide prior. A narrow one would bias small sites whose ties cannot overrule it. That costs little, because the heading, which has no prior, already sets the major axis:
+the semi-major went from 13.3 and 9.9 m to 13.6 and 10.3 m on two Fernmoors, and from 11.7 m to 12.0 and 12.1 m on two groves, with all the changes on this page.
 
 ## Left-handed arrays
 

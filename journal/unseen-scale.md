@@ -5,6 +5,8 @@
 Without ties, thermometers that all read 5 °C high gave 73% misses, and paths long by 0.6% gave 15%. Yet on our own worlds
 the final ellipse had 7 to 41 times the oracle's area, against a target of 5. Both are the same number: the sigma of the scale.
 
+The default has since been widened to cover 6 °C: see [mountains.md](mountains.md#thermometers-in-a-box).
+
 ## What no recording can show
 
 Multiply every position, the speed of sound and the wind by k. Every travel time is unchanged, being length over speed, and
