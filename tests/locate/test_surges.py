@@ -42,7 +42,7 @@ def drops(rate_hz, from_s, until_s, arrays=EVERY_ARRAY, seed=0):
 
 
 def surge_hz(locator):
-    return locator._memory.listeners["surge_hz"][: len(EVERY_ARRAY)]
+    return locator._memory.listeners["district_surge_hz"][: len(EVERY_ARRAY)]
 
 
 @pytest.mark.parametrize("calm_s", [0, 60], ids=["just restarted", "after calm"])

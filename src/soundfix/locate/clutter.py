@@ -35,6 +35,8 @@ _BUSY_FACTOR = 1.3
 _STRAY_STALE_S, _SURGE_STALE_S, _STALE_S = 0.15, 0.5, 5.0
 # When an array's rate rises by this factor, its reports of this long before are weighed again.
 _RISE, _REWEIGHED_S = 1.3, 2.5
+# However fast it reports, an array is taken to be listening for this share of the time.
+_LEAST_AWAKE = 0.4
 # In half ranges: the first arrays to hear a sound are near it.
 _FORERUNNER_RANGE = 0.3
 
@@ -144,7 +146,9 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     counts, watched_s = desk["pooled"][_COUNTS], desk["pooled"][_WATCHED]
     usual_hz = (others_hz + own_usual_hz) / (num_others + 1)
     rate_hz = _rate_hz(counts, watched_s, usual_hz)
-    own["lull"], own["district_hz"] = min(max(rate_hz / usual_hz, _LEAST_LULL), 1.0), rate_hz
+    # A batch may hold only part of what was heard, and so seem quiet.
+    own["lull"] = min(max(rate_hz / usual_hz, _LEAST_LULL), 1.0) if desk["streaming"] else 1.0
+    own["district_hz"] = rate_hz
     own["district_surge_hz"] = max(rate_hz - _BUSY_FACTOR * (usual_hz + laws["forerunner_hz"]), 0.0)
     average_count = counts[_SLOW] / max(num_others, 1)
     _clear(desk["pooled"])
@@ -154,6 +158,8 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
         exposure * own["district_surge_hz"],
         _own_surge_hz(counts, watched_s, own_usual_hz + laws["forerunner_hz"]),
     )
+    # A real sound too is reported only by an array that is not deaf, so this is the rate in the time between.
+    own["surge_hz"] /= max(1 - own["surge_hz"] * own["dead_s"], _LEAST_AWAKE)
     pool_activity(scene, memory, own, own["district_surge_hz"] > usual_hz)
 
 

@@ -14,7 +14,7 @@ class LocatorOptions:
     publish_odds: float = 2.0
     """Enough to publish. Lower trades ghosts for a shorter wait."""
     last_odds: float = 0.0
-    """Enough to publish in rain, once the sound has passed every array that could hear it."""
+    """Enough to publish in rain, once a track has waited a second for another report."""
     chorus_odds: float = 2.0
     """Taken from all odds in birdsong, for the pairs of reports that share a singer: see `singers.py`."""
     closing_odds: float = 0.0
