@@ -9,7 +9,7 @@ import math
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival
 from soundfix.locate.memory import CARRIES, Memory, at, is_listening
-from soundfix.locate.scene import Scene, by_range
+from soundfix.locate.scene import ARRAYS_PER_CELL, Scene, by_range
 from soundfix.locate.singers import song_share
 
 # The second is a tenth of the first. A busy district has a few dozen sounds in the shorter.
@@ -23,10 +23,13 @@ _CLOSING_S = 4.0
 _STALE_S = 2.0
 # The chance of each of CARRIES in calm weather and in a surge, and the sounds that it is worth.
 _USUAL_CARRY = ((0.80, 0.06, 0.10, 0.03, 0.01), (0.30, 0.20, 0.20, 0.20, 0.10))
-_CARRY_PRIOR_SOUNDS = 3.0
+_CARRY_PRIOR_SOUNDS = (12.0, 3.0)
 _CARRY_S = 60.0
 # The weather can turn at any moment, so the sounds of the past count as no more than this many.
 _MOST_CARRY_SOUNDS = 20.0
+# Half the sounds are found that this many arrays hear on average. A ghost must not stand for many sounds, so
+# no smaller share than the second is allowed for.
+_HEARERS_TO_FIND, _LEAST_FOUND_SHARE = 4.0, 0.3
 # The learned laws allow for faint sounds already. They make the mean carry about this.
 _CALM_CARRY = 0.88
 # How far reliability and level are first taken to follow the reach, what that is worth in squared sigmas of
@@ -43,15 +46,27 @@ def note_sound(scene: Scene, memory: Memory, track: Record) -> None:
     real = (1 - song_share(scene, memory, track)) / (1 + math.exp(-track["odds"]))
     age_s, listener["sounded_s"] = now_s - listener["sounded_s"], now_s
     long, short = _fading(age_s)
-    listener["sounds"][0] = listener["sounds"][0] * long + real
-    listener["sounds"][1] = listener["sounds"][1] * short + real
-    kept = math.exp(-age_s / _CARRY_S)
+    kept, sounds = math.exp(-age_s / _CARRY_S), 0.0
     for k in range(len(CARRIES)):
         for weather in range(2):
             listener["carried"][weather, k] *= kept
-        listener["carried"][int(listener["surging"]), k] += real * memory.desk["carry_chances"][k]
+        credit = real * memory.desk["carry_chances"][k]
+        if listener["surging"]:
+            credit /= _found_share(scene.laws, listener, CARRIES[k] * track["half_range_m"])
+        listener["carried"][int(listener["surging"]), k] += credit
+        sounds += credit
+    listener["sounds"][0] = listener["sounds"][0] * long + sounds
+    listener["sounds"][1] = listener["sounds"][1] * short + sounds
     for k in range(track["count"]):
         _learn_masking(scene.laws, memory.desk, track, at(memory.heard, track["members"][k]), real)
+
+
+@kernel
+def _found_share(laws: Record, listener: Record, half_range_m: float) -> float:
+    """Return about the share of the sounds with this range that are found. Each stands for the rest too."""
+    awake = max(1 - listener["district_hz"] * listener["dead_s"], 0.0)
+    hearers = awake * math.pi * half_range_m**2 * ARRAYS_PER_CELL / laws["cell_m"] ** 2
+    return float(max(hearers**3 / (hearers**3 + _HEARERS_TO_FIND**3), _LEAST_FOUND_SHARE))
 
 
 @kernel
@@ -127,9 +142,9 @@ def _blend_carry(own: Record, weather: int) -> None:
     carry, sounds, log_mean = own["carry"], 0.0, 0.0
     for k in range(len(CARRIES)):
         sounds += carry[k]
-    worth = min(sounds, _MOST_CARRY_SOUNDS)
+    worth, prior = min(sounds, _MOST_CARRY_SOUNDS), _CARRY_PRIOR_SOUNDS[weather]
     for k in range(len(CARRIES)):
         seen = carry[k] * worth / sounds if sounds else 0.0
-        carry[k] = (seen + _CARRY_PRIOR_SOUNDS * _USUAL_CARRY[weather][k]) / (worth + _CARRY_PRIOR_SOUNDS)
+        carry[k] = (seen + prior * _USUAL_CARRY[weather][k]) / (worth + prior)
         log_mean += carry[k] * math.log(CARRIES[k])
     own["reach"] = min(math.exp(log_mean) / _CALM_CARRY, 1.0)

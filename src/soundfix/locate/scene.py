@@ -33,7 +33,7 @@ _FULLEST, _SPARE, _ENOUGH, _GROWTH = 0.7, 1.3, 0.8, 1.4
 # Changes of calibration smaller than these are lost in the noise of one report.
 _STEADY_S, _STEADY_M, _STEADY_RAD = 1e-3, 0.3, 0.005
 _GRID = 128
-_ARRAYS_PER_CELL = 3.0
+ARRAYS_PER_CELL = 3.0
 _CELL_M = (5.0, 600.0)
 _KNOTS_PER_HALF_RANGE = 1 / float(RANGE_KNOTS[1])
 _LAST_KNOT = len(RANGE_KNOTS) - 1
@@ -175,7 +175,7 @@ def _choose_cell_m(posts: Table) -> float:
     column, row = (np.floor(posts[axis] / _CELL_M[1]).astype(np.int64) for axis in ("x_m", "y_m"))
     counts = np.bincount(_cell(posts["frame"], column, row))
     crowd = (counts**2).sum() / counts.sum()
-    return float(np.clip(_CELL_M[1] * math.sqrt(_ARRAYS_PER_CELL / crowd), *_CELL_M))
+    return float(np.clip(_CELL_M[1] * math.sqrt(ARRAYS_PER_CELL / crowd), *_CELL_M))
 
 
 def _tabulate_laws(noise: Noise) -> Record:
@@ -234,9 +234,9 @@ def find_near(
     """
     cell_m = scene.laws["cell_m"]
     # Beyond this the posts would not fit in `near`, or the search would go right round the grid.
-    least_m = min(radii_m[0], cell_m * math.sqrt(_FULLEST * MAX_NEAR / (math.pi * _ARRAYS_PER_CELL)))
+    least_m = min(radii_m[0], cell_m * math.sqrt(_FULLEST * MAX_NEAR / (math.pi * ARRAYS_PER_CELL)))
     limit_m = min(radii_m[1], (_GRID / 2 - 1) * cell_m)
-    radius_m = min(max(cell_m * math.sqrt(_SPARE * wanted / (math.pi * _ARRAYS_PER_CELL)), least_m), limit_m)
+    radius_m = min(max(cell_m * math.sqrt(_SPARE * wanted / (math.pi * ARRAYS_PER_CELL)), least_m), limit_m)
     while True:
         count = _find_within(scene, frame, point, radius_m, near)
         if count >= _ENOUGH * wanted or radius_m >= limit_m:
