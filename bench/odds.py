@@ -46,14 +46,15 @@ def figures(world: World, judged: Judged, lines: Mask, events: Mask) -> dict[str
     heard = events & ~np.isnan(judged.wait_s) & ~world.events["optional"]
     recalled = np.isin(np.arange(len(world.events)), event[judged.final])
     real = lines & (event != NO_EVENT)
+    songs = real & world.events["optional"][event]
     pairs = np.unique(np.column_stack([event, track])[real], axis=0)
     waits_s = judged.wait_s[heard & recalled]
     return {
         "sounds": heard.sum(),
         "events": first.sum(),
-        "birds": (first & real & world.events["optional"][event]).sum(),
+        "birds": (first & songs).sum(),
         "miss": 100 * missed[lines].mean(),
-        "m.bird": 100 * missed[real & world.events["optional"][event]].mean(),
+        "m.bird": 100 * missed[songs].sum() / max(songs.sum(), 1),
         "first": 100 * missed[first].mean(),
         "final": 100 * missed[judged.final & lines].mean(),
         "ghost": 100 * len(np.unique(track[lines & ~real])) / first.sum(),

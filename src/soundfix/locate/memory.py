@@ -232,7 +232,10 @@ LISTENER = np.dtype(
     align=True,
 )
 
-HABITS = ("dead_s", "num_strays", "strays")
+HABITS = (
+    *("dead_s", "num_strays", "strays"),
+    *("counts", "counted_s", "listening_s", "sounds", "carried", "sounded_s"),
+)
 """What is learned of an array."""
 
 PROPOSED = np.dtype(

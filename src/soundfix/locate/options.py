@@ -29,7 +29,7 @@ class LocatorOptions:
     """A report that fits worse than this is an outlier. It leaves its track, and is no sound's third."""
     firm_odds: float = 5.0
     """A report that its track explains less well than this may also start another. Higher costs time."""
-    reprieve_s: float = 0.6
+    reprieve_s: float = 0.75
     """A new event, or one that has lost its track, is kept this long for a better view to inherit."""
     split_odds: float = 0.0
     """A track is split if two sounds explain it this much better. With infinity none is ever dealt anew."""

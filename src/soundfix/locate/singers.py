@@ -69,7 +69,7 @@ def _near_enough(scene: Scene, memory: Memory, track: Record) -> float:
 
 
 @kernel
-def _may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
+def may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether the track is in a surge that is too young to have shown whether it has perches."""
     desk, first = memory.desk, at(memory.heard, track["members"][0])
     young = desk["now_s"] - desk["marks"]["calm_s"] < _WAKING_S and first["district_surge_hz"] < _LOUDEST_HZ
@@ -79,6 +79,6 @@ def _may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
 @kernel
 def song_doubts(scene: Scene, memory: Memory, track: Record) -> tuple[float, float]:
     """Return what an ellipse must add to the variance of each onset, and take from each member's gain."""
-    waking = _may_be_waking(scene, memory, track)
+    waking = may_be_waking(scene, memory, track)
     share = _near_enough(scene, memory, track) if waking else song_share(scene, memory, track)
     return share * _SONG_ONSET_SIGMA_S**2, share * _PAIR_ODDS if track["count"] <= _FEW else 0.0

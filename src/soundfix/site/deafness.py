@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from soundfix.locate.proposal import Proposal
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import HEARTBEAT_KIND
@@ -35,6 +35,8 @@ _SIGMAS = 1.0
 # Older reports are a backlog, and say nothing of the weather now.
 _TIMELY_S = 4.0
 _LEAST_SPAN_S = 0.5
+# Even a crowd of overlapping sounds has more than this share of its reports listed.
+_MOST_TRUE_SHARE = 0.3
 
 
 class Deafness:
@@ -46,6 +48,8 @@ class Deafness:
         """Each with its recent excess."""
         self._swamped_s: dict[str, float] = {}
         """For how long each other region has had an excess over 1."""
+        self.raining = np.zeros(0, np.int64)
+        """The placed arrays of the regions whose reports were nearly all false at the last look."""
         self._listed_hz: dict[str, float] = {}
         self._reports: list[Table] = []
         self._listed: Counter[str] = Counter()
@@ -80,8 +84,13 @@ class Deafness:
             + (1 - kept) * self._listed[name] / span_s
             for name in names
         }
-        swamped_s, deafened = {}, {}
-        for name, excess in zip(names, self._excess(span_s, epoch).tolist(), strict=True):
+        counts, swamped_s, deafened = self._counts(epoch), {}, {}
+        regions = epoch.calibration.placements["region"][epoch.calibration.arrays["placement"][epoch.placed]]
+        excesses = self._excess(counts, regions, span_s, epoch)
+        listed = np.array([self._listed[name] for name in names])
+        raining = (excesses > 1) & (listed < _MOST_TRUE_SHARE * np.bincount(regions, counts, len(names)))
+        self.raining = epoch.placed[raining[regions]]
+        for name, excess in zip(names, excesses.tolist(), strict=True):
             if name in self._deafened:
                 level = self._deafened[name]
                 if excess > max(_RECOVERY_SHARE, _EBB_SHARE * level):
@@ -92,16 +101,15 @@ class Deafness:
                     deafened[name] = excess
         self._swamped_s, self._deafened = swamped_s, deafened
 
-    def _excess(self, span_s: float, epoch: Epoch) -> Floats:
+    def _excess(self, counts: Floats, regions: Ints, span_s: float, epoch: Epoch) -> Floats:
         """Return, by region, the unexplained reports over the number that would deafen it."""
         calibration, num_regions = epoch.calibration, len(epoch.region_names)
-        rows = calibration.arrays["placement"][epoch.placed]
-        regions, usual_hz = calibration.placements["region"][rows], calibration.placements["clutter_hz"][rows]
+        usual_hz = calibration.placements["clutter_hz"][calibration.arrays["placement"][epoch.placed]]
         usual_hz = np.where(usual_hz > 0, usual_hz, calibration.noise.clutter_hz)
         listed = span_s * np.array([self._listed_hz[name] for name in epoch.region_names])
         true_hz = listed[regions] / (span_s * np.bincount(regions)[regions])
         deafening = span_s * np.maximum(true_hz.clip(*_DEAFENING_HZ), _DEAFENING_FACTOR * usual_hz)
-        surplus = np.minimum(self._counts(epoch) - span_s * usual_hz, _MOST_PER_ARRAY * deafening)
+        surplus = np.minimum(counts - span_s * usual_hz, _MOST_PER_ARRAY * deafening)
         enough = np.bincount(regions, deafening, num_regions)
         unexplained = np.bincount(regions, surplus, num_regions) - listed
         return np.asarray(unexplained / (enough + _SIGMAS * np.sqrt(enough) + 1))

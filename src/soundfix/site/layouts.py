@@ -61,6 +61,8 @@ class Layouts:
         self._counted: list[Ints] = []
         self._looks: deque[tuple[float, Ints]] = deque(maxlen=round(_PERIOD_S) + 1)
         """For each recent look at the load: its time, and the array of each report since the one before."""
+        self._rained_s = np.zeros(0)
+        """By array: when its reports were last nearly all false."""
         self._moved_s = self._planned_s = -math.inf
 
     def __len__(self) -> int:
@@ -119,6 +121,12 @@ class Layouts:
         timely = np.abs(reports["received_s"] - epoch.clock_index.read(reports)[1]) < Locator.HORIZON_S
         self._counted.append(reports["array"][timely])
 
+    def note_rain(self, arrays: Ints, now_s: float) -> None:
+        """Say whose reports are nearly all false. They make no crowd, since the search has a budget."""
+        more = max(int(arrays.max(initial=-1)) + 1 - len(self._rained_s), 0)
+        self._rained_s = np.pad(self._rained_s, (0, more), constant_values=-math.inf)
+        self._rained_s[arrays] = now_s
+
     def move_on(self, epoch: Epoch, now_s: float, most_parts: int) -> bool:
         """Move on if it is time, and return whether anything has changed. Call it about once a second."""
         arrays, self._counted = np.concatenate([np.zeros(0, np.int32), *self._counted]), []
@@ -151,6 +159,7 @@ class Layouts:
         counts = np.bincount(np.concatenate([arrays for _, arrays in looks]), minlength=len(self._known))
         rates_hz = counts[epoch.placed] / (looks[-1][0] - since_s)
         crowding = np.clip(rates_hz / _CROWDED_HZ, 1, _MOST_CROWDING)
+        crowding[np.isin(epoch.placed, np.flatnonzero(self._rained_s >= since_s))] = 1
         return np.asarray(np.minimum(rates_hz, _FASTEST_HZ) * crowding)
 
     def _plan(self, epoch: Epoch, loads_hz: Floats, most_parts: int) -> Ints:

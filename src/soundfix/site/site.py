@@ -279,6 +279,7 @@ class Site:
         states = self._regions.states(reachable, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, self._epoch)
+            self._parts.layouts.note_rain(self._deafness.raining, self._heard_s)
         cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
         if self._leader:
             self._parts.rebalance(self._heard_s)
