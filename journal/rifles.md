@@ -46,6 +46,9 @@ Recall is the same in every row: 1 to 3 shots lost. Widening cures misses and wa
 simpler and has the sharpest first line, but it delays a tenth of shots by 0.8 s or more, and shots are what a ranger waits for.
 Widening alone would meet the targets with no wait, at three times the twins and with a tenth of first ellipses over 125 m.
 
+With the calibration that the service finds for itself, seeds 3000 to 3004 of both generators met every Must row, tied and untied.
+Tied, rifle shots' lines missed 0.4 to 3.1%. Medians: twins 0.25 to 0.41%, recall 99.84 to 99.95%, final semi-major 12 m tied and 19 m untied.
+
 ## Wrong guesses
 
 - **A crack fitted behind the muzzle should sink its fit.** That is right for a reading, which names its cracks. For a known shot it

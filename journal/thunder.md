@@ -28,9 +28,16 @@ Events made of thunder, ever published, on the second generator's tuning seeds:
 | The front as a rival, and no line off the ground | 1, 2, 4 | 15 |
 | Higher odds in the rumble, for 12 s about a front | 1, 2, 4 | 7 |
 
-What remains with full arrays is lightning that strikes the ground in the site. Its foot is a real bang there, and is located to
+On those seeds, what remains with full arrays is lightning that strikes the ground in the site. Its foot is a real bang there, and is located to
 within some metres of the channel. On new seeds (2000 and 2001, full and flat) there were 42 events before and 1 after. The ordinary
 sounds that were lost rose from 13 to 19 of 15,685, and their wait at p99 from 0.11-0.18 s to 0.12-0.23 s.
+
+## The miss
+
+The whole service ran on `sky` seeds 3000 to 3004, tied and untied. The first generator's thunder gave no line. The second's has
+longer channels, a rumble and strokes to the ground, and thunder's own share of misses was over 5% on three seeds of five. Those had
+1, 9 and 4 lines, of which 1, 3 and 2 missed. Two of the six were a ground stroke's, 17 m off with a 15 m ellipse. The rest were
+three-report fragments or a false run, mostly with a stranger among their reports. With so few lines, only none at all meets that row.
 
 ## Wrong guesses
 
