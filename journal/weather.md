@@ -85,6 +85,13 @@ What is left is the first 20 s of a thin chorus, before any district shows it. W
   With standbys and margins that filled two 2-core machines, which one part does not.
 - **That a region can recover at leisure.** Two spells and 2.5 s each were over the 1% of time that a well region may be degraded.
 
+## What is still short
+
+On new seeds, three of the second generator's five `rain` worlds recall 88.5 to 89.4%, against a target of 90
+([the figures](../docs/method-weather.md#measured)). In the reliability table, lines with log odds from −1 to 0 are 91 real sounds and 41 ghosts. Publishing and keeping
+them would add about 3 points of recall and 1.4 of ghosts, which already reach 1.5% of an allowed 2. The worlds that are short of recall tend to be
+those with ghosts to spare, so a threshold that holds the *share* of foretold ghosts steady is the next thing to try. It was not built.
+
 ## Why true reports waited behind 429s
 
 A node refuses live reports once its core has 100,000 unread, which is 22 s of a downpour. The old search fell that far behind. The limit
