@@ -93,6 +93,15 @@ def test_a_mark_of_an_earlier_release_does_not_hide_a_later_shot(node):
     assert (incident(node, first).get("mark"), incident(node, first)["marks"]) == (None, [old])
 
 
+def test_a_mark_of_an_earlier_release_does_not_return_once_it_is_overruled(node):
+    (first,) = node.publish(node.line(time=1000.0))
+    old = {"incident": first.incident, "verdict": "false", "note": "", "by": "", "time": 1010.0}
+    store_as_an_earlier_release(node, f"mark/{first.incident}", old)
+    mark(node, first, "confirmed")
+    node.publish(node.line(incident=first.incident, time=995.0))
+    assert "mark" not in incident(node, first)
+
+
 @pytest.mark.parametrize("form", ["csv", "gpx", "geojson"])
 def test_marked_incidents_are_exported_with_every_note(node, form):
     (line,) = node.publish(node.line(), regions=[region()])

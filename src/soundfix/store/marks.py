@@ -58,5 +58,9 @@ def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
 
 
 def standing_mark(marks: Sequence[Mark], incident: StoredIncident) -> Mark | None:
-    """Return the newest mark that covers all of the incident's sounds."""
-    return next((mark for mark in reversed(marks) if mark.covers(incident)), None)
+    """Return the newest mark that covers all of the incident's sounds.
+
+    One with no cursor also covers sounds that were located late, so it stands only until another is made.
+    """
+    current = [mark for mark in marks if mark.cursor is not None] or marks
+    return next((mark for mark in reversed(current) if mark.covers(incident)), None)

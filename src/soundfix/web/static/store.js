@@ -61,9 +61,10 @@ export class Store {
     return this.#marks.get(id) ?? [];
   }
 
-  /** The newest mark that covers all of an incident's sounds. */
+  /** The newest mark that covers all of an incident's sounds. One with no cursor stands only while it is alone. */
   standingMark(id) {
-    return this.marksOf(id).findLast((mark) => this.incidents.get(id)?.isCoveredBy(mark));
+    const marks = this.marksOf(id).filter((mark, _, all) => mark.cursor !== undefined || all.length === 1);
+    return marks.findLast((mark) => this.incidents.get(id)?.isCoveredBy(mark));
   }
 
   addMark(mark) {
