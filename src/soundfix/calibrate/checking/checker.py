@@ -205,9 +205,9 @@ class Checker:
             deaf = (district == each) & ailing & self._is_busy(since_s)
             if deaf.sum() >= MIN_GROUP_ARRAYS:
                 # A chance match ends a run of strays, so some arrays inside the district will seem well.
-                self._withdraw(
-                    np.flatnonzero(own & filled(found.places_m, deaf)), since_s, Reason.UNEXPLAINED
-                )
+                deaf |= (district == each) & (doubt > 0)
+                rows = np.flatnonzero(own & filled(found.places_m, filled(found.places_m, deaf)))
+                self._withdraw(rows, since_s, Reason.UNEXPLAINED)
 
     def _count_idleness(self, heard: Hearing, trusted: Hearing) -> None:
         frames, count = self._chart.frame_of_arrays() + 1, len(self._chart.sheets) + 1

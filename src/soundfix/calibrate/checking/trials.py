@@ -38,6 +38,7 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 _SWAMPED_RATIO, _SWAMPED_REPORTS = 2.0, 4
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
+_WORTH_A_LOOK = 12  # misses; a fault takes about twice as many to show, and a quiet site's round has one
 _FRAMES_APART_M = 1e7  # wider than any site
 
 
@@ -89,17 +90,20 @@ class Window:
     """The trials of each array's newest sounds. They age by count, so silence changes nothing."""
 
     def __init__(self, depth: int, rounds_between: int) -> None:
-        """It holds about `depth` sounds of each array, and is worth a look after so many additions."""
+        """It holds about `depth` sounds of each array, and is worth a look after so many busy rounds."""
         self._depth, self._rounds_between = depth, rounds_between
         self._batches = [np.zeros(0, TRIAL)]
-        self._num_sounds = self._num_unseen = 0
+        self._num_sounds = self._num_unseen = self._num_misses = 0
 
     def add(self, trials: Table) -> None:
         if len(trials):
             trials = trials.copy()
             trials["sound"] += self._num_sounds
             self._batches.append(trials)
-            self._num_sounds, self._num_unseen = int(trials["sound"][-1]) + 1, self._num_unseen + 1
+            self._num_sounds = int(trials["sound"][-1]) + 1
+            self._num_misses += np.count_nonzero(trials["near"] & ~trials["fits"])
+            if self._num_misses >= _WORTH_A_LOOK:
+                self._num_unseen, self._num_misses = self._num_unseen + 1, 0
 
     def forget(self, placement_ids: Ints) -> None:
         """Forget the trials of placements that have since been mended."""
