@@ -34,3 +34,5 @@ Not built: handing the twins to the solver as single sounds, to pull the crack s
 - A crack that opens a gap wider than earshot has no neighbours across it, and is not seen.
 - A smooth bend breaks no bonds. Only the bending's sigma covers it.
 - An open seam looks exactly like a crack (284 arrays were named), so a frame is audited only when its passes are done.
+
+This audit has been replaced: see [a-map-that-checks-itself.md](a-map-that-checks-itself.md).

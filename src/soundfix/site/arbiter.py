@@ -26,6 +26,8 @@ Refit = Callable[[list[int]], tuple[Proposal, Epoch] | None]
 
 # A second opinion is worth a revision when its ellipse is at most this share of the published area.
 _SHARPER = 0.5
+# A mended map may not have all its arrays back yet, so a fix from so many, this far off, corrects a line.
+_CORRECTING_REPORTS, _CORRECTED_SEMI_MAJORS = 5, 2.0
 _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
 
 
@@ -149,7 +151,7 @@ def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
     old, fix = event.location, proposal.fix
     if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
         return len(proposal.report_ids) >= len(event.report_ids)
-    if fix is None or len(proposal.report_ids) < len(event.report_ids):
+    if fix is None:
         return False
     assert old.ellipse is not None and old.x is not None and old.y is not None
     new, more = Ellipse.from_covariance(*fix.covariance_m2), len(proposal.report_ids) > len(event.report_ids)
@@ -160,5 +162,8 @@ def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
     ):
         return True
     same_frame = old.frame == solved.region_frames[proposal.region].name
-    outside = same_frame and math.hypot(fix.x_m - old.x, fix.y_m - old.y) > old.ellipse.semi_major_m
-    return outside and (more or old.solved_epoch != solved.number)
+    moved = same_frame * math.hypot(fix.x_m - old.x, fix.y_m - old.y) / old.ellipse.semi_major_m
+    if old.solved_epoch == solved.number:
+        return more and moved > 1
+    enough = len(proposal.report_ids) >= min(len(event.report_ids), _CORRECTING_REPORTS)
+    return moved > (1 if more else _CORRECTED_SEMI_MAJORS) and enough

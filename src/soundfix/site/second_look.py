@@ -100,14 +100,16 @@ def look_again(
     A straggler nearly always belongs to a sound that is already located, or to none. So those that fit a
     located sound are let go, and the rest are tried against the free reports alone. Only those that make
     a sound of them get the full look, which can tell an echo from a new sound. So do those that an event
-    took with a clock or a placement that has since been replaced, as that event may be a second copy.
+    took with a clock or a placement that has since been replaced, as that event may be a second copy,
+    and those that an event holds and does not fit, as after a fault of the map.
     """
     past = _Past(opener(), Epoch(0, calibration), window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
         misread = wanted & past.held_since_a_change()
         wanted[wanted] = ~past.fit_located(wanted)
-        wanted = misread | wanted & np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
+        new = np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
+        wanted = misread | wanted & (new | past.held())
     return _parcels(past.sounds_among_all(wanted), past.reports)
 
 
@@ -140,7 +142,7 @@ class _Past:
 
     def fit_located(self, chosen: Mask) -> Mask:
         """Return which of some reports fit an event that is well located already."""
-        sources, calibration = self._sources(), self._epoch.calibration
+        (sources, events), calibration = self._sources(), self._epoch.calibration
         points, fits = self._points[chosen], np.zeros(chosen.sum(), bool)
         pairs = KDTree(points / _WHOLE_BOX).sparse_distance_matrix(
             KDTree(sources / _WHOLE_BOX), 1.0, p=np.inf, output_type="ndarray"
@@ -151,7 +153,12 @@ class _Past:
         timely = np.abs(paths[:, 2] + half_ranges * self._half_range_m / speed_mps) < _FIT_S
         toward = self._toward(chosen)[pairs["i"], :2]
         aligned = np.vecdot(toward, paths[:, :2]) >= _FIT_COSINE * half_ranges * np.hypot(*toward.T)
-        fits[pairs["i"][timely & aligned]] = True
+        # A report that fits one event while another holds it shows a sound that came out double.
+        holders = np.array(
+            [self._holders.get(each, NO_ROW) for each in self.reports["id"][chosen].tolist()], np.int64
+        )
+        rightful = (holders[pairs["i"]] == NO_ROW) | (holders[pairs["i"]] == events[pairs["j"]])
+        fits[pairs["i"][timely & aligned & rightful]] = True
         return fits
 
     def held_since_a_change(self) -> Mask:
@@ -164,9 +171,13 @@ class _Past:
         changed: Mask = reports["id"] >= first_ids[reports["array"]]
         return changed & np.isin(reports["id"], list(self._holders)) if changed.any() else changed
 
+    def held(self) -> Mask:
+        """Return the reports that a located event holds."""
+        return np.isin(self.reports["id"], list(self._holders))
+
     def sounds_among_free(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that wanted reports make with near ones that no event holds."""
-        free = ~np.isin(self.reports["id"], list(self._holders))
+        free = ~self.held()
         sources = self._points[wanted] + self._toward(wanted) * (
             _SOURCE_HALF_RANGES,
             _SOURCE_HALF_RANGES,
@@ -208,14 +219,17 @@ class _Past:
             count < _WHOLE_SHARE * len(self._located[index].report_ids) for index, count in taken.items()
         )
 
-    def _sources(self) -> Floats:
-        """Return, as `_points`, the events of the present frames that have ample reports."""
+    def _sources(self) -> tuple[Floats, Ints]:
+        """Return the present frames' events that have ample reports, as `_points` and in `_located`."""
         regions = {frame.name: row for row, frame in enumerate(self._epoch.region_frames)}
-        ample = (event.location for event in self._located if len(event.report_ids) >= _AMPLE_REPORTS)
-        rows = [(line.x, line.y, line.time, regions[line.frame]) for line in ample if line.frame in regions]
-        table = np.array(rows).reshape(-1, 4)
+        rows = [
+            (line.x, line.y, line.time, regions[line.frame], index)
+            for index, event in enumerate(self._located)
+            if len(event.report_ids) >= _AMPLE_REPORTS and (line := event.location).frame in regions
+        ]
+        table = np.array(rows).reshape(-1, 5)
         xy_m = self._epoch.on_plane(table[:, :2], table[:, 3].astype(np.int64))
-        return np.column_stack([xy_m / self._half_range_m, table[:, 2]])
+        return np.column_stack([xy_m / self._half_range_m, table[:, 2]]), table[:, 4].astype(np.int64)
 
     def _toward(self, chosen: Mask) -> Floats:
         turns = self._epoch.calibration.placements["frame_from_array"][self._placements[chosen]]

@@ -194,12 +194,15 @@ class Checker:
         placements, (misses, first_s) = self._chart.placements, found.missed_lately
         moved = placements["from_s"] > found.trials["time_s"].max() - _MOVED_LATELY_S
         first_s = np.where(moved, placements["from_s"], first_s)
-        moved |= np.isin(self._chart.arrays["reason"][placements["array"]], _ELSEWHERE) & (misses > 0)
+        watched = self._chart.arrays[placements["array"]]
+        lately = watched["num_reports"] - watched["since_reports"] < _UNMENDED_REPORTS
+        moved |= np.isin(watched["reason"], _ELSEWHERE) & lately
+        first_s = first_s.clip(max=found.trials["time_s"].max())
         doubt = own * np.where(moved, _MOVED_MISSES, (misses > 0) * (misses - _USUAL_MISSES))
         if doubt.clip(0).sum() < _DEAF_MISSES:
             return
         ailing = own & (self._record.entries["num_strays"][placements["array"]] >= _STRAY_REPORTS)
-        district = districts(found.places_m, ailing | (doubt > 0))
+        district = districts(found.places_m, filled(found.places_m, ailing | (doubt > 0)))
         for each in np.flatnonzero(np.bincount(district, doubt) >= _DEAF_MISSES):
             since_s = float(np.quantile(first_s[(district == each) & (doubt > 0)], _EARLY_QUANTILE))
             deaf = (district == each) & ailing & self._is_busy(since_s)

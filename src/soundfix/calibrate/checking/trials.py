@@ -101,7 +101,7 @@ class Window:
             trials["sound"] += self._num_sounds
             self._batches.append(trials)
             self._num_sounds = int(trials["sound"][-1]) + 1
-            self._num_misses += np.count_nonzero(trials["near"] & ~trials["fits"])
+            self._num_misses += int(np.count_nonzero(trials["near"] & ~trials["fits"]))
             if self._num_misses >= _WORTH_A_LOOK:
                 self._num_unseen, self._num_misses = self._num_unseen + 1, 0
 

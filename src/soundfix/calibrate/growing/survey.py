@@ -101,6 +101,8 @@ class Surveyor:
 
     def welcome_newcomers(self, now_s: float, recruiting: bool) -> None:
         """Call for a pass in each frame that has grown much, or where many arrays wait to be shown."""
+        if self._refiner.busy:
+            return  # a frame that was always due again by the end of its solve would never end its survey
         chart = self._chart
         for frame in chart.frames():
             sheet, members = chart.sheets[frame], chart.members(frame)
