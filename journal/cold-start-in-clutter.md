@@ -91,3 +91,28 @@ The *usual* count of reports is a median weighted by its square, which quiet nam
 That is not enough, since a name with 15 reports looks like a quiet array, and a fixed quantile of the names can then stand still for ever.
 So the early tries go by the usual count and by the total. With 300 such names beside 60 arrays, the map comes at 80 s in place of 49 s.
 A name claims room in the calibrator for at most 50 times what it has sent.
+
+## On new seeds
+
+Time to 90% for 150 arrays in `chorus`, on seeds 1001 to 1003, beside the same worlds with the songs removed:
+
+| Generator | With songs | Without |
+|---|---|---|
+| First | 358, 321, 179 s | 328, 314, 139 s |
+| Second | 179, 126, 107 s | 126, 107, 81 s |
+
+`python bench/scenarios.py chorus offpeak --generator both --seeds 3 --first-seed 2001 --duration 660`, with and without ties.
+`strangers` is from seeds 1001 to 1003.
+
+| World | Runs right | Misses | Final semi-major | Recall | Ghosts | Twins |
+|---|---|---|---|---|---|---|
+| `strangers`, both generators | 12 of 12 | 0.3-0.7% | 10-22 m | 99.8-100% | 0.2% at most | 0.4% at most |
+| `offpeak`, both | 12 of 12 | 1.0% at most | 16-28 m | 99.6-100% | 0.2% at most | 0.7% at most |
+| `chorus`, second | 5 of 6 | 0.7% at most | 19-60 m | 97.4-100% | 0-0.66% | 0.1% at most |
+| `chorus`, first | 2 of 6 | 0.7-4.1% | 27-35 m | 95.6-99.5% | 0.45-3.2% | 0.3% at most |
+
+**Ghosts in a chorus still miss their target of 0.5%.** They are three or four reports from two or three birds, mostly in delayed lines. On the densest world, seed 2003,
+they made one kind's ellipses miss 47% of the time. There, so many songs were located that the first lessons had under 40% strays and were not taken for a chorus.
+
+Kind forests start about as soon as before: on seeds from 1101, `grove` in 56-64 s both ways, `fernmoor` in 68-74 s against 69-76 s, and `camps` in 264-410 s against 270-391 s.
+`quiet` took 469-742 s against 448-626 s. These were measured before the closer tries, and with other changes to the calibrator in between.
