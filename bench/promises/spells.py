@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from bench.promises.gateway import due_lines
 from bench.promises.record import Record
 from bench.promises.safety import PROMPT_S
 from soundfix.simulator.lines import Spell
@@ -43,7 +44,8 @@ def spell_figures(record: Record, world: World, score: Score, spell: Spell) -> S
     wait_s = np.minimum(first_seen_s(world, feed, feed.located), verdicts.covered_s) - third_s
     wait_s = wait_s[sounds & np.isfinite(wait_s)]
     lines, event = feed.located & within(feed.heard_s), feed.lines["event"]
-    due_s = world.reports["received_s"]
+    # The sends count the file's lines, which include repeats that the world's table leaves out.
+    due_s = np.array([time_s for time_s, _ in due_lines(record.folder / "world")])
     taken_s = np.full(len(due_s), np.inf)
     for send in (send for send in record.sends if send.status == 200):
         rows = slice(send.first, send.first + send.count)
@@ -59,5 +61,5 @@ def spell_figures(record: Record, world: World, score: Score, spell: Spell) -> S
         wait_p50_s=percentile(wait_s, 50),
         wait_p99_s=percentile(wait_s, 99),
         num_refused=sum(s.status == 429 and spell.since <= s.start_s <= spell.until for s in record.sends),
-        longest_unacknowledged_s=float((taken_s - due_s)[within(due_s)].max(initial=0)),
+        longest_unacknowledged_s=float((taken_s - due_s)[within(due_s)].max()),
     )
