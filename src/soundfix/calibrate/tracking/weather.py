@@ -20,7 +20,7 @@ _REPORTS_PER_FORERUNNER = 10.0
 _SONG_LONE_SHARE, _SONG_RANGE_SHARE = 0.3, 0.6
 # Those are at this quantile of the ground that sounds cover, which a chorus cannot fill.
 _CARRYING_QUANTILE = 0.75
-_LEAST_CHORUS_STRAYS = 0.4  # of all reports; the thinnest chorus that doubles them leaves more
+_MOST_SONG_REPORTS = 6  # where most reports are in sounds with more, there is no chorus
 
 
 def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
@@ -50,7 +50,8 @@ def without_chorus(lesson: Hearing) -> Hearing:
     """
     reports, sound = lesson.reports, lesson.matches["sound"]
     strays = sound == NO_ROW
-    if strays.all() or strays.mean() < _LEAST_CHORUS_STRAYS:
+    support = lesson.sounds["support"]
+    if strays.all() or support[support > _MOST_SONG_REPORTS].sum() > len(reports) / 2:
         return lesson
     lone, order = np.zeros(len(reports)), np.lexsort((reports["array_time_s"], reports["array"]))
     for rows in np.split(order, np.flatnonzero(np.diff(reports["array"][order])) + 1):
