@@ -103,7 +103,7 @@ def test_a_hundred_sounds_from_one_spot_weigh_as_a_few():
     spot = np.abs(bearing - 1.0) < 0.2
     alone, with_spot = evidence_of_twins(reports[~spot]), evidence_of_twins(reports)
     assert alone > 30 * 5
-    assert alone * 25 / 30 < with_spot <= alone * 36 / 30
+    assert alone * 26 / 30 < with_spot <= alone * 36 / 30
 
 
 def test_a_noisy_array_keeps_as_many_picks_on_the_largest_site_as_alone():
