@@ -19,7 +19,7 @@ install: .venv/compiled
 # Numba's cache does not notice a change to a function that a kernel calls, so any change empties it.
 # A small replay then fills it, and nothing is left to compile while a site is running.
 .venv/compiled: .venv/installed $(SOURCES)
-	@echo "Compiling; this takes two or three minutes."
+	@echo "Compiling; this takes about five minutes."
 	find src -name '*.nb[ic]' -delete
 	$(BIN)/python -m compileall -q src
 	$(BIN)/soundfix simulate grove --duration 200 --out .venv/sample

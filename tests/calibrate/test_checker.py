@@ -28,7 +28,12 @@ def fewest_in_use(drive):
     return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
-@pytest.mark.parametrize("name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle"])
+SLOW_TO_SHOW = pytest.param("stretch 30%", marks=pytest.mark.xfail(reason="it takes over 30 s to be noticed"))
+
+
+@pytest.mark.parametrize(
+    "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle", SLOW_TO_SHOW]
+)
 def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     world, good = calibrated_site()
     previous, touched = corrupted(good, name, seed=1)
