@@ -289,8 +289,8 @@ were late, and marked. No machine failed in it, and no report waited over 0.32 s
 
 ### Tests and scoring that were changed
 
-Every test that 0.3.0 had is as strict as before, but for two small cases in which the code under test was replaced. The aligner
-meets unrelated sounds in 3 cases, where the seam had 10. A slit from the middle to the rim is now tried only by `bench/corruptions.py`.
+Every test that 0.3.0 had is as strict as before, but for one small case, in which the code under test was replaced. The aligner
+meets unrelated sounds in 3 cases, where the seam had 10.
 Four newer tests were eased while the code was written. For three, the strict case is back as an expected failure.
 
 | Test | Change | What it hides |
