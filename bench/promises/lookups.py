@@ -127,8 +127,7 @@ class Asker:
     async def _watch_holders(self) -> None:
         while True:
             by_role = await asyncio.to_thread(self._site.holders)
-            parts = await asyncio.to_thread(self._site.parts_held)
-            record.append(self._folder, record.Holders(time.time(), by_role, parts))
+            record.append(self._folder, record.Holders(time.time(), by_role))
             await asyncio.sleep(_HOLDERS_EVERY_S)
 
     async def try_tokens(self) -> None:

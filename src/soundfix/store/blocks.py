@@ -50,8 +50,13 @@ def verify(block: bytes) -> None:
     _expand(block)
 
 
-def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = None) -> bytes:
-    """Return a table as a block. With a `base` of the same fields, only differences from it cost space."""
+def pack_table(
+    table: Table, rising: Sequence[str] = (), base: Table | None = None, lasting: bool = True
+) -> bytes:
+    """Return a table as a block. With a `base` of the same fields, only differences from it cost space.
+
+    Compressing plane by plane takes Python's lock twice for each, which only a `lasting` block is worth.
+    """
     types = [(name, table.dtype[name]) for name in table.dtype.names or ()]
     layout = _Layout([(name, kind.base.str, kind.shape) for name, kind in types], list(rising))
     rows = table.astype(layout.fields)
@@ -61,7 +66,8 @@ def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = No
     _toggle(rows, base)
     planes = np.ascontiguousarray(_bytes_of(rows).T)
     header = msgspec.msgpack.encode(layout)
-    body = [plane.tobytes() for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
+    by_plane = lasting and len(rows) >= _MIN_PLANE_ROWS
+    body = [plane.tobytes() for plane in planes] if by_plane else [planes.tobytes()]
     return _compress([len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body])
 
 

@@ -8,8 +8,7 @@ from aiohttp import web
 from soundfix.formats.times import parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
-from soundfix.store.queries import MAX_PAGE, Box, Query
-from soundfix.web.filters import FeedFilter
+from soundfix.store.queries import MAX_PAGE, Box, FeedFilter, Query
 
 FILTER = {
     "kind": "Only these kinds, separated by commas or repeated.",
