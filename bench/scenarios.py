@@ -60,9 +60,7 @@ class Run:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument(
-        "scenarios", nargs="*", default=[name for name in SCENARIOS if name not in ("park", "reserve")]
-    )
+    parser.add_argument("scenarios", nargs="*", default=[name for name in SCENARIOS if name != "park"])
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--generator", choices=[*GENERATORS, "both"], default="first")

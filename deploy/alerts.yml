@@ -31,22 +31,8 @@ groups:
         annotations:
           summary: "Most arrays cannot be reached in {{ $value }} region(s). Check their radio gateways."
 
-      - alert: SoundfixCellDown
-        expr: max by (cell) (soundfix_cells_serving) == 0 or max by (cell) (soundfix_cell_leading) == 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "Cell {{ $labels.cell }} locates nothing. `soundfix status` shows its replicas."
-
-      - alert: SoundfixCellFallingBehind
-        expr: soundfix_cell_core_lag_reports > 2000 and on (instance, cell) soundfix_cell_leading == 1
-        for: 2m
-        labels: {severity: page}
-        annotations:
-          summary: "Cell {{ $labels.cell }} is {{ $value }} reports behind, so its locations are late."
-
       - alert: SoundfixDiskFailing
-        expr: soundfix_archive_failing == 1 or soundfix_cell_archive_failing == 1
+        expr: soundfix_archive_failing == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot write its archive, and refuses reports. Is its disk full?"
@@ -85,9 +71,7 @@ groups:
           summary: Reports are being refused as malformed. The answer to the sender names each cause.
 
       - alert: SoundfixNoReports
-        expr: >-
-          max(delta(soundfix_stored_reports[6h])) == 0
-          unless max(delta(soundfix_cell_stored_reports[6h])) > 0
+        expr: max(delta(soundfix_stored_reports[6h])) == 0
         for: 30m
         labels: {severity: ticket}
         annotations:

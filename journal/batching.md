@@ -1,7 +1,5 @@
 # Batching: the log's cost is its number of entries
 
-This is the write path of release 0.3.0, whose `bench/alternatives/` has the variants named here. [one-writer.md](one-writer.md) replaced it.
-
 ## The problem
 
 At Fernmoor's peak, gateways that pass each report on at once make about 500 requests a second. The first version

@@ -1,9 +1,7 @@
 # Locating on other machines
 
-This is the design of releases up to 0.4.0, which have the code named here. [Cells](borders.md) replaced it.
-
 **Problem.** Every node located the whole site, so more machines added nothing: eight held 17,000 reports a second and
-not 26,000 ([parts.md](parts.md)). The leader's machine was the limit. Later figures are in 0.4.0's `docs/sizing.md`. Those
+not 26,000 ([parts.md](parts.md)). The leader's machine was the limit. Present figures are in `docs/sizing.md`. Those
 below are single runs of 60 s on eight 4-core machines, with seed 1, the true calibration and 2,000 clients.
 
 ## How proposals reach the leader
@@ -22,7 +20,7 @@ filtered its own, two nodes that took up a layout a moment apart could both have
 
 ## A standby, or two speakers
 
-`python -m bench.alternatives.two_speakers 201 202`, in release 0.4.0: five cores in virtual time, 4,000 arrays in four parts, and one speaker lost.
+`python -m bench.alternatives.two_speakers 201 202`: five cores in virtual time, 4,000 arrays in four parts, and one speaker lost.
 
 | | Wait for sounds in the half second after the loss, p90 | Twins | Lines | The leader's CPU |
 |---|---|---|---|---|

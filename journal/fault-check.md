@@ -302,74 +302,3 @@ Four newer tests were eased while the code was written. For three, the strict ca
 
 The scorer is eased only where the targets say so. It counts a ghost as the rain's by its time alone, so a dry district also gets the rain's 2%.
 Its change for namesakes mended a bug: until a second device was switched on, the name was held against another array's place.
-
-## One writer, and cells
-
-**Problem.** The write path was replaced, and a site can now divide. Each layer of the cells has a seeded fault test, with stand-ins for
-the other layers. Nothing had run them all together while machines fail.
-
-### What the check gained
-
-| Question | Options | Choice, and why |
-|---|---|---|
-| Meeting a handover | Poll the status, or hold the handover open | Polling came 60 and 80 ms after the handover had ended. A wrapper now waits 0.5 s between the seal and the marks. |
-| Sending | One gateway, or one for each district | One gateway's batches all touch a dead cell, so it would fill its window and hide whether the rest goes on. There are 16, whose districts do not follow the cells. |
-| Getting a split | Add arrays, or add a node | One node is kept away until there are four cells. |
-| Which regions should be marked | Ask the service, or look at the feed | The feed. A region that publishes under half of its sounds while a cell is lost must be `stalled` in every answer. |
-
-It can still fail on the new write path. `early-ack` gave 1,170 breaches of stored reports, `fence` 664 of revisions and 5,349 of
-shared reports, and `stale-reads` 25 stale reads.
-
-### Every run
-
-All on one 32-core machine that other jobs shared. The 22 earlier rules held in every run that ended. Bounds on the calm waits were missed wherever a
-divided run had a calm minute, and the one on degraded regions wherever a cell stalled.
-
-| Code | Seed | Faults | Load | Result |
-|---|---|---|---|---|
-| The first with one writer | 11501 | 9, undivided | 12-56 | Every bound held. The longest stall was 0.84 s. |
-| The same | 11502 | 2 | 16-56 | Abandoned: the check killed a third of five nodes by mistake. The site then waited for the one that was kept away, as documented. |
-| 08236c1 | 11502 | 12 | 19-87 | **The rule on lost cells broke once.** Round single faults 0.14% were late. |
-| 08236c1 | 11503 | A machine lost for good in a founding | 49-87 | **The division never ended.** |
-| 08236c1 | 11504 | 4, two inside handovers | 18-57 | **Recall 98.05%,** and 5.6% late. 14 arrays lost their places. |
-| 3a3cad3 | 11503 | That loss again, a damaged disk, a minority, and the root's majority | 47-124 | The division ended. 5.8% were late, most in a pause of a second machine. Without the root, 254 sends were acknowledged, and no read. |
-| 70d2188 | 11504 | The same 4 | 25-40 | The places were kept. **Recall 98.14%,** and 5.4% late. Two cells stalled, since a node was ready before its replicas. |
-| 948f6c5 | 11501 | 9, undivided | 18-90 | Every bound held. |
-| 948f6c5 | 11502 | 13 | 18-90 | Every rule held. **1.82% were late,** nearly all in two moves of replicas. |
-
-### What it found in the service
-
-| Finding | State |
-|---|---|
-| A new cell waited for ever for a member that died before its first start, and so did the division. | Mended, and run again. |
-| `recover --without` told only the root, though cells advised it. Found by reading. | Mended. It has a test, and was not run here. |
-| A cell with no ground yet counted its whole seed in the status and the regions. | Mended. |
-| Arrays that the root placed after the cells' seed lost their places at the handover. | The division now waits for the map to stop growing. |
-| A move stops the old replica before the new one votes, and then restarts the others in turn. One failed machine then stops the cell. | **Open.** Adding the new member first, with no restarts, would close it. |
-| `/readyz` does not wait for the node's replicas of cells. | **Open,** and in the manual. |
-| A gateway that waits for a dead cell silences its arrays in live ones, with no mark. | **Open.** In the run that broke the rule, none of the 12 late sounds had three reports sent in time. The rule and the gateways were left as they were. The last run passed it with other borders, and nothing was mended. |
-| A replica that wakes from a pause logs a traceback for each of its links. | Harmless. It was not looked at again. |
-
-### What went wrong in the check
-
-- **I blamed the division for seed 11504's recall.** With the places kept, it hardly rose. Most misses were from the live cold start, before
-  the division. From 100 s on, 19 of 1,378 sounds were missed, against 11 in a replay.
-- **A fault can meet a later handover than was meant.** In the last run the root's leader died in a handover after the division's own.
-  It died in the division's in the first run of seed 11504.
-- **Stalls of 1.6 and 1.9 s on seed 11503 were none.** The fault came within a second of the site's first line, and the silence before that line was counted.
-- **A stall is measured on the whole feed,** so one stopped cell does not show in it. The late sounds and the regions' states do show it.
-
-### Tests that were changed
-
-`check_promises`, with its faults, seeds and limits, is as it was, and so is the test of three real nodes. Changes of names, signatures and
-formats assert what they did before. The tests of the rain's odds, of stepped reliabilities and of a stretched district became stricter.
-
-| Test | Change | What is no longer held |
-|---|---|---|
-| Every promise, with parts on other nodes | It runs four undivided nodes, and a paced log has a new case. | No test in the suite runs every layer of a divided site under faults. The paced case does not assert that the log was paced. |
-| The chair's and the parts' tests | They went with their code. Borders, cuts and homes have their own. | A sudden crowd was shared out in ten seconds, and a cell is split after five minutes. A new frame's name now reaches the cells one by one. |
-| A downpour, or a backlog, does not split a site | Deleted. | Nothing tests either for cells. Their load counts every report, so five minutes of local rain can split one. |
-| The bundler's gaps; a paused gatherer | Replaced by tests of the writer. | Nothing: the gatherer is gone. |
-| No sender is recorded beside an older node | Replaced by a test of the two formats. | An upgrade a node at a time. |
-| A busy lane's wait; a busy site's cuts | They follow their constants: 45 to 75 ms, and 20 ms more. | Those waits. A lane now counts as quiet at a request every 70 ms, where it was 40. |
-| A leader whose core is stuck gives way | Kept. A new case allows 6 s on a busy log. | The 2 s there. No run above was that busy, apart from its backlog. |

@@ -1,11 +1,9 @@
 # Spreading the locating
 
-This is the design of releases up to 0.4.0, which have the code named here. [Cells](borders.md) replaced it.
-
 **Problem.** One thread located and arbitrated for the whole site. At 20,000 arrays it carried 27,000 reports a
 second, under twice the park's load, and its ring of reports held no more than 29,000 a second however fast the
 machine. Its time was about 22 µs a report in the compiled locator and 12 µs in Python: the arbiter, the pen and
-the encoding. Later figures are in 0.4.0's `docs/sizing.md`. Those below are seed 1 on a shared machine whose speed
+the encoding. Present figures are in `docs/sizing.md`. Those below are seed 1 on a shared machine whose speed
 moved by half from minute to minute, so each comparison was made in one process, a second of each in turn.
 
 ## Where the parts run

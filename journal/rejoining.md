@@ -70,26 +70,6 @@ Two drills with throwaway scripts covered some of the rest, on whole nodes:
   and the site served again 0.5 s after space was freed. It showed two faults, both mended. A single node could not
   start on a full disk, and waiting replicas advised the lossy recovery when they only needed space.
 
-## Cells
-
-Each cell follows the same rule, and the fault check of a divided site found where that is too strict. A machine that
-died between a cell's founding and its etcd's first start was waited for, for good, and so was the division.
-
-| Option | Verdict |
-|---|---|
-| The planner gives the founding up, and founds other cells | Not built. It needs three living nodes, so it fails on a site of three. Deleting a cell also races with its first cut, after which every read would ask a cell that is gone. |
-| Found whenever a majority's disks are unused | Unsafe. One emptied disk and one that never started look the same, while the silent third has the records. |
-| **Ask the root** | It knows whether the cell has ever had arrays or a cut. If not, it names the dead member, and the others begin without it. The usual rebuilding then replaces that member. |
-
-In `tests/cluster/test_cell_recovery.py` the cell served 6.5 s after it was founded with a dead member. If a member dies
-once the cell is in use, and before the third has started, the operator is still needed. So too for a restored cell.
-
-`recover --without` told only the root. It now lists the cells from the root and tells those too. Most of those may be
-healthy, so a running member ignores the word: it used to keep it for its next fault.
-
-A cell that has lost two disks is mended by a backup and a restore of the whole site. A `--from-archive` for one cell
-would spare that stop, but the neighbours' places in its reports and notes would have to be lowered while they run.
-
 ## What is still open
 
 - The learner's marker is a file, and membership is in Raft, so they change a few milliseconds apart. A power cut just

@@ -74,8 +74,6 @@ the ring, and a third of them to the paused node. The quick test has a price: in
 appends a second, nodes that were not cut off refused for a moment, and the stall was 0.8 s. The members answered the
 question in all the 96 rounds that were traced, so the cause was not found.
 
-etcd's lead has since moved to the leader's node: see [one-writer.md](one-writer.md#where-etcd-leads).
-
 **The crowd.** libuv [accepts one connection in each turn of the loop](https://github.com/libuv/libuv/pull/3696), so 70 clients took 70
 turns, and then came through the read barrier in three or four waves. The port now has 32 handles, and a client that resumes from a
 cursor that the node has reached needs no barrier. The count of turns is tested. The gain in time could not be told from the machine's
@@ -92,7 +90,7 @@ for a moment. A test that kills a second node then failed 6 times in 12. Such a 
 
 ## Two live locators
 
-`bench/alternatives/two_leaders.py`, in release 0.3.0: two nodes both write lines, and the ledger takes whichever come first. The loser has numbered
+`bench/alternatives/two_leaders.py`: two nodes both write lines, and the ledger takes whichever come first. The loser has numbered
 events that do not exist, so it reads the feed's end again. Seed 102, `--gather-ms 5`.
 
 | | Stalls in three kills | Newest report to client with no fault, p50 / p99 | The two cores' CPU |

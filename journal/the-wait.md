@@ -1,7 +1,5 @@
 # The service's share of the wait
 
-This is the write path of release 0.3.0, whose `bench/alternatives/` has the variants named here. [one-writer.md](one-writer.md) replaced it.
-
 ## The problem
 
 A line's newest report should reach a client in 50 ms at the 99th percentile, an acknowledgement should take 25 ms, and a 2-core

@@ -1,7 +1,5 @@
 # The write path on small machines
 
-This is the write path of release 0.3.0, whose `bench/alternatives/` has the variants named here. [one-writer.md](one-writer.md) replaced it.
-
 ## The problem
 
 Fernmoor must leave three 2-core machines half idle, acknowledge in 25 ms, and put a line on the feed 50 ms after its newest report.

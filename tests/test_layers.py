@@ -28,14 +28,14 @@ INNER_LAYERS = {
         "workers",
         "options",
     ],
-    "store": ["archive", "epochs", "state", "cuts", "queries", "records", "blocks"],
+    "store": ["archive", "epochs", "state", "queries", "records", "blocks"],
 }
 CORE = LAYERS[LAYERS.index("site") :]
 # All that the core may import from outside, so that a new way of doing I/O cannot pass unnoticed.
 PURE = {
     "array", "bisect", "codecs", "collections", "contextlib", "copy", "dataclasses", "enum", "functools",
     "heapq", "itertools", "math", "operator", "pickle", "re", "statistics", "struct", "typing",
-    "unicodedata", "cachetools", "llvmlite", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
+    "unicodedata", "cachetools", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
 }  # fmt: skip
 # The core may be handed an executor, but never makes one.
 INTERFACES = [["concurrent", "futures", "Executor"], ["concurrent", "futures", "Future"]]

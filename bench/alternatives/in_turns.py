@@ -16,28 +16,37 @@ from pathlib import Path
 
 import numpy as np
 
-from soundfix.cluster.roles.core import CoreRole
-from soundfix.cluster.serving import intake
-from soundfix.cluster.serving.writer import Writer
+from soundfix.cluster.quorum.backing import Replicated
+from soundfix.cluster.serving import bundler, intake
+from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.seats import Tenure
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.waits import third_report_s, wait_figures
 from soundfix.simulator.world import load_world
+from soundfix.store.records import LEADER, Feed
 
 TURN_S, SETTLING_S = 8.0, 2.0
 
 
 @dataclass(frozen=True)
 class Way:
-    locates_first: bool = True
+    gap_bounds_s: tuple[float, float] = bundler.GAP_BOUNDS_S
+    lines_share: float = bundler._SHARES[Feed]
+    record_gap_s: float = intake.LIVE_PACE.gap_s
+    own_member: bool = True
+    gathers_at_etcd: bool = True
     overlaps: bool = True
-    record_gap_s: float = 0.0
 
 
 WAYS = {
     "chosen": Way(),
-    "reports go ahead": Way(locates_first=False),
-    "one entry in flight": Way(overlaps=False),
-    "5 ms between records": Way(record_gap_s=0.005),
+    "through etcd's leader": Way(own_member=False),
+    "gathered at the seat": Way(gathers_at_etcd=False),
+    "one Feed at a time": Way(overlaps=False),
+    "gap of 10 ms": Way(gap_bounds_s=(0.010, 0.010)),
+    "gap of 6 ms": Way(gap_bounds_s=(0.006, 0.006)),
+    "lines at once": Way(lines_share=0.0),
+    "1 ms between records": Way(record_gap_s=0.001),
 }
 
 
@@ -47,23 +56,30 @@ def turn_at(time_s):
 
 def install():
     ways = list(WAYS.values())
-    next_report_id, may_take, observe = CoreRole.next_report_id, Writer._may_take_inputs, Writer._observe
+    put, fit_home = bundler.Bundler.put, Replicated._fit_home
+    pass_on, until_in_order = Replica._pass_on, Tenure.until_in_order
 
     def now():
         return ways[int(turn_at(time.time()))]
 
-    def observe_in_turn(self, record, outcome):
-        observe(self, record, outcome)
-        if not now().overlaps:
-            self._stirred.set()
+    def put_in_turn(self, *arguments):
+        self._gap_bounds_s, bundler._SHARES[Feed] = now().gap_bounds_s, now().lines_share
+        put(self, *arguments)
 
-    def pace_in_turn(lane, *arguments):
+    def pass_on_in_turn(self, relay, data):
         object.__setattr__(intake.LIVE_PACE, "gap_s", now().record_gap_s)
-        return put(lane, *arguments)
+        if now().gathers_at_etcd:
+            return pass_on(self, relay, data)
+        leader = self.ledger.state.seats[LEADER].node
+        return leader != self._name and relay.send(leader, data)
 
-    put, intake._Lane.put, Writer._observe = intake._Lane.put, pace_in_turn, observe_in_turn
-    CoreRole.next_report_id = lambda self: next_report_id(self) if now().locates_first else None
-    Writer._may_take_inputs = lambda self: may_take(self) and (now().overlaps or not self._unapplied)
+    async def until_in_order_in_turn(self):
+        self._tangled |= not now().overlaps
+        await until_in_order(self)
+
+    bundler.Bundler.put, Replica._pass_on = put_in_turn, pass_on_in_turn
+    Tenure.until_in_order = until_in_order_in_turn
+    Replicated._fit_home = lambda self: fit_home(self) if now().own_member else None
 
 
 def within(turn, times_s):

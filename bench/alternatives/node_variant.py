@@ -1,19 +1,20 @@
 """`soundfix node` with one decision made the other way. Usage: node_variant.py VARIANT node ...
 
 chosen    The product as it is.
-ahead     Reports always go ahead, and their lines follow in a later entry.
-flight-N  The writer has N entries on their way at once.
-lane-N    A node has N records of live reports on their way at once.
-gap-MS    A node lets MS milliseconds pass between two records of live reports.
-pace-MS   The writer lets MS milliseconds pass between two entries, whatever the load, and beats share them.
-apart     etcd's lead keeps off the leader's node.
+own-MS    No relay: each node appends its own reports, at once if idle and else every MS milliseconds.
+fixed-MS  The same on a timer: a record is cut every MS milliseconds, whenever its first report came.
+pool-A-B  The relay with fixed gaps: A milliseconds between a node's records, and B between entries.
+patient   Lines wait for the whole gap between entries, as reports do.
 cold      No hot standby: a core starts only once its node has won the leader's seat.
 warm      A standby's process is up and compiled, but reads no reports until it has won.
 away      A node talks to etcd's leader, and not to its own member.
+serial    The leader commits one record of lines at a time.
 stay      etcd's lead is put on n1, and left there.
 threaded  History is always searched on a thread, and never in a process of its own.
 turn-US   A thread that reads history holds Python's lock for US microseconds at a time.
 accept-N  N handles accept connections on the port.
+beside    Locating beside the durable write: see beside_the_write.py.
+two       Two live locators: see two_leaders.py.
 turns     Several of these in turn, within one run: see in_turns.py.
 
 Several may be joined by `+`.
@@ -24,15 +25,40 @@ import contextlib
 import dataclasses
 import math
 import sys
+import time
 
-from bench.alternatives import in_turns
+from bench.alternatives import beside_the_write, in_turns, two_leaders
 from soundfix.cli.main import main
 from soundfix.cluster import node, service
-from soundfix.cluster.quorum import backing, placing
+from soundfix.cluster.quorum import backing
+from soundfix.cluster.roles import core
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import start_process
-from soundfix.cluster.serving import historian, intake, pacing, writer
-from soundfix.store.records import LEADER
+from soundfix.cluster.serving import bundler, historian, intake
+from soundfix.cluster.serving.relay import Relay
+from soundfix.store.records import Feed
+
+
+def batch_on_a_timer(period_s):
+    take = intake._Lane.take
+
+    async def take_at_the_tick(lane):
+        group = await take(lane)
+        await asyncio.sleep(period_s - time.monotonic() % period_s)
+        return group + lane.take_now(intake._RECORD_REPORTS - sum(len(piece.reports) for piece in group))
+
+    intake._Lane.take = take_at_the_tick
+    append_alone(0.0)
+
+
+def append_alone(gap_s):
+    Relay.send = lambda *_: False
+    set_gaps(gap_s, 0.0)
+
+
+def set_gaps(record_gap_s, entry_gap_s):
+    intake.LIVE_PACE = dataclasses.replace(intake.LIVE_PACE, gap_s=record_gap_s)
+    service.GAP_BOUNDS_S = (entry_gap_s, entry_gap_s)
 
 
 def hold_back_until_leading(step):
@@ -56,18 +82,12 @@ def hold_back_until_leading(step):
 
 def choose(variant):
     match variant.split("-"):
-        case ["ahead"]:
-            CoreRole.next_report_id = lambda _: None
-        case ["flight", count]:
-            writer._IN_FLIGHT = int(count)
-        case ["lane", count]:
-            intake.LIVE_PACE = dataclasses.replace(intake.LIVE_PACE, in_flight=int(count))
-        case ["gap", gap_ms]:
-            intake.LIVE_PACE = dataclasses.replace(intake.LIVE_PACE, gap_s=float(gap_ms) / 1000)
-        case ["pace", gap_ms]:
-            pacing.Pacing.note = lambda self, *_: setattr(self, "gap_s", float(gap_ms) / 1000)
-        case ["apart"]:
-            placing._weight = lambda burden, slow_s: (burden.sync_s > slow_s, LEADER in burden.seats)
+        case ["fixed", period_ms]:
+            batch_on_a_timer(float(period_ms) / 1000)
+        case ["own", gap_ms]:
+            append_alone(float(gap_ms) / 1000)
+        case ["pool", *gaps_ms]:
+            set_gaps(*(float(gap_ms) / 1000 for gap_ms in gaps_ms))
         case ["cold"]:
             node.head_start = lambda: contextlib.nullcontext(start_process)
             hold_back_until_leading("run")
@@ -75,6 +95,8 @@ def choose(variant):
             hold_back_until_leading("_attend")
         case ["away"]:
             backing.Replicated._fit_home = lambda _: None
+        case ["serial"]:
+            core._IN_FLIGHT = 1
         case ["stay"]:
             backing.better_place = lambda own, others: "n1" if "n1" in others else None
         case ["threaded"]:
@@ -84,8 +106,14 @@ def choose(variant):
             service.shorten_pauses = lambda: (shorten(), sys.setswitchinterval(float(turn_us) / 1e6))
         case ["accept", count]:
             node._ACCEPTORS = int(count)
+        case ["patient"]:
+            bundler._SHARES[Feed] = 1.0
+        case ["beside"]:
+            beside_the_write.install()
         case ["turns"]:
             in_turns.install()
+        case ["two"]:
+            two_leaders.install()
         case other:
             assert other == ["chosen"], __doc__
 

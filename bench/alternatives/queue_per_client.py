@@ -17,7 +17,7 @@ class Queues:
 
     def lines(self, lines):
         for line in lines:
-            event = location_event(line, "viewer")
+            event = location_event(line)
             places = [(revision.x, revision.y) for revision in (*line.earlier, line.location)]
             for queue, box in self._clients.items():
                 if box is None or any(box[0] <= x <= box[2] and box[1] <= y <= box[3] for x, y in places):

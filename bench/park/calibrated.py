@@ -5,9 +5,7 @@ import pickle
 from dataclasses import replace
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin
-from soundfix.simulator.districts import Districts
-from soundfix.simulator.excerpts import districted_calibration
-from soundfix.simulator.stage import DEFAULT_START_UNIX_S, draw_stage
+from soundfix.simulator.stage import DEFAULT_START_UNIX_S
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration
@@ -15,13 +13,10 @@ from soundfix.store.state import Changes, State
 
 
 def make(scenario, seed, cache):
-    if cache.exists():
-        return
-    if scenario.district_arrays:
-        cache.write_bytes(pickle.dumps(districted_calibration(Districts(draw_stage(scenario, seed)))))
-    else:
-        size = {name: getattr(scenario, name) for name in ("num_arrays", "duration_s", "uneven")}
-        world = make_world(scenario.name, seed, **size)
+    if not cache.exists():
+        world = make_world(
+            scenario.name, seed, num_arrays=scenario.num_arrays, duration_s=scenario.duration_s
+        )
         cache.write_bytes(pickle.dumps((true_calibration(world), world.roster)))
 
 

@@ -14,6 +14,7 @@ from bench.park import calibrated, usage
 from soundfix.client import Client
 
 BENCH = (sys.executable, "-m", "bench.park")
+LEAD_S = 25.0  # for the nodes to start
 NUM_SHARDS = 4
 
 
@@ -23,15 +24,13 @@ def run(options, scenario):
     folder.mkdir(parents=True)
     with contextlib.ExitStack() as laying_out:
         cluster = Cluster(folder, options.nodes, laying_out)
-    with (folder / "cluster/soundfix.toml").open("a") as settings:
-        print("\n[cells]", *options.cells.split(), sep="\n", file=settings)
     if options.cache:
         calibrated.make(scenario, options.seed, options.cache)
-    start_s = time.time() + options.lead
+    start_s = time.time() + LEAD_S
     if options.cache:
         calibrated.store(Path(cluster.nodes[0]["dir"]), scenario, options.seed, start_s, options.cache)
     world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration")]
-    world += [f"--start={start_s}", *["--uneven"] * options.uneven]
+    world.append(f"--start={start_s}")
     with contextlib.ExitStack() as stack:
 
         def start(*command, log=None):

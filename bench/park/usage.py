@@ -10,7 +10,7 @@ import psutil
 
 EVERY_S = 2.0
 WINDOW_S = 60.0
-ROLES = {"core_process": "core", "calibrator_process": "calibrator", "cells.process": "cell", "etcd": "etcd"}
+ROLES = {"core_process": "core", "calibrator_process": "calibrator", "etcd": "etcd"}
 
 
 def processes_of(process, role):

@@ -40,7 +40,6 @@ def locate_groups(
 ) -> Floats:
     """Return x, y, xx, xy and yy for each group, whose reports are in order of time."""
     fixes, track = np.zeros((len(starts) - 1, 5)), memory.drafts[0]
-    track["odds"] = np.inf  # the groups are given, so none may be a song or a chance
     for group in range(len(fixes)):
         track["count"] = min(starts[group + 1] - starts[group], MAX_MEMBERS)
         for k in range(track["count"]):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.promises import keeping, locality, safety
+from bench.promises import keeping, safety
 from bench.promises.bounds import bounds_of
 from bench.promises.record import Record
 from bench.promises.site import Site
@@ -22,8 +22,7 @@ _EXAMPLES = 3
 
 def find_breaches(record: Record, site: Site) -> dict[str, list[str]]:
     """Return the breaches of each rule of safety. The logs are those in the site's folder, and beside it."""
-    rules = (*safety.RULES, *keeping.RULES, *locality.RULES)
-    breaches = {rule.__name__: list(rule(record)) for rule in rules}
+    breaches = {rule.__name__: list(rule(record)) for rule in (*safety.RULES, *keeping.RULES)}
     logs = [*site.folder.glob("*.log"), *record.folder.glob("*.log")]
     return breaches | {"no_secret_is_logged": list(safety.secrets_in(logs, list(site.tokens.values())))}
 
@@ -36,11 +35,10 @@ def _print_costs(costs: list[Cost], start_s: float) -> None:
             f"{fault.start_s - start_s:5.0f} {fault.kind:<13}{' '.join(fault.nodes):<16}"
             f"{' '.join(cost.roles):<28}{cost.stall_s:7.2f}{cost.typical_stall_s:8.2f}{cost.ready_s:7.1f}"
             f"  {cost.num_late}/{cost.num_events}{', no majority' * fault.outage}"
-            f"{f' in cells {fault.lost_cells}' * bool(fault.lost_cells)}"
-            f"{f', {fault.during}' * bool(fault.during)}"
         )
     num_aimed = sum(bool({"etcd", "leader"} & {*cost.roles}) for cost in costs)
-    print(f"{num_aimed} of {len(costs)} faults hit etcd's leader or the leader's seat\n")
+    print(f"{num_aimed} of {len(costs)} faults hit etcd's leader or the leader's seat")
+    print(f"{sum('crew' in cost.roles for cost in costs)} hit a node that held one of several parts\n")
 
 
 def _print_usage(record: Record, timing: Timing) -> None:
@@ -72,8 +70,6 @@ def report(folder: Path, site_folder: Path) -> int:
     for name, value, most in bounds:
         print(f"{'ok' if value <= most else 'MISSED':>14}  {name}: {value:.2f} (at most {most})")
     _print_costs(timing.costs, record.run.start_s)
-    for line in locality.describe(record):
-        print(line)
     for each in timing.spells:
         print(
             f"{each.spell.until - each.spell.since:.0f} s of {each.spell.what}: "

@@ -32,7 +32,6 @@ _AGREE_S = 2.0  # every machine has asked for the roles before any acts
 _LAG_S = 4.0
 _DEAD_S = 1.0  # a killed node has let go of its files
 _DAMAGE_BYTES = 1 << 16
-_DAMAGED = ("archive.sqlite", "etcd/member/wal/*.wal")
 # What is done to a killed node's disk.
 _DISK_ACTIONS = {
     "kill": [],
@@ -123,14 +122,6 @@ class Machine:
         """The processes that search history, backfill, and solve for the calibrator."""
         self._signal_children("spawn_main", signal.SIGKILL)
 
-    def signal_replica(self, cell: int, number: int) -> None:
-        """Signal this node's replica of a cell, with its etcd member and its workers."""
-        for child in psutil.Process(self.pid).children():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if f"cells.process {cell} " in " ".join(child.cmdline()):
-                    for process in (child, *child.children(recursive=True)):
-                        process.send_signal(number)
-
     def wipe(self) -> None:
         shutil.rmtree(self._data)
 
@@ -146,8 +137,7 @@ class Machine:
         shutil.copytree(self._old_copy, self._data)
 
     def damage(self) -> None:
-        folders = [self._data, *self._data.glob("cells/*")]
-        for path in (path for folder in folders for name in _DAMAGED for path in folder.glob(name)):
+        for path in (self._data / "archive.sqlite", *self._data.glob("etcd/member/wal/*.wal")):
             with path.open("r+b") as file:
                 file.seek(_DAMAGE_BYTES)
                 file.write(b"\x5a" * _DAMAGE_BYTES)

@@ -12,25 +12,22 @@ from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
-import msgspec
-import numpy as np
 
 from bench.promises import record
 from bench.promises.followers import FAILURES
 from bench.promises.site import Site
-from soundfix.simulator.world import load_world
 
 _TICK_S = 0.005
 _PATIENCE_S = 0.25  # then the next node is asked too, and the first may still answer
 _ANSWER_TIMEOUT_S = 15.0  # longer than a pause, so that a woken node's late answer is heard
 _AVOID_S = 1.0
-_MAX_OPEN_BATCHES, _MAX_OPEN_DISTRICT_BATCHES = 64, 8
+_MAX_OPEN_BATCHES = 64
 _MAX_BATCH_LINES = 1000
 _REPEAT_EVERY = 20  # batches; such a one goes to two nodes at once, as if an answer had been lost
 
 
 class Batch(NamedTuple):
-    rows: list[int]
+    first: int
     lines: list[bytes]
 
 
@@ -42,41 +39,19 @@ def due_lines(world: Path) -> Iterator[tuple[float, bytes]]:
             yield float(received.rstrip(b"}\n")), report + b"}\n"
 
 
-def districts_of(folder: Path, across: int) -> list[set[str]]:
-    """Return the arrays of `across` by `across` gateways, which each serve one stretch of forest."""
-    world = load_world(folder / "world")
-    arrays, firsts = np.unique(world.placements["array"], return_index=True)
-    x_m, y_m = world.placements["position_m"][firsts, :2].T
-    names = np.array(world.roster.arrays.names)[arrays]
-    strips = np.array_split(np.argsort(x_m), across)
-    blocks = (block for strip in strips for block in np.array_split(strip[np.argsort(y_m[strip])], across))
-    districts = [set(names[block].tolist()) for block in blocks]
-    districts[0] |= set(world.roster.arrays.names).difference(*districts)
-    return districts
-
-
 class Gateway:
-    """With `arrays` it sends only theirs, so that a cell that is down holds up only its own gateways."""
-
-    def __init__(
-        self, site: Site, session: aiohttp.ClientSession, folder: Path, arrays: set[str] | None = None
-    ) -> None:
-        self._arrays = arrays
+    def __init__(self, site: Site, session: aiohttp.ClientSession, folder: Path) -> None:
         self._site = site
         self._session = session
         self._folder = folder
-        self._room = asyncio.Semaphore(_MAX_OPEN_DISTRICT_BATCHES if arrays else _MAX_OPEN_BATCHES)
+        self._room = asyncio.Semaphore(_MAX_OPEN_BATCHES)
         self._tasks = asyncio.TaskGroup()
         self._tried_s: dict[str, float] = {}
         """When each node that is failing was last tried."""
 
     async def play(self) -> None:
         """Return once every report is acknowledged, and every attempt has ended."""
-        lines = (
-            (due_s, line, row)
-            for row, (due_s, line) in enumerate(due_lines(self._folder / "world"))
-            if self._arrays is None or msgspec.json.decode(line)["array"] in self._arrays
-        )
+        lines, first = due_lines(self._folder / "world"), 0
         coming = next(lines, None)
         async with self._tasks:
             for number in itertools.count():
@@ -84,12 +59,12 @@ class Gateway:
                     return
                 await asyncio.sleep(max(coming[0] - time.time(), _TICK_S))
                 await self._room.acquire()
-                batch = Batch([coming[2]], [coming[1]])
+                batch = Batch(first, [coming[1]])
                 while (coming := next(lines, None)) and len(batch.lines) < _MAX_BATCH_LINES:
                     if coming[0] > time.time():
                         break
                     batch.lines.append(coming[1])
-                    batch.rows.append(coming[2])
+                first += len(batch.lines)
                 self._tasks.create_task(self._deliver(batch, number))
 
     async def _deliver(self, batch: Batch, number: int) -> None:
@@ -114,8 +89,7 @@ class Gateway:
         self._room.release()
 
     async def _attempt(self, batch: Batch, node: str, acknowledged: asyncio.Event) -> None:
-        send = record.Send(batch.rows[0], len(batch.lines), node, time.time(), 0.0, record.NO_ANSWER)
-        send.scattered = batch.rows if self._arrays else []
+        send = record.Send(batch.first, len(batch.lines), node, time.time(), 0.0, record.NO_ANSWER)
         url, headers = f"{self._site.urls[node]}/v1/reports", self._site.bearer("device")
         with contextlib.suppress(*FAILURES):
             async with (

@@ -38,16 +38,9 @@ _PORTS = range(10_000, 16_000)  # below those of outgoing connections, which cou
 
 @contextlib.contextmanager
 def site_running(
-    folder: Path,
-    num_nodes: int = 3,
-    wrapper: Sequence[str] = (),
-    old_code: Path | None = None,
-    more_settings: str = "",
+    folder: Path, num_nodes: int = 3, broken: str | None = None, old_code: Path | None = None
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
-    """With `old_code`, the nodes begin on that, and each is upgraded when it is first restarted.
-
-    `wrapper` is a module that runs each node, and its arguments.
-    """
+    """With `old_code`, the nodes begin on that, and each is upgraded when it is first restarted."""
     folder.mkdir(parents=True, exist_ok=True)
     paths = os.pathsep.join(filter(None, [str(old_code or ""), os.environ.get("PYTHONPATH")]))
     environment = os.environ | {"PYTHONPATH": paths}
@@ -65,14 +58,12 @@ def site_running(
         site = Site.load(folder)
         for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
             command = node["command"]
-            if wrapper:
+            if broken:
                 arguments = command[command.index("node") :]
-                command = [sys.executable, "-m", *wrapper, *arguments]
+                command = [sys.executable, "-m", "bench.promises.broken", broken, *arguments]
             machines[node["name"]] = Machine(site, node["name"], command)
             machines[node["name"]].adopt(node["pid"])
-        if wrapper or more_settings:
-            with (folder / "soundfix.toml").open("a") as file:
-                file.write(more_settings)
+        if broken:
             cause("kill:all", site, machines, None)
         yield site, machines
     finally:
@@ -135,8 +126,7 @@ def main() -> None:
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    wrapper = ["bench.promises.broken", args.broken] if args.broken else []
-    together = site_running(site, args.nodes, wrapper, args.upgrade_from)
+    together = site_running(site, args.nodes, args.broken, args.upgrade_from)
     running = rack_running(site, args.nodes) if args.apart else together
     record_locally(site.parent, load, plan, running)
     sys.exit(check.report(args.record, site))

@@ -127,7 +127,8 @@ class Asker:
     async def _watch_holders(self) -> None:
         while True:
             by_role = await asyncio.to_thread(self._site.holders)
-            record.append(self._folder, record.Holders(time.time(), by_role))
+            parts = await asyncio.to_thread(self._site.parts_held)
+            record.append(self._folder, record.Holders(time.time(), by_role, parts))
             await asyncio.sleep(_HOLDERS_EVERY_S)
 
     async def try_tokens(self) -> None:

@@ -30,7 +30,7 @@ class Run(Struct):
 
 
 class Send(Struct, gc=False):
-    """One attempt to deliver `count` lines of the world's reports, of which `first` is the first."""
+    """One attempt to deliver lines `first` to `first + count` of the world's reports."""
 
     first: int
     count: int
@@ -40,12 +40,6 @@ class Send(Struct, gc=False):
     status: int
     accepted: int = 0
     retry_after: bool = False
-    scattered: list[int] = []
-    """The lines' numbers, where several gateways share the world."""
-
-    @property
-    def rows(self) -> list[int]:
-        return self.scattered or list(range(self.first, self.first + self.count))
 
 
 class Lookup(Struct, gc=False):
@@ -70,6 +64,8 @@ class Readiness(Struct):
 class Holders(Struct):
     time_s: float
     by_role: dict[str, str]
+    parts: dict[str, int] = {}
+    """By node, on a site of several parts: how many it locates."""
 
 
 class Fault(Struct):
@@ -81,11 +77,7 @@ class Fault(Struct):
     minority: list[str] = []
     """Nodes that run, but can reach no majority."""
     outage: bool = False
-    """Whether no majority is left, of the root or of a cell."""
-    lost_cells: list[int] = []
-    """Those of a divided site that have no majority left, while the root has one."""
-    during: str = ""
-    """The change of a divided site's cells that the fault was timed to meet."""
+    """Whether no majority is left."""
 
 
 class Access(Struct):

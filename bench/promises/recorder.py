@@ -21,7 +21,7 @@ import uvloop
 
 from bench.promises.ending import PROGRESS_S, Reader
 from bench.promises.followers import NOT_YET, Following, follow_all, open_session
-from bench.promises.gateway import Gateway, districts_of
+from bench.promises.gateway import Gateway
 from bench.promises.lookups import Asker
 from bench.promises.record import Follower, Run
 from bench.promises.site import Site
@@ -47,7 +47,6 @@ class Load:
     even: bool = False
     start_s: float | None = None
     """Of the live part, where other machines must know it beforehand."""
-    gateways_across: int = 1
 
     @classmethod
     def of(cls, args: argparse.Namespace) -> "Load":
@@ -107,7 +106,6 @@ def _cast(site: Site, folder: Path, load: Load) -> list[Follower]:
 async def _record(
     site: Site, folder: Path, load: Load, run: Run, first: Follower, last_cursor: Synchronized
 ) -> None:
-    districts = districts_of(folder, load.gateways_across) if load.gateways_across > 1 else [None]
     async with open_session() as session, asyncio.TaskGroup() as tasks:
         asker, reader = Asker(site, session, folder), Reader(site, session, folder)
         ties = (folder / "world/ties.csv").read_bytes()
@@ -117,7 +115,7 @@ async def _record(
         following = tasks.create_task(Following(first, site, asker.hear).run(last_cursor, folder))
         with contextlib.suppress(TimeoutError):  # the check names what was never acknowledged
             async with asyncio.timeout(run.end_s - time.time() + PROGRESS_S):
-                await asyncio.gather(*(Gateway(site, session, folder, each).play() for each in districts))
+                await Gateway(site, session, folder).play()
         while asker.latest_sound_s < run.end_s - _SETTLE_S and time.time() < run.end_s + PROGRESS_S:
             await asyncio.sleep(1)
         await asyncio.sleep(run.end_s + _SETTLE_S - time.time())

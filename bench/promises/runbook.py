@@ -157,7 +157,7 @@ def restored_site_breaches(old: record.Record, site: Site, backup_s: float) -> I
     """`old` is the record of the site that went on after the backup was begun, at `backup_s`."""
     sent = keys_in(old.folder / "world/reports.jsonl")
     taken = (send for send in old.sends if send.status == 200 and send.end_s < backup_s)
-    acknowledged = {sent[row] for send in taken for row in send.rows}
+    acknowledged = {key for send in taken for key in sent[send.first : send.first + send.count]}
     texts = [
         text for text, line in zip(old.texts, old.lines, strict=True) if line["published"] < backup_s - 1
     ]

@@ -39,7 +39,8 @@ def keys_in(path: Path) -> list[_Key]:
 
 def acknowledged_reports_are_stored_once(record: Record) -> Breaches:
     sent = keys_in(record.folder / "world/reports.jsonl")
-    acknowledged = {sent[row] for send in record.sends if send.status == 200 for row in send.rows}
+    taken = {(send.first, send.count) for send in record.sends if send.status == 200}
+    acknowledged = {key for first, count in taken for key in sent[first : first + count]}
     yield from (f"{key} was never acknowledged" for key in set(sent) - acknowledged)
     acknowledged.update(keys_in(record.folder / EXTRA_TAKEN))
     offered = acknowledged.union(sent, keys_in(record.folder / EXTRA_OFFERED))

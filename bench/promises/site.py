@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import ssl
 import tomllib
 import urllib.request
@@ -12,7 +13,6 @@ from pathlib import Path
 
 ROLES = ("etcd", "leader", "calibrator")
 _ASK_TIMEOUT_S = 0.5
-_STATUS_TIMEOUT_S = 10.0  # it waits for a cell that does not answer
 
 
 @dataclass(frozen=True)
@@ -48,20 +48,18 @@ class Site:
             held = pool.map(self._roles_of, self.names)
             return {role: name for name, roles in zip(self.names, held, strict=True) for role in roles}
 
-    def is_ready(self, name: str) -> bool:
-        with contextlib.suppress(OSError, HTTPException):
-            _fetch(f"{self.urls[name]}/readyz", {})
-            return True
-        return False
+    def parts_held(self) -> dict[str, int]:
+        """Return how many parts each node locates, if it takes the site to have several."""
+        with ThreadPoolExecutor() as pool:
+            counts = zip(self.names, pool.map(self._parts_of, self.names), strict=True)
+            return {name: held for name, (held, num_parts) in counts if num_parts > 1}
 
-    def cells(self, names: list[str]) -> dict[int, dict]:
-        """Return each cell but the root, as the first of these nodes to answer tells of it."""
-        for name in names:
-            with contextlib.suppress(OSError, HTTPException):
-                url, headers = f"{self.urls[name]}/v1/status", self.bearer("viewer")
-                status = json.loads(_fetch(url, headers, timeout_s=_STATUS_TIMEOUT_S))
-                return {cell["cell"]: cell for cell in status["cells"] if cell["cell"]}
-        return {}
+    def _parts_of(self, name: str) -> tuple[int, int]:
+        with contextlib.suppress(OSError, HTTPException):
+            metrics = _fetch(f"{self.urls[name]}/metrics", self.bearer("viewer"))
+            found = dict(re.findall(rb"\nsoundfix_core_(parts\w*) (\d+)", metrics))
+            return int(found.get(b"parts_held", 0)), int(found.get(b"parts", 0))
+        return 0, 0
 
     def _roles_of(self, name: str) -> list[str]:
         roles, table, keys = [], self.settings[name], self.folder / "keys"
@@ -75,13 +73,11 @@ class Site:
         return roles
 
 
-def _fetch(
-    url: str, headers: dict[str, str], tls: ssl.SSLContext | None = None, timeout_s: float = _ASK_TIMEOUT_S
-) -> bytes:
+def _fetch(url: str, headers: dict[str, str], tls: ssl.SSLContext | None = None) -> bytes:
     direct = urllib.request.OpenerDirector()
     for handler in (urllib.request.HTTPHandler(), urllib.request.HTTPSHandler(context=tls)):
         direct.add_handler(handler)
-    with direct.open(urllib.request.Request(url, headers=headers), timeout=timeout_s) as answer:
+    with direct.open(urllib.request.Request(url, headers=headers), timeout=_ASK_TIMEOUT_S) as answer:
         if answer.status != 200:
             raise HTTPException(answer.status)
         return answer.read()

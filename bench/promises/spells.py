@@ -48,7 +48,8 @@ def spell_figures(record: Record, world: World, score: Score, spell: Spell) -> S
     due_s = np.array([time_s for time_s, _ in due_lines(record.folder / "world")])
     taken_s = np.full(len(due_s), np.inf)
     for send in (send for send in record.sends if send.status == 200):
-        taken_s[send.rows] = np.minimum(taken_s[send.rows], send.end_s)
+        rows = slice(send.first, send.first + send.count)
+        taken_s[rows] = np.minimum(taken_s[rows], send.end_s)
     return SpellFigures(
         spell=spell,
         reports_hz=within(due_s).sum() / (spell.until - spell.since),

@@ -15,7 +15,7 @@ from soundfix.simulator.scoring.waits import first_seen_s, third_report_s, wait_
 from soundfix.simulator.world import load_world
 
 CRASHES = ("kill", "power", "empty", "old", "damaged")
-STOPPAGES = (*CRASHES, "stop", "leave", "pause", "cut", "deaf", "mute")
+STOPPAGES = (*CRASHES, "stop", "pause", "cut", "deaf", "mute")
 """The faults for which the stall and the waits are promised, so long as a majority is left."""
 _EARLY_S = 2.5  # a fault's effect is looked for from this long before it, as its time is not exact
 _AFTERMATH_S = 22.0
@@ -94,6 +94,7 @@ class Timing:
         since_s = fault.start_s - _EARLY_S
         *_, held = Holders(0, {}), *(each for each in self._record.holders if each.time_s < since_s + 1)
         roles = sorted(role for role, node in held.by_role.items() if node in fault.nodes)
+        roles += ["crew"] * any(held.parts.get(node) for node in fault.nodes)
         stalls_s = [_longest_gap_s(got["seen_s"], since_s, until_s) for got in self._watchers]
         waits_s = self._wait_s[(self._third_s >= since_s) & (self._third_s < until_s)]
         ready_s = max(

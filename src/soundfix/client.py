@@ -34,7 +34,6 @@ _READ_TIMEOUT_S = 30.0
 _MAX_EVENT_BYTES = 1 << 22
 # Patience is at least this many usual answers. The newest answer has the other weight in what is usual.
 _PATIENT_ANSWERS, _NEWEST_WEIGHT = 2.0, 0.2
-_PATIENCE_GROWTH = 2.0  # for each node after the second
 _NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 
@@ -185,12 +184,9 @@ class Client:
                 for url in self._urls[: 1 if alone else None]:
                     race.stirred.clear()
                     asking.append(asyncio.create_task(race.keep_asking(self._session, url)))
-                    try:
+                    with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(patience_s):
                             await race.stirred.wait()
-                    except TimeoutError:
-                        # Where all nodes are slow, a copy for each would only make them slower.
-                        patience_s *= _PATIENCE_GROWTH if len(asking) > 1 else 1
                     if race.won.done():
                         break
                 url, response = await race.won
@@ -213,7 +209,7 @@ class _Race:
         self._method, self._path, self._query, self._body = method, path, query, body
         self.won: asyncio.Future[tuple[str, aiohttp.ClientResponse]] = asyncio.Future()
         self.stirred = asyncio.Event()
-        """Set when any node answers or fails. A 429 is neither, since a busy cell is busy for every node."""
+        """Set when any node answers or fails."""
         self.causes: dict[str, str] = {}
         self.took_s = 0.0
         """How long the winning request took."""
@@ -223,15 +219,14 @@ class _Race:
         self.causes[url] = "no answer"
         while not self.won.done():
             try:
-                busy_s = await self._ask_once(session, url)
+                wait_s = await self._ask_once(session, url)
             except _NETWORK_ERRORS as error:
-                self.causes[url], busy_s = str(error) or "no answer", None
-            if busy_s is None:
-                self.stirred.set()
-            await asyncio.sleep(_RETRY_S if busy_s is None else busy_s)
+                self.causes[url], wait_s = str(error) or "no answer", _RETRY_S
+            self.stirred.set()
+            await asyncio.sleep(wait_s)
 
-    async def _ask_once(self, session: aiohttp.ClientSession, url: str) -> float | None:
-        """Return how long to wait, if the node is busy."""
+    async def _ask_once(self, session: aiohttp.ClientSession, url: str) -> float:
+        """Return how long to wait before asking this node again."""
         asked_s = time.monotonic()
         response = await session.request(
             self._method, url + self._path, params=self._query, data=self._body, allow_redirects=False
@@ -246,7 +241,7 @@ class _Race:
         elif response.status < 500 and response.status != 408:
             self.took_s = time.monotonic() - asked_s
             self.won.set_result((url, response))
-        return None
+        return _RETRY_S
 
 
 async def _cause(response: aiohttp.ClientResponse) -> str:

@@ -18,10 +18,12 @@ from soundfix.cluster.roles.core_process import CoreHost
 from soundfix.cluster.roles.messages import Begin, Calibrate, Calibrated, Warm
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.serving.post import Post
 from soundfix.site.replay import Inline
 from soundfix.store.archive_files import export_archive, import_archive
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import Unavailable
+from soundfix.store.records import LEADER
 
 STEP_S = 0.01
 CUT_OFF_S = 0.75
@@ -92,19 +94,35 @@ class FaultyLog:
 class FaultyRelay:
     """Loses some records, and all for a node that cannot take them."""
 
-    def __init__(self, cluster, log):
-        self._cluster, self._log, self.deliver = cluster, log, None
+    def __init__(self, cluster, log, far_end=lambda node: node.relay):
+        self._cluster, self._log, self._far_end, self.deliver = cluster, log, far_end, None
+
+    def gatherer(self):
+        """The next running node after the leader, as etcd's lead keeps off the leader's node."""
+        nodes = self._cluster.nodes
+        seat = next(node for node in nodes if node.service and node.log is self._log).service._state.seats[
+            LEADER
+        ]
+        first = next((number + 1 for number, node in enumerate(nodes) if node.name == seat.node), 0)
+        ring = nodes[first:] + nodes[:first]
+        return next((node.name for node in ring if node.service and node.log.connected), None)
 
     def send(self, name, record):
         node = next(node for node in self._cluster.nodes if node.name == name)
         reachable = node.service and self._log.cut_at_s is None and node.log.cut_at_s is None
         if reachable and self._cluster.random.random() >= self._cluster.trouble:
-            far_end = node.relay
+            far_end = self._far_end(node)
             node.loop.call_soon(lambda: far_end.deliver and far_end.deliver(record))
         return True
 
     def drop_link(self):
         pass
+
+
+class FaultyPost(Post):
+    def __init__(self, cluster, log):
+        self.inbox = FaultyRelay(cluster, log, lambda node: node.post.inbox)
+        self._links = {node.name: self.inbox for node in cluster.nodes}
 
 
 class CoreWorker:
@@ -115,7 +133,7 @@ class CoreWorker:
 
     def send(self, message):
         if isinstance(message, Begin):
-            self._inbox, self._host = [], CoreHost(message, Inline(), Inline())
+            self._host = CoreHost(message, Inline(), Inline(), most_parts=1)
         else:
             self._inbox.append(message)
         self._stirred.set()
@@ -167,11 +185,11 @@ class Node:
     def start(self):
         cluster = self._cluster
         self.loop, self.log = Loop(), FaultyLog(cluster)
-        self.relay = FaultyRelay(cluster, self.log)
+        self.relay, self.post = FaultyRelay(cluster, self.log), FaultyPost(cluster, self.log)
         options = ServiceOptions(
             relay=self.relay,
+            post=self.post,
             first_tokens=cluster.first_tokens,
-            lineup=cluster.lineup,
             num_replicas=len(cluster.nodes),
             wall_clock=lambda: cluster.wall_s + self.skew_s,
             start_worker=self._start_worker,
@@ -226,7 +244,6 @@ class Cluster:
         self.folder, self.calibration, self.random = folder, calibration, random.Random(seed)
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
-        self.lineup = ()
         self._landing, self._order = [], itertools.count()
         monkeypatch.setattr(time, "monotonic", lambda: 1000 + self.now_s)
         monkeypatch.setattr(service_module, "shorten_pauses", lambda: None)

@@ -3,9 +3,7 @@
 import contextlib
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -16,7 +14,6 @@ from bench.replicas import tools_path
 from tests.cluster.logs import DEADLINE_S
 
 ENVIRONMENT = {**os.environ, "PATH": tools_path()}
-MOST_NODES = 10
 LOOPBACK_ONLY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -29,16 +26,6 @@ def eventually(attempt):
                 return result
         assert time.monotonic() < deadline_s
         time.sleep(0.05)
-
-
-def uncommon_port():
-    """Returns the first of a few free ports. Other tests take the usual ones while a site is down."""
-    while True:
-        first = random.SystemRandom().randrange(10_000, 20_000, MOST_NODES)
-        with contextlib.suppress(OSError):
-            for port in range(first, first + MOST_NODES):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
 
 
 def group_is_gone(pid):
@@ -57,8 +44,6 @@ class Site:
         self.processes = []
 
     def up(self, *options):
-        if "--port" not in options and not (self.folder / "soundfix.toml").exists():
-            options = (*options, "--port", str(uncommon_port()))
         command = [sys.executable, "-m", "soundfix", "up", "--dir", str(self.folder), *options]
         self.launcher = self.start(command, stdout=subprocess.PIPE)
         assert b"is ready" in self.launcher.stdout.readline()

@@ -39,7 +39,7 @@ def tool():
 @pytest.fixture
 def old(tmp_path, tool, monkeypatch):
     """A site that alerts one tool, whose secret is kept outside its folder."""
-    monkeypatch.setattr(backups, "ARCHIVED_WITHIN_S", 0.0)
+    monkeypatch.setattr(backups, "WRITE_EVERY_S", 0.0)
     init(folder := tmp_path / "old")
     (folder / "n1").mkdir()
     (tmp_path / "room.secret").write_text(SECRET)

@@ -8,17 +8,16 @@ FAST_S, SLOW_S = 0.002, 0.08
 FREE, LEADING, CALIBRATING = (Burden(FAST_S, seats) for seats in ([], ["leader"], ["calibrator"]))
 
 
-def test_the_lead_goes_to_the_writer_or_else_to_the_replica_with_least_to_do():
-    assert better_place(FREE, {"a": LEADING, "b": CALIBRATING}) == "a"
-    assert better_place(CALIBRATING, {"c": FREE}) == "c"
-    assert better_place(LEADING, {"b": CALIBRATING, "c": FREE}) is None
-    assert better_place(FREE, {"b": FREE}) is None
-    assert better_place(FREE, {}) is None
+def test_the_lead_leaves_a_seat_for_the_replica_with_least_to_do():
+    assert better_place(LEADING, {"b": CALIBRATING, "c": FREE}) == "c"
+    assert better_place(LEADING, {"b": CALIBRATING}) == "b"
+    assert better_place(FREE, {"a": LEADING, "b": FREE}) is None
+    assert better_place(LEADING, {}) is None
 
 
-def test_the_lead_leaves_a_slow_disk_even_the_writers_but_not_for_another_slow_one():
-    assert better_place(Burden(SLOW_S, ["leader"]), {"a": CALIBRATING}) == "a"
-    assert better_place(FREE, {"c": Burden(SLOW_S, ["leader"])}) is None
+def test_the_lead_leaves_a_slow_disk_even_for_a_seat_but_not_for_another_slow_one():
+    assert better_place(Burden(SLOW_S, []), {"a": LEADING}) == "a"
+    assert better_place(LEADING, {"c": Burden(SLOW_S, [])}) is None
     assert better_place(Burden(SLOW_S, []), {"c": Burden(SLOW_S / 2, [])}) is None
 
 

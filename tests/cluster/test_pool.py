@@ -1,4 +1,3 @@
-import contextlib
 import operator
 import os
 import signal
@@ -6,8 +5,7 @@ import signal
 import pytest
 
 from soundfix.calibrate.workers import InProcess
-from soundfix.cluster.roles.pool import ProcessPool, SiteWorkers, WorkerLostError
-from soundfix.model.report import Roster
+from soundfix.cluster.roles.pool import ProcessPool, WorkerLostError
 
 
 @pytest.fixture
@@ -51,17 +49,3 @@ def test_a_job_started_aside_leaves_the_pool_free():
         assert wait() == 3
     finally:
         pool.close()
-
-
-def _process_id(_):
-    return os.getpid()
-
-
-def test_a_cell_works_in_its_own_process_but_for_a_long_job():
-    roster = Roster()
-    for number in range(5000):
-        roster.arrays.add(f"a{number}")
-    with contextlib.closing(SiteWorkers(roster, in_cell=True)) as workers:
-        workers.host([None])
-        assert workers.call(_process_id, [()]) == [os.getpid()]
-        assert workers.start(_process_id, None)() != os.getpid()

@@ -13,8 +13,8 @@ from soundfix.cluster.files.settings import LOOPBACK, NodeSettings, Settings
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.recovery import begin_from_archive
+from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
-from soundfix.cluster.serving.wire import CallServer
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import check_archive, export_archive, read_state
 from soundfix.store.archive_writer import create_archive
@@ -82,7 +82,7 @@ def test_a_slow_copy_of_an_archive_is_waited_for_and_a_dead_one_is_not(tmp_path,
         certify(tmp_path, [node])
         identity, answers = identity_of(tmp_path, node.name), Answers()
         answers.relay = Relay(Settings(nodes=[node], keys=tmp_path), identity)
-        answers.call_server = CallServer()
+        answers.post = Post(Settings(nodes=[node], keys=tmp_path), identity)
         async with (
             channel.answering(node, identity, answers),
             contextlib.aclosing(channel.Peers(identity)) as peers,

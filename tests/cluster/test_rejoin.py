@@ -67,9 +67,3 @@ def test_a_cluster_is_founded_only_where_there_never_was_one():
 def test_a_new_generation_overrules_the_disks_of_the_old():
     restored = Holding(Origin(5, 40), archived=40)
     assert decide("n1", {"n1": restored, "n2": kept(ENDS[2]), "n3": kept(ENDS[2])}) is Start.FOUND
-
-
-def test_a_cell_that_has_lost_most_disks_is_not_sent_to_a_command_that_mends_only_the_root():
-    holdings = {"n1": kept(ENDS[0]), "n2": EMPTY, "n3": EMPTY}
-    assert "--from-archive n1" in decide("n2", holdings).reason
-    assert "`soundfix backup` while n1 is running" in decide("n2", holdings, of_cell=True).reason

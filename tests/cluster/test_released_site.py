@@ -30,11 +30,10 @@ def as_shown_to(role, line):
     if not (reports := json.loads(line.removeprefix("data: ")).get("reports")):
         return line
     names = ',"reports":' + json.dumps(reports, separators=(",", ":"))
-    count = f',"heard_by":{len(reports)}'
-    return line.replace(count, "").replace(names, count + (names if role == "admin" else ""))
+    return line.replace(names, f',"heard_by":{len(reports)}' + (names if role == "admin" else ""))
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release):
     site.up()
     site.kill(site.nodes[0])

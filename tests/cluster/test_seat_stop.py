@@ -4,7 +4,6 @@ import asyncio
 from types import SimpleNamespace
 
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.pacing import Pacing
 from soundfix.cluster.serving.seats import SeatKeeper
 from soundfix.store.records import CALIBRATOR
 from soundfix.store.state import State
@@ -27,20 +26,10 @@ def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():
 
     async def test():
         replica = SimpleNamespace(
-            ledger=SimpleNamespace(state=State()),
-            observers=[],
-            commit=commit,
-            origin=7,
-            pacing=Pacing(0, 0.0),
+            ledger=SimpleNamespace(state=State()), observers=[], commit=commit, origin=7
         )
         presence = SimpleNamespace(
-            name="n1",
-            current=True,
-            may_hold=bool,
-            preferred=lambda _: [],
-            holds={},
-            hurry=list,
-            round_trip_s=0.0,
+            name="n1", current=True, able={CALIBRATOR: lambda: True}, holds={}, hurry=list, round_trip_s=0.0
         )
         keeping.append(asyncio.create_task(SeatKeeper(CALIBRATOR, replica, presence, Metrics(), work).run()))
         await asyncio.wait(keeping)

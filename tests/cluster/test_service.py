@@ -302,6 +302,33 @@ def test_a_wrong_clock_is_not_followed_when_its_node_starts_first(new_cluster):
         assert first.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
 
 
+def test_nodes_share_the_gatherers_entries_and_do_without_it_when_it_is_paused(cluster):
+    leader = cluster.leader()
+    gatherer = next(node for node in cluster.nodes if node.name == leader.relay.gatherer())
+    others = [node for node in cluster.nodes if node is not gatherer]
+
+    def send_for_a_second(boot):
+        sending = []
+        for seq in range(100):
+            sending += [
+                node.loop.create_task(node.service.submit([report(node.name, boot, seq)])) for node in others
+            ]
+            cluster.step()
+        cluster.run(0.15)
+        assert [task.result() for task in sending] == [{}] * 200
+
+    send_for_a_second(1)
+    relayed = [node.gauge("relayed_records_total", outcome="landed") for node in others]
+    assert sum(relayed) > gatherer.gauge("log_records_total", kind="Reports", outcome="taken") / 2
+    gatherer.paused = True
+    send_for_a_second(2)
+    assert all(node.gauge("relayed_records_total", outcome="sent_again") for node in others)
+    gatherer.paused = False
+    assert len(stored_reports(cluster, gatherer)) == 400
+    assert leader.gauge("terms_total", seat="leader") == 1
+    assert cluster.leader() is leader
+
+
 def test_a_record_that_overtakes_an_earlier_one_is_sent_again_and_the_term_goes_on(cluster, monkeypatch):
     cluster.run(0.5)  # for the term's own first record
     node = cluster.leader()

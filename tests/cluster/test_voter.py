@@ -70,7 +70,7 @@ def test_a_replica_uses_its_own_member_again_after_a_crash_and_knows_where_etcd_
             await asyncio.sleep(0.05)
         await until_home(backing)
         await assert_kept(cluster, acknowledged, ["n2"])
-        while backing._names.get((await backing.log()).leader) != await cluster.leader():
+        while backing.relay.gatherer() != await cluster.leader():
             await asyncio.sleep(0.05)
 
     check(test)
@@ -198,7 +198,7 @@ def test_a_disk_can_be_lost_while_another_replica_is_half_replaced(check, monkey
     check(test)
 
 
-def test_etcds_lead_leaves_a_slow_disk_and_then_follows_the_leaders_seat(check, monkeypatch):
+def test_etcds_lead_leaves_a_slow_disk_and_then_the_leaders_seat(check, monkeypatch):
     async def until_led_by(cluster, name):
         while await cluster.leader() != name:
             await asyncio.sleep(0.05)
@@ -211,7 +211,7 @@ def test_etcds_lead_leaves_a_slow_disk_and_then_follows_the_leaders_seat(check, 
         acknowledged = await write(cluster, slow, b"before")
         cluster.backings[slow].seats = cluster.backings[second].seats = list
         await until_led_by(cluster, second)
-        cluster.backings[third].seats = lambda: ["leader"]
+        cluster.backings[second].seats, cluster.backings[third].seats = lambda: ["leader"], list
         await until_led_by(cluster, third)
         await assert_kept(cluster, acknowledged)
 
@@ -277,7 +277,7 @@ def test_a_new_members_folders_are_synced_before_it_serves(check, monkeypatch):
 def test_the_naive_restart_on_an_old_disk_does_lose_records(check, monkeypatch):
     async def test(cluster):
         acknowledged, _, others = await lose_a_disk_and_the_leader(cluster, "old")
-        monkeypatch.setattr("soundfix.cluster.quorum.voter.decide", lambda *_, **__: Start.RESUME)
+        monkeypatch.setattr("soundfix.cluster.quorum.voter.decide", lambda *_: Start.RESUME)
         await cluster.start(*others)
         assert min(await write(cluster, others[0], b"after", 1)) <= max(acknowledged)
 
@@ -316,14 +316,6 @@ def test_the_operator_can_go_on_without_a_node_that_never_returns(check):
             await recovery.go_on_without(cluster.settings, ["n2", "n3"])
         await recovery.go_on_without(cluster.settings, ["n3"])
         await assert_kept(cluster, acknowledged, ["n1", "n2"])
-
-    check(test)
-
-
-def test_a_member_that_waits_for_nobody_does_not_keep_the_operators_word(check):
-    async def test(cluster):
-        await recovery.go_on_without(cluster.settings, ["n3"])
-        assert not cluster.backings["n1"]._voter._given_up
 
     check(test)
 

@@ -81,10 +81,17 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
     assert observed == [0, 2]
 
 
-def test_an_entry_of_an_earlier_release_is_read_and_none_of_this_one_can_be_misread_by_it():
-    beat = [1, "n1", 1.0, None, [], {}, 5, 7, 8, True]
-    assert decode_entry(b"\x01" + msgspec.msgpack.encode([beat])) == [Beat(*beat[1:7], origin=7, ticket=8)]
-    assert not encode_entry([]).startswith(b"\x01")
+def test_no_sender_is_recorded_while_a_node_of_an_earlier_release_would_miss_it(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        node = cluster.nodes[0]
+        for seq, upgraded in enumerate([False, True]):
+            beat = Beat("n4", cluster.wall_s, None, [], {}, 1, knows_senders=upgraded)
+            cluster.land(encode_entry([encode_record(beat)]), 0.0)
+            cluster.run(0.1)
+            cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], HONEST))
+        reports, _ = cluster.call(node, read_everything(node.service))
+    assert [each.get("token") for each in reports] == [None, "honest"]
 
 
 def test_an_earlier_release_finds_the_fields_that_it_knows_where_they_were():

@@ -11,7 +11,6 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
-from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import load_settings
 from soundfix.connectors import cot, outbox
@@ -264,21 +263,3 @@ def test_a_mistake_in_the_settings_is_named(site, old, new, cause):
     site.edit(old, new)
     result = site.try_alert("first")
     assert result.exit_code == 1 and cause in result.output and "er-token" not in result.output
-
-
-def test_an_incident_of_a_cell_that_is_down_holds_up_no_other_and_is_sent_later(site):
-    with site.node() as node:
-        until_placed(node)
-        stuck, other = node.line(), node.line(100, 100)
-        incident, down = node.service.incident, {stuck.incident}
-
-        async def unless_down(name):
-            if name in down:
-                raise Unavailable("cell 2 does not answer")
-            return await incident(name)
-
-        node.service.incident = unless_down
-        node.publish(stuck, other)
-        wait_for(lambda: site.first.news == [("incident.opened", other.incident)])
-        down.clear()
-        wait_for(lambda: site.first.news[1:] == [("incident.opened", stuck.incident)])

@@ -19,7 +19,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_events import find_events, find_incidents, lines_between, revisions_between
 from soundfix.store.archive_files import check_archive, export_archive, restore_archive
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
-from soundfix.store.export import export_chunk
+from soundfix.store.export import export_reports
 from soundfix.store.queries import Query
 from soundfix.store.records import NewerFormat, Put
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
@@ -53,7 +53,7 @@ def write_small_site(path):
 def test_a_site_stored_in_format_1_is_still_read(tmp_path):
     store = Store(Path(shutil.copy(FORMAT_1, tmp_path)))
     archive = store.archive
-    reports, _, _ = parse_reports(export_chunk(archive, 0, 2, archive.roster()).lines.splitlines())
+    reports, _, _ = parse_reports(export_reports(archive, 0, 2, archive.roster()).splitlines())
     assert reports[0] == report(level_db=71.5, received=START_S) and reports[1].array == "å2"
     assert [line.location.x for line in lines_between(archive, BASE, BASE + 2)] == [0.0, 4.5]
     old, new = archive.calibration(1), archive.calibration(2)
@@ -99,9 +99,7 @@ def test_reports_take_under_32_bytes_each_and_keep_their_times_exactly(store):
         store.flush()
     export_archive(store.path, copy := store.path.with_name("copy"))
     assert copy.stat().st_size / len(sent) <= 32
-    back, _, _ = parse_reports(
-        export_chunk(store.archive, 0, len(sent), store.ledger.roster).lines.splitlines()
-    )
+    back, _, _ = parse_reports(export_reports(store.archive, 0, len(sent), store.ledger.roster).splitlines())
     assert [(r.array, r.boot, r.seq, r.time) for r in back] == [
         (r.array, r.boot, r.seq, r.time) for r in sent
     ]

@@ -157,7 +157,6 @@ def test_a_calibration_in_parts_survives_a_restart_and_is_unseen_until_a_batch_n
     store.flush()
     epoch = store.archive.epoch(1)
     assert (epoch.published_s, epoch.calibration.frames) == (START_S + 9, (Frame("f1"),))
-    assert epoch.widened
 
 
 def test_a_late_copy_of_a_write_does_not_undo_a_later_one(store):
@@ -170,7 +169,7 @@ def test_a_late_copy_of_a_write_does_not_undo_a_later_one(store):
 
 def test_a_record_of_a_newer_format_stops_the_node():
     with pytest.raises(NewerFormat, match="upgrade"):
-        decode_entry(b"\x03whatever")
+        decode_entry(b"\x02whatever")
 
 
 def test_a_batch_of_any_size_fits_the_log_and_its_checkpoint_counts_only_when_whole(store):

@@ -104,7 +104,7 @@ class Node(Author):
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def children(self):
-        return _Child(lambda: Pulse(1 << 60, {})), _Child(lambda: Calibrated(None, False, 0.0))
+        return _Child(lambda: Pulse(1 << 60, 1, {})), _Child(lambda: Calibrated(None, False, 0.0))
 
     @contextlib.asynccontextmanager
     async def serving(self):
@@ -157,9 +157,7 @@ class Node(Author):
     def decide(self, lines=(), regions=None):
         """Hand lines to the node as its core would."""
         batch = Batch(self.epoch, time.time(), [Revision(line, []) for line in lines], regions)
-        self.on_loop(
-            self._core.outbox.put_nowait, Decided(self._core.term, list(encode_steps(batch)), 0.0, 0)
-        )
+        self.on_loop(self._core.outbox.put_nowait, Decided(self._core.term, list(encode_steps(batch)), 0.0))
 
     def publish(self, *lines, regions=None):
         """Return the lines once they are committed."""

@@ -1,14 +1,13 @@
 import asyncio
 import json
 import socket
-import time
 
 import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
 from soundfix.client import Client, ClientOptions, Lost, Refused, Unreachable
-from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
+from soundfix.cluster.errors import Unavailable
 from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.store.settings import hash_token, new_token
@@ -205,20 +204,3 @@ def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
     run([node.url, relay.url], "device", send_each, ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S))
     assert asked.count(0) == 2
     assert min(asked.count(seq) for seq in range(8, 12)) == 1
-
-
-def test_a_busy_site_is_not_sent_a_copy_at_every_node(node, monkeypatch):
-    calls, submit = [], node.service.submit
-
-    async def busy_once(reports, sender):
-        calls.append(len(reports))
-        if len(calls) == 1:
-            raise Overloaded("the cell's queue is full")
-        return await submit(reports, sender)
-
-    monkeypatch.setattr(node.service, "submit", busy_once)
-    options = ClientOptions(patience_s=DEADLINE_S / 2, give_up_s=DEADLINE_S)
-    urls = [node.url, node.url.replace("127.0.0.1", "localhost")]
-    began_s = time.monotonic()
-    assert run(urls, "device", lambda client: client.send(heartbeats(3)), options) == []
-    assert calls == [3, 3] and time.monotonic() - began_s >= RETRY_AFTER_S

@@ -2,8 +2,8 @@ import random
 
 import pytest
 
-from soundfix.store.queries import FeedFilter, Line
-from soundfix.web.filters import FilterIndex, RegionExtents, Shortlists
+from soundfix.store.queries import Line
+from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
 from tests.web.scripted import Author, region
 
 

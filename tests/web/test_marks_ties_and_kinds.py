@@ -68,14 +68,6 @@ def test_every_mark_is_kept_with_that_of_an_earlier_release(node):
     assert node.ask("GET", "/v1/marks").json["marks"] == found["marks"]
 
 
-def test_a_mark_through_a_node_of_an_earlier_release_replaces_none(node):
-    (line,) = node.publish(node.line())
-    first = mark(node, line, "confirmed", "shells found").json
-    old = {"incident": line.incident, "verdict": "seen", "note": "", "by": "post", "time": first["time"] + 1}
-    store_as_an_earlier_release(node, f"mark/{line.incident}", old)
-    assert incident(node, line)["marks"] == node.ask("GET", "/v1/marks").json["marks"] == [first, old]
-
-
 def test_a_mark_covers_only_the_sounds_that_came_before_it(node):
     (first,) = node.publish(node.line())
     mark(node, first, "false", "a backfire")

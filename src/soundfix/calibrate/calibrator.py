@@ -23,7 +23,6 @@ from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.publishing.anchors import Stitch
 from soundfix.calibrate.publishing.publish import Publisher
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
@@ -85,13 +84,13 @@ class Calibrator:
         self._chart = chart
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
-        self._upkeep = Upkeep(chart, intake, evidence)
-        self._checker = Checker(chart, intake, evidence, self._upkeep)
+        self._checker = Checker(chart, intake, evidence)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, intake, evidence)
         self._mender = Mender(chart, intake, evidence)
         self._recruiter = Recruiter(chart, intake, evidence)
+        self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
 
@@ -102,11 +101,6 @@ class Calibrator:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._publisher.set_ties(ties)
-        self._due_s = -math.inf
-
-    def set_stitch(self, stitch: Stitch) -> None:
-        """Replace the axes that the site gives to a cell's frames. Until then they keep those they had."""
-        self._publisher.set_stitch(stitch)
         self._due_s = -math.inf
 
     def run(self, now_s: float) -> Round:

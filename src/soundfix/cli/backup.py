@@ -23,8 +23,5 @@ def backup(file: Path, site_dir: Path, name: str | None) -> None:
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
     for the rangers' tools and the brokers.
     """
-    held = back_up(site_dir, name, file)
-    cells = f", in {held.num_cells} cells" if held.num_cells > 1 else ""
-    click.echo(
-        f"Wrote {file}: {held.num_reports} reports, {held.num_lines} lines, epoch {held.epoch}{cells}."
-    )
+    state = back_up(site_dir, name, file)
+    click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")

@@ -1,4 +1,4 @@
-"""What lets `replay` take a large recording: reports and feed kept on disk, and other processes.
+"""What lets `replay` take a large recording: reports and feed kept on disk, and other processes and threads.
 
 Neither changes the output.
 """
@@ -7,6 +7,7 @@ import mmap
 import os
 import tempfile
 from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -75,7 +76,9 @@ def replay_alone(
     """Yield what `replay` does, on this thread alone."""
     rounds = calibrate(spool.recording, ties, options, InProcess())
     with tempfile.TemporaryFile() as feed:
-        yield from spool.paged_out(replay(spool.recording, rounds, executor, InProcess(), _FileShelf(feed)))
+        yield from spool.paged_out(
+            replay(spool.recording, rounds, executor, InProcess(), map, _FileShelf(feed))
+        )
 
 
 def replay_shared(
@@ -87,9 +90,10 @@ def replay_shared(
     with (
         closing(Stream(ahead, _rounds, spool.path, spool.rest, ties, options, num_workers)) as rounds,
         closing(SiteWorkers(roster, num_workers)) as workers,
+        ThreadPoolExecutor(num_workers) as threads,
         tempfile.TemporaryFile() as feed,
     ):
-        outputs = replay(spool.recording, rounds, executor, workers, _FileShelf(feed))
+        outputs = replay(spool.recording, rounds, executor, workers, threads.map, _FileShelf(feed))
         yield from spool.paged_out(outputs)
 
 

@@ -40,6 +40,3 @@ def recover(path: Path, without: tuple[str, ...], from_archive: str | None, remo
     else:
         told = asyncio.run(recovery.go_on_without(settings, without))
         click.echo(f"{', '.join(told)} will go on without {', '.join(without)}.")
-        specs = asyncio.run(recovery.list_cells(settings, told))
-        if cells := asyncio.run(recovery.cells_go_on_without(settings, specs, without)):
-            click.echo(f"So will these cells: {', '.join(map(str, cells))}.")

@@ -34,11 +34,9 @@ def restore(file: Path, site_dir: Path, name: str | None, replace: bool, revoke:
     Tokens are as they were at the backup, less those that a surviving archive shows to be revoked.
     """
     restored = backups.restore(file, site_dir, name, replace, list(map(id_of, revoke)))
-    click.echo(f"Restored {restored.contents.num_reports} reports and {restored.contents.num_lines} lines.\n")
+    click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored)
     _tell_of_tokens(restored)
-    if restored.contents.num_cells > 1:
-        click.echo("\nThe site is divided into cells, so it needs at least three nodes.")
     click.echo("\nStart every node.")
 
 

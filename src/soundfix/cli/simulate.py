@@ -10,7 +10,6 @@ import click
 import msgspec
 import uvloop
 
-from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.player import LEAD_S, Playback, play
 from soundfix.simulator.scenario import EFFECTS, SCENARIOS
@@ -82,9 +81,6 @@ def simulate(
         stage = draw_stage(chosen, seed, start or DEFAULT_START_UNIX_S)
         count = write_world(stage, out, received=received)
         num_sounds = len(stage.sounds) + len(stage.sources)
-        if chosen.district_arrays:
-            districts = Districts(stage)
-            num_sounds = sum(len(districts.sounds(each)) for each in range(districts.count))
         click.echo(f"{out}: {chosen.num_arrays:,} arrays, {num_sounds:,} sounds, {count:,} reports")
     else:
         raise click.UsageError("give --out DIR, or --to URL... with any --shard")

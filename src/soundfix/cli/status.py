@@ -1,7 +1,6 @@
 """`soundfix status`: the site at a glance."""
 
 import json
-from typing import Any
 
 import click
 
@@ -9,22 +8,11 @@ from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client, Unreachable
 
 
-def _state_of(node: dict[str, Any]) -> str:
-    return "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down"
-
-
-def _row_of_cell(cell: dict[str, Any]) -> list[object]:
-    replicas = (
-        f"{each['name']} ({', '.join([_state_of(each), *each['roles']])})" for each in cell["replicas"]
-    )
-    return [cell["cell"], "serving" if cell["serving"] else "DOWN", cell["arrays"], ", ".join(replicas)]
-
-
 @click.command()
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answers.")
 @with_client("viewer")
 async def status(client: Client, as_json: bool) -> None:
-    """Show the nodes, the cells, the calibration and the regions. It fails if no node can serve."""
+    """Show the nodes, the calibration and the regions. It fails if no node can serve."""
     try:
         site = await client.call("GET", "/v1/status") | await client.call("GET", "/v1/regions")
     except Unreachable as error:
@@ -36,12 +24,16 @@ async def status(client: Client, as_json: bool) -> None:
     click.echo(f"Epoch {site['epoch']}. Arrays: {states or 'none has reported yet'}.\n")
     print_table(
         ["NODE", "STATE", "ROLES"],
-        [[node["name"], _state_of(node), ", ".join(node["roles"])] for node in site["nodes"]],
+        [
+            [
+                node["name"],
+                "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down",
+                ", ".join(node["roles"]),
+            ]
+            for node in site["nodes"]
+        ],
     )
     click.echo()
-    if site.get("cells"):
-        print_table(["CELL", "STATE", "ARRAYS", "REPLICAS"], [_row_of_cell(cell) for cell in site["cells"]])
-        click.echo()
     print_table(
         ["REGION", "STATE", "ARRAYS", "REACHABLE", "FRAME", "TIED"],
         [

@@ -9,23 +9,22 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.cell_backups import Unpacked, back_up_cells, unpacked
-from soundfix.cluster.cells.zoning import NUM_REPLICAS
 from soundfix.cluster.files.carried import Carried, collect, put_back
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin, set_aside, where_set_aside
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.serving.archiver import ARCHIVED_WITHIN_S
+from soundfix.cluster.serving.archiver import WRITE_EVERY_S
 from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
 from soundfix.store.archive_files import (
+    check_archive,
     export_archive,
     import_archive,
-    read_ledger,
+    read_enclosure,
     read_state,
     restore_archive,
 )
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.cells import ROOT, cell_specs
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Token, token_id_of
 from soundfix.store.state import Setting, State
@@ -35,29 +34,10 @@ _RESTORED_FILE = "restored.sqlite"
 
 
 @dataclass(frozen=True, slots=True)
-class Contents:
-    """How much a backup holds. Cells store copies of the reports along their borders, which count too."""
-
-    num_reports: int
-    num_lines: int
-    epoch: int
-    num_cells: int
-
-    @classmethod
-    def of(cls, root: State, *cells: State) -> "Contents":
-        """Return the contents of some archives."""
-        states = (root, *cells)
-        reports, lines = sum(s.next_report_id for s in states), sum(s.num_lines for s in states)
-        return cls(reports, lines, (root.site or root).epoch, len(states))
-
-
-@dataclass(frozen=True, slots=True)
 class Restored:
     """What a restore has made of a site."""
 
     state: State
-    """The root's."""
-    contents: Contents
     settings: Mapping[str, Setting]
     known_until_s: float
     """A token that was revoked after this may be in force again."""
@@ -72,7 +52,7 @@ class Restored:
         return sorted(read_all(self.settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
 
 
-def back_up(site_dir: Path, name: str | None, destination: Path) -> Contents:
+def back_up(site_dir: Path, name: str | None, destination: Path) -> State:
     """Copy the named node's archive, or the furthest here, with the settings. The site may be running."""
     archives = [path for folder in _node_folders(site_dir, name) if (path := folder / ARCHIVE_FILE).exists()]
     if not archives:
@@ -80,23 +60,14 @@ def back_up(site_dir: Path, name: str | None, destination: Path) -> Contents:
     if destination.exists():
         raise InputError(f"{destination} exists already: a backup never replaces a file")
     # What was acknowledged before the command began is then in the archive.
-    time.sleep(ARCHIVED_WITHIN_S)
+    time.sleep(2 * WRITE_EVERY_S)
     carried = collect(site_dir) if (site_dir / SETTINGS_FILE).exists() else None
     try:
         furthest = max(archives, key=lambda path: read_state(path).position)
-        if not _is_divided(furthest):
-            export_archive(furthest, destination, whole=True, enclosure=carried)
-            if not _is_divided(destination):
-                return Contents.of(read_state(destination))
-            destination.unlink()
-        site = load_settings(site_dir / SETTINGS_FILE)
-        return Contents.of(*back_up_cells(site, furthest, destination, carried))
+        export_archive(furthest, destination, whole=True, enclosure=carried)
     except ArchiveDamaged as error:
         raise InputError(f"an archive is damaged ({error}): name another node") from error
-
-
-def _is_divided(archive: Path) -> bool:
-    return bool(cell_specs(read_ledger(archive)[1]))
+    return read_state(destination)
 
 
 def restore(
@@ -110,20 +81,11 @@ def restore(
     if not replace and any((folder / ARCHIVE_FILE).exists() for folder in folders):
         raise InputError(f"{site_dir} has a history already: give --replace to set it aside")
     folder = next((folder for folder in folders if folder.exists()), folders[0])
-    with unpacked(backup, folder) as parts:
-        has_settings = (path := site_dir / SETTINGS_FILE).exists()
-        if len(parts.archives) > 1 and has_settings and len(load_settings(path).nodes) < NUM_REPLICAS:
-            raise InputError(
-                f"the backup is of a site that is divided into cells, which needs {NUM_REPLICAS} nodes"
-            )
-        return _restore(parts, site_dir, folder, folders, revoke)
-
-
-def _restore(
-    parts: Unpacked, site_dir: Path, folder: Path, folders: list[Path], revoke: Collection[str]
-) -> Restored:
-    backup = parts.archives[ROOT]
-    carried, (saved, settings) = parts.carried, read_ledger(backup)
+    try:
+        check_archive(backup, whole=True)
+        carried, (saved, settings) = read_enclosure(backup, Carried), _read(backup)
+    except ArchiveDamaged as error:
+        raise InputError(f"{backup} is not a sound backup: {error}") from error
     revocations = list(_revocations(settings, revoke))
     with locked(site_dir), locked(folder):
         kept: dict[str, Setting] = {}
@@ -138,16 +100,18 @@ def _restore(
                     kept[setting.key] = max(setting, kept.get(setting.key, setting), key=_precedence)
         kept |= {setting.key: setting for setting in revocations}
         settings |= {key: _fitted(setting, saved) for key, setting in kept.items()}
-        changed = [settings[key] for key in kept] + parts.restore_cells(
-            folder, settings, now_s := time.time()
-        )
-        state = restore_archive(backup, folder / _RESTORED_FILE, now_s, changed, parts.sources_of(ROOT))
+        state = restore_archive(backup, folder / _RESTORED_FILE, time.time(), [settings[key] for key in kept])
         added = put_back(site_dir, carried) if carried else []
         # In this order a crash leaves no archive, rather than one that does not fit the log beside it.
         set_aside(folder, ARCHIVE_FILE)
         declare_origin(folder, state.position)
         import_archive(folder / _RESTORED_FILE, folder / ARCHIVE_FILE)
-    return Restored(state, Contents.of(*parts.states.values()), settings, known_until_s, carried, added)
+    return Restored(state, settings, known_until_s, carried, added)
+
+
+def _read(path: Path) -> tuple[State, dict[str, Setting]]:
+    with contextlib.closing(Archive(path)) as archive:
+        return archive.state(), archive.settings()
 
 
 def _last_active_s(state: State) -> float:
@@ -159,7 +123,7 @@ def _surviving_archives(folders: list[Path]) -> Iterator[tuple[State, dict[str, 
     for folder in folders:
         for path in (folder / ARCHIVE_FILE, where_set_aside(folder, ARCHIVE_FILE)):
             with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
-                yield read_ledger(path)
+                yield _read(path)
 
 
 def _outlasts_restore(setting: Setting, saved: Mapping[str, Setting], same_site: bool) -> bool:

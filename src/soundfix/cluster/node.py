@@ -10,23 +10,19 @@ import logging
 import socket
 import sqlite3
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
 
 from aiohttp import web
 
-from soundfix.cluster.cells.host import Host
 from soundfix.cluster.files.folder import NodeFolder, locked
-from soundfix.cluster.files.keys import identity_of, load_first_tokens
+from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
-from soundfix.cluster.front import Front
 from soundfix.cluster.ports import BACKLOG, listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
-from soundfix.cluster.quorum.voter import InForce
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.service import Service, ServiceOptions
-from soundfix.cluster.serving.wire import Wire
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import check_archive
@@ -42,7 +38,7 @@ _ACCEPTORS = 32
 
 _logger = logging.getLogger(__name__)
 
-MakeApp = Callable[[Front], web.Application]
+MakeApp = Callable[[Service], web.Application]
 
 
 @dataclass(frozen=True)
@@ -74,90 +70,61 @@ async def run_node(
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         port = _Port(listener, _client_tls(settings.http))
-        async with open_keeper(settings, node) as keeper, contextlib.AsyncExitStack() as stack:
-            options, wire, host = replace(keeper.options, first_tokens=first_tokens), None, None
-            if not settings.embedded:
-                wire = Wire(settings, identity_of(settings.keys, node.name))
-                host = Host(settings, node, wire)
-                stack.push_async_callback(wire.aclose)
-                await stack.enter_async_context(running(host.run()))
-
-            async def serve(failure: Exception | None) -> None:
-                async with contextlib.AsyncExitStack() as not_ready:
-                    await not_ready.enter_async_context(port.serving(_not_ready_app(keeper.backing)))
-                    await keeper.recover(failure)
-                    log = await keeper.backing.log()
-                    front = Front(node.name, log, keeper.folder.archive, options, wire, host)
-                    if front.divided and settings.embedded:
-                        raise InputError("this site is divided into cells, so it needs at least three nodes")
-                    # Made first, because it may add tasks that the service must have before it leads.
-                    app = make_app(front)
-                    async with keeper.running(front), port.serving(app):
-                        await not_ready.aclose()
-                        await asyncio.Event().wait()
-
-            await keeper.keep(serve)
+        async with head_start() as start_worker:
+            options = ServiceOptions(
+                first_tokens=first_tokens,
+                num_replicas=len(settings.replicas),
+                calibrator=settings.calibration.options(),
+                calibrator_processes=settings.calibration.processes,
+                start_worker=start_worker,
+            )
+            folder = NodeFolder(node.dir, _inspect_archive(settings, node))
+            async with open_backing(settings, node, folder) as backing:
+                options = replace(options, relay=backing.relay, post=backing.post)
+                await _Node(node.name, options, folder, backing, port, make_app).run()
 
 
 @dataclass(frozen=True)
-class Keeper:
-    """Keeps a service running over one folder and one log, be it the root's or a cell's."""
-
+class _Node:
     name: str
     options: ServiceOptions
     folder: NodeFolder
     backing: Backing
+    port: _Port
+    make_app: MakeApp
 
-    async def keep(self, serve: Callable[[Exception | None], Awaitable[None]]) -> None:
-        """Call `serve` again whenever it fails, with the failure."""
+    async def run(self) -> None:
         failure: Exception | None = None
         while True:
-            try:
-                await serve(failure)
-            except InputError:
-                raise
-            except Exception as error:
-                if not isinstance(error, Trimmed | ArchiveDamaged) and repr(error) != repr(failure):
-                    _logger.exception("the service failed, and will start again")
-                failure = error
+            async with contextlib.AsyncExitStack() as not_ready:
+                await not_ready.enter_async_context(self.port.serving(_not_ready_app(self.backing)))
+                await self._recover(failure)
+                try:
+                    await self._serve(not_ready)
+                except InputError:
+                    raise
+                except Exception as error:
+                    if not isinstance(error, Trimmed | ArchiveDamaged) and repr(error) != repr(failure):
+                        _logger.exception("the service failed, and will start again")
+                    failure = error
 
-    async def recover(self, failure: Exception | None) -> None:
-        """Do what must come between a failure and the next service."""
-        if isinstance(failure, Trimmed | ArchiveDamaged):
-            await self.backing.refill(failure)
-        elif failure is not None:
-            await asyncio.sleep(_RESTART_S)
-
-    @contextlib.asynccontextmanager
-    async def running(self, service: Service) -> AsyncIterator[None]:
-        """Run a service. The block begins once the replica has its vote."""
+    async def _serve(self, not_ready: contextlib.AsyncExitStack) -> None:
+        service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
+        # Made first, because it may add tasks that the service must have before it leads.
+        app = self.make_app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             async with running(service.run()):
                 await self.backing.until_voting()
-                self.backing.call_server.calls = service.calls
-                yield
+                async with self.port.serving(app):
+                    await not_ready.aclose()
+                    await asyncio.Event().wait()
 
-
-@contextlib.asynccontextmanager
-async def open_keeper(
-    settings: Settings, node: NodeSettings, in_force: InForce | None = None
-) -> AsyncIterator[Keeper]:
-    """The node's folder must be locked."""
-    async with head_start() as start_worker:
-        folder = NodeFolder(node.dir, _inspect_archive(settings, node))
-        async with open_backing(settings, node, folder, in_force) as backing:
-            options = ServiceOptions(
-                num_replicas=len(settings.replicas),
-                calibrator=settings.calibration.options(),
-                calibrator_processes=settings.calibration.processes,
-                num_nodes=len(settings.nodes),
-                most_arrays=settings.cells.most_arrays,
-                rebuild_after_s=settings.cells.rebuild_after_s,
-                start_worker=start_worker,
-                relay=backing.relay,
-            )
-            yield Keeper(node.name, options, folder, backing)
+    async def _recover(self, failure: Exception | None) -> None:
+        if isinstance(failure, Trimmed | ArchiveDamaged):
+            await self.backing.refill(failure)
+        elif failure is not None:
+            await asyncio.sleep(_RESTART_S)
 
 
 def _inspect_archive(settings: Settings, node: NodeSettings) -> int:

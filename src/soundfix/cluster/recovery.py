@@ -10,26 +10,20 @@ from pathlib import Path
 import aiohttp
 from aetcd import rpc
 
-from soundfix.cluster.cells.answers import ListCells
-from soundfix.cluster.cells.client import CellClient
-from soundfix.cluster.cells.process import settings_of_cell
-from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.keys import any_identity
+from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, declare_origin
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.quorum.rejoin import majority
-from soundfix.cluster.serving.wire import Wire
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import check_archive, jump_archive
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.cells import CellSpec
-from soundfix.store.etcd_quorum import Member
+from soundfix.store.etcd_quorum import Identity, Member
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Trimmed
 from soundfix.store.records import decode_entry
@@ -38,8 +32,6 @@ from soundfix.store.sqlite_log import SqliteLog
 _FEWEST_VOTERS = 3
 # The replica that has just been stopped may have led, and a read fails while the others elect another.
 _SEARCHES = 8
-# A node starts its cells' processes only once the root has a majority, and each takes seconds to listen.
-_START_S, _RETRY_S = 120.0, 0.5
 
 
 async def go_on_without(settings: Settings, lost: Sequence[str]) -> list[str]:
@@ -48,51 +40,13 @@ async def go_on_without(settings: Settings, lost: Sequence[str]) -> list[str]:
     left = [node for node in settings.replicas if node not in lost_nodes]
     if len(left) < majority(len(settings.replicas)):
         raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
-    async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+    async with contextlib.aclosing(Peers(_any_identity(settings))) as peers:
         for node in left:
             try:
                 await peers.tell_to_go_on(node, lost)
             except (aiohttp.ClientError, OSError) as error:
                 raise InputError(f"{node.name} must be running, but did not answer: {error}") from error
     return [node.name for node in left]
-
-
-async def list_cells(settings: Settings, nodes: Sequence[str]) -> list[CellSpec]:
-    """Returns the site's cells, once the root is back on one of these nodes."""
-    deadline_s = time.monotonic() + _START_S
-    async with contextlib.aclosing(Wire(settings, any_identity(settings))) as wire:
-        while time.monotonic() < deadline_s:
-            for node in nodes:
-                with contextlib.suppress(Unavailable):
-                    return await CellClient(node, wire, None).ask_node(node, ListCells())
-            await asyncio.sleep(_RETRY_S)
-    raise InputError("no node has become ready, so no cell was told: see /readyz, and run this again")
-
-
-async def cells_go_on_without(site: Settings, specs: Sequence[CellSpec], lost: Sequence[str]) -> list[int]:
-    """Tells every cell that has a replica on a lost node, and returns their numbers.
-
-    A cell that cannot be told holds up no other.
-    """
-    deadline_s = time.monotonic() + _START_S
-
-    async def tell(spec: CellSpec) -> str | None:
-        gone = [member.node for member in spec.members if member.node in lost]
-        if len(spec.members) - len(gone) < majority(len(spec.members)):
-            return f"cell {spec.number} has no majority left: back the site up, and restore it"
-        while True:
-            try:
-                await go_on_without(settings_of_cell(site, spec), gone)
-                return None
-            except InputError as error:
-                if time.monotonic() > deadline_s:
-                    return f"cell {spec.number}: {error}"
-            await asyncio.sleep(_RETRY_S)
-
-    concerned = [spec for spec in specs if any(member.node in lost for member in spec.members)]
-    if failures := list(filter(None, await asyncio.gather(*map(tell, concerned)))):
-        raise InputError(f"{'; '.join(failures)}. Any other cell will go on")
-    return [spec.number for spec in concerned]
 
 
 async def begin_from_archive(node: NodeSettings) -> int:
@@ -128,7 +82,8 @@ async def _archive_rest(log_path: Path, path: Path) -> None:
             batches = log.follow(ledger.state.position)
             while ledger.state.position < await log.head():
                 for position, entry in await anext(batches):
-                    list(ledger.apply_entry(position, decode_entry(entry)))
+                    for record in decode_entry(entry):
+                        ledger.apply(position, record)
         finally:
             await log.close()
         writer.write(ledger.take_changes())
@@ -137,7 +92,7 @@ async def _archive_rest(log_path: Path, path: Path) -> None:
 
 async def remove_replica(settings: Settings, name: str) -> None:
     url = raft_url(settings.node(name))
-    async with connect(settings, any_identity(settings)) as members:
+    async with connect(settings, _any_identity(settings)) as members:
         others = [member for other, member in members.items() if other != name]
         live = await _await_majority(others, settings.log.election_timeout_s)
         try:
@@ -157,3 +112,12 @@ async def _await_majority(members: Sequence[Member], election_timeout_s: float) 
             return live
         await asyncio.sleep(election_timeout_s)
     raise InputError("no majority of the replicas is running")
+
+
+def _any_identity(settings: Settings) -> Identity:
+    """Any node's key will do, and a machine has only its own."""
+    for node in settings.nodes:
+        identity = identity_of(settings.keys, node.name)
+        if identity.key.exists():
+            return identity
+    raise InputError(f"{settings.keys} holds no node's key")

@@ -13,50 +13,47 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
 
-from prometheus_client import generate_latest
-
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
-from soundfix.cluster.serving.calls import Calls
+from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
-from soundfix.cluster.serving.epoch_printer import EpochPrinter
-from soundfix.cluster.serving.feed import FeedTail, Listener, Watch
+from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks, Ties
 from soundfix.cluster.serving.intake import Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
+from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
-from soundfix.cluster.serving.tally import Roll, Tally, call_roll, take_tally
 from soundfix.cluster.tasks import keep_running, running
-from soundfix.model.calibration import Calibration
+from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
+from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import find_events, find_incidents, list_incidents, read_incident, restate
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
-from soundfix.store.cells import REBUILD_AFTER_S, ROOT
 from soundfix.store.epochs import StoredEpoch
-from soundfix.store.export import Exported, export_chunk
+from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.queries import Line, Page, Query, StoredIncident
-from soundfix.store.records import CALIBRATOR, LEADER, Reports, SeatName
+from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.senders import Sender
 from soundfix.store.settings import Role
 
 _LOOK_EVERY_S = 0.025
 _EXPORT_REPORTS = 2048
-ANYBODY = Sender()
+_ANYBODY = Sender()
 
 _logger = logging.getLogger(__name__)
 
@@ -71,15 +68,8 @@ class ServiceOptions:
     """A majority of this many clocks sets the service's. A node that is alone also beats less often."""
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
-    cell: int = ROOT
-    num_nodes: int = 1
-    """As many as the site's settings list."""
-    lineup: Sequence[str] = ()
-    """The node that should lead, then the one that should stand by and calibrate, then the rest."""
-    most_arrays: int | None = None
-    """A cell with more is divided. None means never."""
-    rebuild_after_s: float = REBUILD_AFTER_S
     relay: Relay | None = None
+    post: Post | None = None
     wall_clock: Callable[[], float] = time.time
     start_worker: StartWorker = start_process
 
@@ -92,11 +82,6 @@ class Service(SendersDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
-        self.cell = options.cell
-        self.calls = Calls(lambda: self.ready)
-        self.cut_cursor = 0
-        """The cell's lines up to this one are known to have their place in the site's feed."""
-        self.on_cut: list[Callable[[], None]] = []
         metrics = Metrics()
         self.registry = metrics.registry
         """This node's metrics; others may add theirs."""
@@ -107,16 +92,14 @@ class Service(SendersDesk):
             ledger = Ledger(archive)
             self._archiver = files.enter_context(contextlib.closing(Archiver(archive_path, ledger, metrics)))
             self._files = files.pop_all()
-        self._archive = archive
         self.roster = ledger.roster
-        self.epoch_printer = EpochPrinter(ledger.roster)
         self._state = ledger.state
-        self._replica = replica = Replica(log, options.relay, ledger, self._archiver, metrics)
+        bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
+        self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
         self._presence = presence = Presence(name, options.num_replicas, replica, options.wall_clock)
-        presence.lineup = options.lineup
-        self.census = census = Census(replica, archive, presence.now_s, options.cell)
-        self._core = CoreRole(replica, presence, census, metrics, options.start_worker)
-        self.tail = FeedTail(replica, presence, archive, metrics)
+        self.census = census = Census(replica, archive, presence.now_s)
+        self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
+        self._feed = FeedTail(replica, presence, archive, metrics)
         self.marks, self.ties = Marks(replica), Ties(replica, presence.now_s)
         self._intake = Intake(replica, presence, census, metrics, self._core.lag)
         calibrator = CalibratorRole(
@@ -157,11 +140,6 @@ class Service(SendersDesk):
         return self._presence.ready
 
     @property
-    def replica(self) -> Replica:
-        """This node's copy of the cell."""
-        return self._replica
-
-    @property
     def seats(self) -> list[SeatName]:
         """Those that this node is working in."""
         return list(self._presence.holds)
@@ -194,11 +172,16 @@ class Service(SendersDesk):
         """Return every node that has been heard lately."""
         return self._presence.peers.health(time.monotonic())
 
+    def last_heard(self) -> tuple[Floats, list[int]]:
+        """Return when each array last reported, and those that the leader last found unreachable."""
+        unreachable = Checkpoint.decode(self._state.checkpoint).unreachable
+        return self._replica.ledger.last_heard["received_s"], unreachable
+
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
-    async def submit(self, reports: Sequence[Report], sender: Sender = ANYBODY) -> dict[int, str]:
+    async def submit(self, reports: Sequence[Report], sender: Sender = _ANYBODY) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused.
 
         Raises `Overloaded`, and `InputError` past `intake.MAX_REQUEST_REPORTS`.
@@ -207,57 +190,33 @@ class Service(SendersDesk):
             raise Unavailable(self._archiver.failure or "this node is not ready")
         return await self._intake.submit(reports, sender)
 
-    async def store_pulled(self, record: Reports) -> bool:
-        """Commit what has been pulled from another cell, and return whether it counted."""
-        record.received_s, record.checked_id = self.now_s(), self._state.next_report_id
-        return (await self._replica.commit(record)).taken
-
-    def note_cut(self, cursor: int) -> None:
-        """Learn how far the root has cut this cell's feed."""
-        if cursor > self.cut_cursor:
-            self.cut_cursor = cursor
-            for tell in self.on_cut:
-                tell()
-
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node may have answered with."""
         await self._replica.barrier()
 
-    def subscribe(self, listener: Listener, *, watches: bool = False) -> Callable[[], None]:
-        """Tell the listener of everything after `cursor`. Call the result to stop.
-
-        One that keeps its own `watches` may be told only of what they want.
-        """
-        self.tail.listeners.append(listener)
-        return lambda: self.tail.listeners.remove(listener)
+    def subscribe(self, listener: Listener) -> Callable[[], None]:
+        """Tell the listener of everything after `cursor`. Call the result to stop."""
+        self._feed.listeners.append(listener)
+        return lambda: self._feed.listeners.remove(listener)
 
     async def resolve_cursor(self, text: str | None) -> int:
         """Return where a feed resumes: "0" is the start and None the present end. Raises `CursorGone`."""
         # From a cursor that this node has reached, the stream brings everything later whenever it is applied.
         if text is not None and self.ready:
             with contextlib.suppress(CursorGone):
-                return self.tail.resolve(text)
+                return self._feed.resolve(text)
         await self.barrier()
-        return (self._state.site or self._state).cursor if text is None else self.tail.resolve(text)
+        return self.cursor if text is None else self._feed.resolve(text)
 
     async def lines_after(self, cursor: int, limit: int = 500) -> list[Line]:
         """Return the next lines. A client that is given none joins the live ones with no gap."""
-        return await self.tail.lines_after(cursor, limit)
-
-    def watching(self, watch: Watch) -> contextlib.AbstractAsyncContextManager[None]:
-        """Return a block during which listeners hear of all that the watch wants."""
-        return contextlib.nullcontext()
-
-    async def lines_for(self, watch: Watch, cursor: int, limit: int) -> tuple[list[Line], int]:
-        """Return the next lines that a watch may want, and the cursor that they go up to."""
-        lines = await self.tail.lines_after(cursor, limit)
-        return lines, lines[-1].cursor if lines else self.cursor
+        return await self._feed.lines_after(cursor, limit)
 
     async def event(self, event: str) -> Line | None:
         """Return an event's newest revision, by the epoch in force. So is all the history below."""
         await self.barrier()
-        line = await self.tail.newest(event) if is_id(event, "e") else None
-        if line is None or line.location.solved_epoch in (None, self._state.epoch):
+        line = await self._feed.newest(event) if is_id(event, "e") else None
+        if line is None or line.location.solved_epoch in (None, self.epoch):
             return line
         await self._archiver.flush()
         return await self._archiver.read(restate, line)
@@ -265,7 +224,7 @@ class Service(SendersDesk):
     async def events(self, query: Query) -> Page[Line]:
         """Return the newest revisions of the matching events."""
         await self._until_archived()
-        return await self._archiver.search(find_events, query, self._state.regions)
+        return await self._archiver.search(find_events, query, self.regions)
 
     async def incident(self, incident: str) -> StoredIncident | None:
         """Return an incident as it stands, or None if it has no events."""
@@ -277,7 +236,7 @@ class Service(SendersDesk):
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""
         await self._until_archived()
-        return await self._archiver.search(find_incidents, query, self._state.regions)
+        return await self._archiver.search(find_incidents, query, self.regions)
 
     async def incident_ids(self, query: Query, after_cursor: int) -> list[str]:
         """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""
@@ -289,65 +248,25 @@ class Service(SendersDesk):
         await self._until_archived()
         return await self._archiver.read(moved_since, epoch)
 
-    def first_cursor(self, name: str) -> int:
-        """Return the cursor of the first line of an event or an incident that is on the feed."""
-        return number_of(name)
-
     async def reports(self, since_s: float | None, until_s: float | None) -> AsyncIterator[bytes]:
         """Yield chunks of JSON Lines: the reports with since_s <= received < until_s."""
-        ids = await self.report_ids(since_s, until_s)
-        while ids:
-            chunk, ids = await self.export(ids)
-            yield chunk.lines
-
-    async def report_ids(self, since_s: float | None, until_s: float | None) -> range:
-        """Return the ids of this cell's reports with since_s <= received < until_s."""
         await self._until_archived()
         search, first_id, stop_id = self._archiver.search, 0, self._archiver.stored.next_report_id
         if since_s is not None:
             first_id = await search(Archive.first_id_since, since_s, stop_id)
         if until_s is not None:
             stop_id = await search(Archive.first_id_since, until_s, stop_id)
-        return range(first_id, stop_id)
-
-    async def export(self, ids: range) -> tuple[Exported, range]:
-        """Return the first few of some of this cell's reports, and the ids that are left."""
-        if ids.stop > self._archiver.stored.next_report_id:
-            await self._until_archived()
-        first, roster, withdrawals = ids[:_EXPORT_REPORTS], self.roster, self.census.withdrawals
-        chunk = await self._archiver.search(export_chunk, first.start, first.stop, roster, withdrawals)
-        return chunk, ids[_EXPORT_REPORTS:]
+        for start in range(first_id, stop_id, _EXPORT_REPORTS):
+            stop = min(start + _EXPORT_REPORTS, stop_id)
+            yield await search(export_reports, start, stop, self.roster, self.census.withdrawals)
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
-        """Return one of this cell's epochs, by default the one in force; None if there is no such epoch."""
+        """Return an epoch, by default the one in force; None if there is no such epoch."""
         await self._until_archived()
         in_force = self._archiver.stored.epoch
         if epoch is not None and not 0 <= epoch <= in_force:
             return None
         return await self._archiver.read(Archive.epoch, in_force if epoch is None else epoch, slow=True)
-
-    async def calibration_lines(self, epoch: int | None) -> AsyncIterator[bytes] | None:
-        """Return an epoch as chunks of JSON Lines; None if there is no such epoch."""
-        stored = await self.calibration(epoch)
-        return self.epoch_printer.chunks(stored) if stored else None
-
-    async def tally(self) -> Tally:
-        """Count the arrays in each state."""
-        return take_tally(await self._in_force(), self.census, self._replica.ledger)
-
-    async def roll(self, others_quiet: bool = True) -> Roll:
-        """Tell which calibrated arrays are reporting."""
-        calibration = await self._in_force()
-        return call_roll(calibration, self.census, self._replica.ledger, self.now_s(), others_quiet)
-
-    async def metrics(self) -> bytes:
-        """Return this node's metrics as Prometheus text."""
-        return generate_latest(self.registry)
-
-    async def _in_force(self) -> Calibration:
-        stored = await self.calibration()
-        assert stored is not None
-        return stored.calibration
 
     async def _until_archived(self) -> None:
         await self.barrier()
@@ -379,7 +298,7 @@ class Service(SendersDesk):
             _logger.info("%s is %s", self.name, "ready" if ready else "not ready")
             self._presence.ready = ready
             if not ready:
-                for listener in list(self.tail.listeners):
+                for listener in list(self._feed.listeners):
                     listener.cut_off()
 
     def _add_gauges(self, metrics: Metrics) -> None:
@@ -388,7 +307,7 @@ class Service(SendersDesk):
         gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
         gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)
         gauge("nodes_alive", "Nodes that this one hears", lambda: sum(node.alive for node in self.health()))
-        gauge("epoch", "The calibration in force", lambda: self.epoch)
+        gauge("epoch", "The calibration in force", lambda: state.epoch)
         gauge("arrays", "Arrays that have ever reported", lambda: len(self.roster.arrays))
         gauge("stored_reports", "Reports in the site's history", lambda: state.next_report_id)
         gauge(

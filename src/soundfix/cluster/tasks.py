@@ -4,14 +4,13 @@ import asyncio
 import contextlib
 import logging
 import signal
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
-from typing import Any, TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from typing import Any
 
 import uvloop
 
 _RETRY_S = 5.0
 
-_Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
 
 
@@ -27,16 +26,6 @@ async def running(*work: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
     except ExceptionGroup as failures:
         first = failures.exceptions[0]
         raise first from first.__cause__
-
-
-async def all_of(work: Iterable[Awaitable[_Result]]) -> list[_Result]:
-    """Returns the results of work done side by side. The first failure ends the rest, and is raised bare."""
-    tasks = [asyncio.ensure_future(each) for each in work]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 async def keep_running(task: Callable[[], Awaitable[None]]) -> None:

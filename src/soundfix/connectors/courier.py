@@ -5,9 +5,7 @@ can store it.
 """
 
 import asyncio
-import contextlib
 import logging
-import math
 import time
 from collections.abc import Collection
 from typing import NoReturn
@@ -17,7 +15,6 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.cluster.tasks import running
 from soundfix.connectors.alert import Alert, Tool, Undelivered
 from soundfix.connectors.outbox import Outbox, Place
 from soundfix.site.incidents import Incident
@@ -57,9 +54,6 @@ class Courier:
         self._metrics = metrics
         self._rest_until_s = 0.0
         self._trouble = ""
-        self._unanswered: set[str] = set()
-        self._corrections: tuple[list[str], int] | None = None
-        """Incidents that an epoch may have moved, until the outbox has taken them."""
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -75,21 +69,15 @@ class Courier:
 
     async def _carry(self) -> NoReturn:
         stored = await self._load()
-        outbox = Outbox(stored, self._service.cursor, self._kinds, self._service.first_cursor)
-        self._unanswered, self._corrections = set(), None
-        # A cell that is down must not hold up the alerts of the others, so nothing in the round waits for it.
-        async with running(self._keep_correcting(outbox), self._keep_asking(outbox)):
-            await self._carry_from(stored, outbox)
-
-    async def _carry_from(self, stored: Place, outbox: Outbox) -> NoReturn:
-        stored_s, has_sent = time.monotonic(), False
+        outbox = Outbox(stored, self._service.cursor, self._kinds)
+        stored_s, has_sent, epoch = time.monotonic(), False, stored.epoch
         while True:
             busy = await self._read(outbox)
-            if self._corrections:
-                outbox.correct(*self._corrections)
-                self._corrections = None
-                # Were the ties undone during a takeover, a successor could not tell what is owed.
-                await self._store(stored := outbox.place())
+            if epoch != self._service.epoch:
+                epoch = self._service.epoch
+                if await self._correct(outbox):
+                    # Were the ties undone during a takeover, a successor could not tell what is owed.
+                    await self._store(stored := outbox.place())
             if time.monotonic() >= self._rest_until_s and (
                 due := outbox.due(self._service.now_s(), _AT_ONCE)
             ):
@@ -119,44 +107,21 @@ class Courier:
         outbox.read(lines, self._service.now_s())
         return len(lines) == _PAGE_LINES
 
-    async def _keep_correcting(self, outbox: Outbox) -> NoReturn:
-        """Look for earlier incidents that new ties or a merge have moved, which the feed does not say."""
-        service, seen = self._service, outbox.epoch
-        while True:
-            try:
-                if seen != service.epoch and not self._corrections:
-                    epoch, restated = await service.restated_since(outbox.epoch)
-                    if restated:
-                        recent = Query(since_s=service.now_s() - _CORRECTED_FOR_S, kinds=tuple(self._kinds))
-                        self._corrections = await service.incident_ids(recent, outbox.first_cursor), epoch
-                    seen = epoch
-            except Unavailable:
-                await asyncio.sleep(_REST_AFTER_FAILURE_S)
-            await asyncio.sleep(_LOOK_EVERY_S)
-
-    async def _keep_asking(self, outbox: Outbox) -> NoReturn:
-        """Make each incident that could not be looked up due again, once it can."""
-        while True:
-            await asyncio.sleep(_REST_AFTER_FAILURE_S)
-            for name in list(self._unanswered):
-                with contextlib.suppress(Unavailable):
-                    await self._service.incident(name)
-                    self._unanswered.discard(name)
-                    outbox.postpone(name, self._service.now_s())
+    async def _correct(self, outbox: Outbox) -> bool:
+        """Return whether new ties or a merge have moved earlier incidents, which the feed does not say."""
+        service = self._service
+        epoch, restated = await service.restated_since(outbox.epoch)
+        if restated:
+            recent = Query(since_s=service.now_s() - _CORRECTED_FOR_S, kinds=tuple(self._kinds))
+            outbox.correct(await service.incident_ids(recent, outbox.first_cursor), epoch)
+        return restated
 
     async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
         service, epoch = self._service, self._service.epoch
         alerts = []
-        answers = await asyncio.gather(*map(service.incident, names), return_exceptions=True)
-        for name, answer in zip(names, answers, strict=True):
-            if isinstance(answer, Unavailable):
-                outbox.postpone(name, math.inf)
-                self._unanswered.add(name)
-                continue
-            if isinstance(answer, BaseException):
-                raise answer
+        for name in names:
             # An incident has no events left if each has been found to be of another kind.
-            incident = answer or Incident(
+            incident = await service.incident(name) or Incident(
                 incident=name,
                 status="retracted",
                 events=0,

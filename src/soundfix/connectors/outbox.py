@@ -7,7 +7,7 @@ reached the tool, been found not worth telling, or has its incident in `Place.ow
 
 import dataclasses
 import math
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -68,15 +68,8 @@ class _Told:
 class Outbox:
     """One tool's debts, during one leader's term."""
 
-    def __init__(
-        self,
-        place: Place,
-        feed_end: int,
-        kinds: Collection[str],
-        first_cursor_of: Callable[[str], int] = number_of,
-    ) -> None:
-        """An earlier leader may have sent anything up to `feed_end`. See also `Service.first_cursor`."""
-        self._begins = first_cursor_of
+    def __init__(self, place: Place, feed_end: int, kinds: Collection[str]) -> None:
+        """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
         self._corrections: list[str] = []
         """Incidents that are still to be looked at again, oldest first."""
@@ -119,7 +112,7 @@ class Outbox:
         while self._corrections and len(self._debts) < _MAX_OWED_WITH_CORRECTIONS:
             self._owe_correction(self._corrections.pop(), now_s)
         names = [name for name, debt in self._debts.items() if debt.due_s <= now_s]
-        return sorted(names, key=lambda name: (not self._debts[name].opening, -self._begins(name)))[:limit]
+        return sorted(names, key=lambda name: (not self._debts[name].opening, -number_of(name)))[:limit]
 
     def draft(self, incident: Incident, revision: int, now_s: float) -> Alert | None:
         """Return the alert for an incident that is due. With None, nothing is to be sent now."""
@@ -147,7 +140,7 @@ class Outbox:
         name = alert.incident.incident
         debt, told = self._debts.pop(name), self._told.get(name) or _Told(None)
         restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
-        changed = restated or int(alert.incident.cursor) != self._begins(name)
+        changed = restated or int(alert.incident.cursor) != number_of(name)
         if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
             self._debts[name] = _Debt(False, now_s, False)
@@ -166,17 +159,12 @@ class Outbox:
             self.drop(name)
         return name in self._debts
 
-    def postpone(self, name: str, due_s: float) -> None:
-        """Say when an incident that could not be looked up is next due, if it is still owed."""
-        if debt := self._debts.get(name):
-            debt.due_s = due_s
-
     def drop(self, name: str) -> None:
         """The tool will not get this incident unless it changes again."""
         del self._debts[name]
 
     def _owe_correction(self, name: str, now_s: float) -> None:
-        if self._begins(name) > self.cursor:
+        if number_of(name) > self.cursor:
             return  # Its opening is still to be read, and will be right.
         if told := self._told.get(name):
             if told.incident is None:
@@ -194,9 +182,8 @@ class Outbox:
         elif told:
             self._debts[name] = _Debt(told.incident is None, due_s, False)
         else:
-            # An incident is named after its first line, which may be of a kind that alerts nobody.
-            opening = self._begins(name) == cursor or self._begins(name) > self._inherited_end
-            self._debts[name] = _Debt(opening, due_s, cursor <= self._inherited_end)
+            # An incident is named after its first line.
+            self._debts[name] = _Debt(number_of(name) == cursor, due_s, cursor <= self._inherited_end)
 
 
 def _differs(told: Incident, now: Incident) -> bool:

@@ -9,7 +9,6 @@ which has looks of its own: see `marks.py`.
 import math
 
 from soundfix.locate.activity import pool_activity, stretch_cues
-from soundfix.locate.ahead import fetch_listeners
 from soundfix.locate.budget import refund
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.marks import learn_marks, weigh_marks
@@ -32,9 +31,6 @@ _USUAL_STRAYS, _ALIKE_STRAYS = 4.0, 4.0
 _LEAST_LULL = 0.4
 # Echoes and faint sounds make a busy district's strays this many times the usual, with no surge.
 _BUSY_FACTOR = 1.3
-# Ranges are a surge's once it is as large as the usual rate, and stay so down to this share of that. Light
-# rain would otherwise come and go with the noise of the counts.
-_LINGERING_SHARE = 0.25
 # A district is pooled again after this long: for a stray, for any report in a surge, and for any at all.
 _STRAY_STALE_S, _SURGE_STALE_S, _STALE_S = 0.15, 0.5, 5.0
 # When an array's rate rises by this factor, its reports of this long before are weighed again.
@@ -92,12 +88,12 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
     if not memory.desk["now_s"] - listener["pooled_s"] < _STRAY_STALE_S:
         _pool(scene, memory, heard)
         for place in heard_between(listener, heard["time_s"] - _REWEIGHED_S, math.inf):
-            serial = listener["heard"][place % RECENT]["serial"]
+            serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
             if other["serial"] == serial and other["stray"] and _has_risen(scene.laws, listener, other):
                 _weigh(scene, memory, other)
     if heard["surge_hz"]:
-        learn_marks(scene, memory, heard, heard["stray"] * surge_share(heard))
+        learn_marks(scene, memory.desk, heard, heard["stray"] * surge_share(heard))
 
 
 @kernel
@@ -145,7 +141,6 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     point, radii_m = desk["point"], (0.0, REACH * laws["typical_half_range_m"])
     point[0], point[1], point[3] = heard["x_m"], heard["y_m"], heard["time_s"]
     desk["num_near"] = find_near(scene, heard["frame"], point, _DISTRICT_ARRAYS, radii_m, desk["near"])
-    fetch_listeners(scene, memory, desk["num_near"], 1)
     own["pooled_s"], own_usual_hz = desk["now_s"], scene.placements[heard["placement"]]["clutter_hz"]
     num_others, others_hz = _sum_district(scene, memory, heard["array"])
     counts, watched_s = desk["pooled"][_COUNTS], desk["pooled"][_WATCHED]
@@ -165,8 +160,7 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     )
     # A real sound too is reported only by an array that is not deaf, so this is the rate in the time between.
     own["surge_hz"] /= max(1 - own["surge_hz"] * own["dead_s"], _LEAST_AWAKE)
-    least_hz = _LINGERING_SHARE * usual_hz if own["surging"] else usual_hz
-    pool_activity(scene, memory, own, own["district_surge_hz"] > least_hz)
+    pool_activity(scene, memory, own, own["district_surge_hz"] > usual_hz)
 
 
 @kernel

@@ -2,7 +2,6 @@
 
 import math
 
-from soundfix.locate.cache import fetch
 from soundfix.locate.evidence import (
     agreement,
     count_aimed,
@@ -15,16 +14,7 @@ from soundfix.locate.evidence import (
 from soundfix.locate.fuse import fit, fit_roughly, fold_in, remove_member, start, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival, compare, foreseen, log_odds
-from soundfix.locate.memory import (
-    AWAITED,
-    MAX_MEMBERS,
-    NOBODY,
-    RECENT,
-    WHOLE_LINES,
-    Memory,
-    at,
-    heard_between,
-)
+from soundfix.locate.memory import AWAITED, MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
 from soundfix.locate.scene import Scene
 
 YOUNG = 4
@@ -70,8 +60,6 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     span_s = window_s(track, listener)
     best, best_gain = NOBODY, scene.options["join_odds"]
     places = heard_between(listener, arrival_s - span_s, arrival_s + span_s)
-    for place in places:
-        fetch(at(memory.heard, listener["heard"][place % RECENT]["serial"]), WHOLE_LINES)
     if (
         not len(places)
         or track["count"] == MAX_MEMBERS
@@ -79,7 +67,7 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     ):
         return best, best_gain
     for place in places:
-        serial = listener["heard"][place % RECENT]["serial"]
+        serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
         if is_readable(heard, serial, track["frame"]):
             gain = gain_by_joining(scene.laws, track, heard)
@@ -149,9 +137,9 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
     """Join the second draft with a track beside it if one sound explains both better, and say so."""
     union, draft = memory.drafts[0], memory.drafts[1]
     reach_m2 = _TWIN_M**2 + _TWIN_SIGMAS**2 * (draft["covariance"][0, 0] + draft["covariance"][1, 1])
-    expected, places = neighbours(scene, memory, draft, 2 * _TWIN_S, 2 * _TWIN_S)
+    serials, places = neighbours(scene, memory, draft, 2 * _TWIN_S, 2 * _TWIN_S)
     for place in places:
-        serial = expected[place % AWAITED]["serial"]
+        serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
         if other["serial"] != serial or 2 * shared_members(memory, draft, serial) > other["count"]:
             continue

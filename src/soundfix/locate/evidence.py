@@ -6,13 +6,11 @@ delivered a report by now and have not.
 
 import math
 
-from soundfix.locate.ahead import fetch_rings, fetch_tracks
 from soundfix.locate.fuse import ground_row
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
 from soundfix.locate.memory import (
     AWAITED,
-    CALM_CARRY,
     CARRIES,
     NOBODY,
     RECENT,
@@ -23,11 +21,9 @@ from soundfix.locate.memory import (
     is_listening,
 )
 from soundfix.locate.radio import share_delivered
-from soundfix.locate.rain import count_missing, is_in_rain
-from soundfix.locate.revs import revs_hz_per_m2
 from soundfix.locate.scene import REACH, Scene, find_near, label_odds
 from soundfix.locate.singers import chorus
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints
 
 LAST_HEARD = 1.8
 """Nearly every array that reports a sound is within this many half ranges."""
@@ -39,18 +35,11 @@ _BUSY_WEIGHT = 0.03
 _BLUR_SIGMAS = 2.5
 # However near it is, an array may be down without anyone knowing yet.
 _MOST_DETECTION = 0.85
-# The law of detection counts reports lost on the radio and in dead time. An array that is known to have lost
-# none detects this much more, up to this share. One that has lost a report is asked with this weight.
-_UNBROKEN_DETECTION, _MOST_UNBROKEN, _BROKEN_WEIGHT = 1.1, 0.95, 0.4
 # A sound is followed by this many more from the same spot, half of them within this time.
 _REPEATS, _REPEAT_S = 0.6, 2.0
 # A little more than the distance between arrays, and the most that being farther from them can cost.
 _OUTSKIRTS_CELLS, _MOST_REMOTENESS = 0.67, 30.0
 _KNOWN_FOR_S = 10.0
-# In rain, where sounds need all the evidence that there is, one vouches for its spot for this long.
-_BOUT_WINDOW_S = 30.0
-# A saw or an axe goes on for minutes. It adds this many sounds to the average one, fading over this time.
-_BOUT_SOUNDS, _BOUT_S = 0.4, 20.0
 _SPOT_VAR_M2 = 4.0**2
 # This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
 _CAMP_SHARE, _CAMP_M = 0.5, 30.0
@@ -83,12 +72,6 @@ def repeat_hz(gap_s: float) -> float:
 
 
 @kernel
-def _bout_hz(gap_s: float) -> float:
-    """Return what sources that work at one spot for minutes add to `repeat_hz`. Only rain needs it."""
-    return _BOUT_SOUNDS / _BOUT_S * math.exp(-abs(gap_s) / _BOUT_S)
-
-
-@kernel
 def echo_hz(laws: Record, relative_range: float, delay_s: float) -> float:
     """Return the rate at which an array reports a sound's echoes, `delay_s` after its direct arrival."""
     if delay_s <= 0:
@@ -103,7 +86,6 @@ def find_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
     radii_m = (LAST_HEARD * track["half_range_m"], REACH * track["half_range_m"])
     desk = memory.desk
     desk["num_near"] = find_near(scene, track["frame"], track["source"], _WITNESSES, radii_m, desk["near"])
-    fetch_rings(scene, memory, desk["num_near"], track["source"][3])
 
 
 @kernel
@@ -176,15 +158,15 @@ def _nearest(scene: Scene, memory: Memory, track: Record) -> Record:
 @kernel
 def neighbours(
     scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float
-) -> tuple[Table, range]:
+) -> tuple[Ints, range]:
     """Return the ring of sounds expected at the track's nearest member, and its places about this sound."""
     listener = _nearest(scene, memory, track)
     time_s = track["source"][3] + track["nearest_m"] / track["speed_mps"]
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
-    places = range(max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS))
-    fetch_tracks(memory, listener, places)
-    return listener["expected"], places
+    return listener["expected"], range(
+        max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS)
+    )
 
 
 @kernel
@@ -204,9 +186,9 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """
     rate, source, covariance = 0.0, track["source"], track["covariance"]
     place_var = covariance[0, 0] + covariance[1, 1]
-    expected, places = neighbours(scene, memory, track, 2 * ECHO_WINDOW_S, _IMAGE_LEAD_S)
+    serials, places = neighbours(scene, memory, track, 2 * ECHO_WINDOW_S, _IMAGE_LEAD_S)
     for place in places:
-        serial = expected[place % AWAITED]["serial"]
+        serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
         if other["serial"] != serial or other["number"] == NOBODY or other["count"] < track["count"]:
             continue
@@ -261,13 +243,9 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how often sounds are made at the track's place: more often where one has just been made."""
     rate = _usual_hz_per_m2(scene, track) * _nearest(scene, memory, track)["activity"]
     source, covariance = track["source"], track["covariance"]
-    array = scene.placements[track["placement"]]["array"]
-    rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
-    raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
-    known_s = _BOUT_WINDOW_S if raining else _KNOWN_FOR_S
-    expected, places = neighbours(scene, memory, track, known_s, _KNOWN_FOR_S)
+    serials, places = neighbours(scene, memory, track, _KNOWN_FOR_S, _KNOWN_FOR_S)
     for place in places:
-        serial = expected[place % AWAITED]["serial"]
+        serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
         if other["serial"] != serial or serial == track["serial"] or not _vouches(memory, other, track):
             continue
@@ -283,9 +261,8 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         gap_s = source[3] - other["source"][3]
         # A sound at nearly the same moment is this one itself, or its stragglers.
         distinct = gap_s**2 / (gap_s**2 + _STRAGGLE_S**2)
-        again = repeat_hz(gap_s) + (_bout_hz(gap_s) if raining else 0.0)
-        again *= density * label_odds(scene.laws, track["family"], other["family"])
-        rate += distinct * (again + _CAMP_SHARE * _disc(x_m**2 + y_m**2, _CAMP_M**2) / known_s)
+        again = repeat_hz(gap_s) * density * label_odds(scene.laws, track["family"], other["family"])
+        rate += distinct * (again + _CAMP_SHARE * _disc(x_m**2 + y_m**2, _CAMP_M**2) / _KNOWN_FOR_S)
     return float(rate)
 
 
@@ -304,7 +281,6 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
     It is averaged over how far the sound may have carried. The chance of each carry is left on the desk.
     """
     laws, chances, carry = scene.laws, memory.desk["carry_chances"], _nearest(scene, memory, track)["carry"]
-    raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     for c in range(len(CARRIES)):
         chances[c] = carry[c]
     for k in range(track["count"]):
@@ -313,17 +289,8 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
         in_gain = detection(laws, relative_range / heard["reach"])
         for c in range(len(CARRIES)):
             chances[c] *= detection(laws, relative_range / CARRIES[c]) / in_gain
-        if raining:
-            # A sound that carries less far than the rain explains is faint, and all its cues should say so.
-            in_gain = cue_density(laws, heard, relative_range)
-            for c in range(len(CARRIES)):
-                faintness = CALM_CARRY * heard["reach"] / CARRIES[c]
-                chances[c] *= cue_density(laws, heard, relative_range * faintness) / in_gain
-    source, reached_m = track["source"], _reached_m(memory.desk, track)
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
-        if (post["x_m"] - source[0]) ** 2 + (post["y_m"] - source[1]) ** 2 > reached_m**2:
-            continue
         range_m, arrival_s = arrival(track, post)
         due = share_delivered(memory.desk, arrival_s)
         if due < _LEAST_DUE:
@@ -331,32 +298,16 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
         listener = memory.listeners[post["array"]]
         if not is_listening(listener) or place_of_array(memory, track, post["array"]) < track["count"]:
             continue
-        factor, most = 1.0, _MOST_DETECTION
-        if raining:
-            missing = count_missing(memory, listener, arrival_s)
-            if missing == 0:
-                due, factor, most = 1.0, _UNBROKEN_DETECTION, _MOST_UNBROKEN
-            elif missing == 1:
-                due *= _BROKEN_WEIGHT
         due *= _awake(listener, arrival_s, track["onset_var"])
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
         for c in range(len(CARRIES)):
-            chances[c] *= 1 - due * min(factor * detection(laws, relative_range / CARRIES[c]), most)
+            chances[c] *= 1 - due * min(detection(laws, relative_range / CARRIES[c]), _MOST_DETECTION)
     total = 1e-300
     for c in range(len(CARRIES)):
         total += chances[c]
     for c in range(len(CARRIES)):
         chances[c] /= total
     return math.log(total)
-
-
-@kernel
-def _reached_m(desk: Record, track: Record) -> float:
-    """Return a distance beyond which no array's report of the track can be due yet."""
-    if share_delivered(desk, desk["now_s"]) >= _LEAST_DUE:
-        return math.inf
-    fastest_mps = track["speed_mps"] + abs(track["wind_mps"][0]) + abs(track["wind_mps"][1])
-    return float(fastest_mps * max(desk["now_s"] - track["source"][3], 0.0))
 
 
 @kernel
@@ -368,7 +319,7 @@ def _awake(listener: Record, arrival_s: float, onset_var: float) -> float:
     awake, dead_s = 1.0, listener["dead_s"]
     blur_s = _BLUR_SIGMAS * math.sqrt(onset_var + listener["clock_sigma_s"] ** 2)
     for place in heard_between(listener, arrival_s - dead_s - 2 * blur_s, arrival_s + 2 * blur_s):
-        lead_s = arrival_s - listener["heard"][place % RECENT]["time_s"]
+        lead_s = arrival_s - listener["heard_s"][place % RECENT]
         deaf = (math.erf(lead_s / blur_s) - math.erf((lead_s - dead_s) / blur_s)) / 2
         awake *= 1 - (1 - _BUSY_WEIGHT) * deaf
     return awake

@@ -23,7 +23,7 @@ from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
 from soundfix.locate.strays import count_strays, stray_focus
 from soundfix.locate.tracks import set_aside
-from soundfix.model.calibration import NO_ROW, has_heading
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD
 from soundfix.model.report import HEARTBEAT_KIND
 
 # No detector tells apart more sounds than this. The burst allows for a backlog as long as the horizon.
@@ -92,7 +92,7 @@ def _learn_dead_time(listener: Record, time_s: float) -> None:
     """Take the shortest gap between two reports lately."""
     dead_s = min(listener["dead_s"] * _DEAD_CREEP, _MOST_DEAD_S) if listener["dead_s"] else _FIRST_DEAD_S
     for place in heard_between(listener, time_s - dead_s, time_s + dead_s):
-        dead_s = min(dead_s, abs(time_s - listener["heard"][place % RECENT]["time_s"]))
+        dead_s = min(dead_s, abs(time_s - listener["heard_s"][place % RECENT]))
     listener["dead_s"] = max(dead_s, _SAME_PULSE_S)
 
 
@@ -131,7 +131,7 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         placement["height_sigma_m"] ** 2,
     )
     heard["range_scale"] = placement["range_scale"]
-    heard["aimed"] = report["reliability"] > 0 and has_heading(placement)
+    heard["aimed"] = report["reliability"] > 0 and placement["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
     heard["cues"][0], heard["cues"][1] = (
         report["reliability"] if heard["aimed"] else math.nan,
         report["level_db"],
@@ -145,8 +145,8 @@ def _expected_echoes_hz(scene: Scene, memory: Memory, heard: Record) -> float:
     listener, rate_hz = memory.listeners[heard["array"]], 0.0
     time_s = heard["time_s"]
     for place in expected_between(listener, time_s - ECHO_WINDOW_S, time_s + _ECHO_SLACK_S):
-        track = at(memory.tracks, listener["expected"][place % AWAITED]["serial"])
-        if track["serial"] == listener["expected"][place % AWAITED]["serial"]:
+        track = at(memory.tracks, listener["expected"][place % AWAITED])
+        if track["serial"] == listener["expected"][place % AWAITED]:
             range_m, arrival_s = arrival(track, heard)
             rate_hz += echo_hz(
                 scene.laws, range_m / (track["half_range_m"] * heard["reach"]), time_s - arrival_s
@@ -160,7 +160,7 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
     listener, rate_hz = memory.listeners[heard["array"]], 0.0
     east, north = heard["east"], heard["north"]
     for place in heard_between(listener, heard["time_s"] - _REPEAT_WINDOW_S, math.inf):
-        other = at(memory.heard, listener["heard"][place % RECENT]["serial"])
+        other = at(memory.heard, listener["heard"][place % RECENT])
         focus = 1.0
         if heard["aimed"] and other["aimed"]:
             other_east, other_north = other["east"], other["north"]
@@ -169,5 +169,5 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
             focus = bearing_odds(q, variance)
         # What a surge repeats is in its own rate.
         focus *= 1 - other["stray"] * surge_share(other)
-        rate_hz += repeat_hz(heard["time_s"] - listener["heard"][place % RECENT]["time_s"]) * focus
+        rate_hz += repeat_hz(heard["time_s"] - listener["heard_s"][place % RECENT]) * focus
     return _UNSEEN_SHARE * rate_hz

@@ -10,7 +10,16 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.locate.drive import drive
-from soundfix.locate.memory import HORIZON_S, REFUSALS, RETENTION_S, empty_memory, with_room
+from soundfix.locate.memory import (
+    HABITS,
+    HORIZON_S,
+    RADIO_LAW,
+    REFUSALS,
+    RETENTION_S,
+    RIFLES,
+    empty_memory,
+    with_room,
+)
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.locate.runs.workspace import Workspace
@@ -46,9 +55,19 @@ class Locator:
 
     HORIZON_S = HORIZON_S
 
-    def __init__(self, calibration: Calibration, options: LocatorOptions = _DEFAULTS) -> None:
+    def __init__(
+        self,
+        calibration: Calibration,
+        options: LocatorOptions = _DEFAULTS,
+        *,
+        first_track: int = 0,
+        share: float = 1.0,
+    ) -> None:
+        """Tracks are numbered from after `first_track`. It has this share of the room for a whole site."""
+        self._share = share
         self._options = options
         self._memory = empty_memory(streaming=True)
+        self._memory.desk["last_number"] = first_track
         self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
@@ -78,7 +97,7 @@ class Locator:
         """Do the rest. The setting must come from a locator whose calibration was this one's."""
         self._scene, self._frames, self._clocks = setting.scene, setting.frames, setting.clocks
         self._numbering, num_arrays = setting.numbering, len(setting.usable)
-        room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts), *_REPORT_ROOM))
+        room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts) * self._share, *_REPORT_ROOM))
         degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
         self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
         memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
@@ -90,6 +109,20 @@ class Locator:
         clock_rows, times_s = self._clocks.read(reports)
         clock_rows[reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
         read_again(self._scene, memory, slots, clock_rows, times_s)
+
+    def learn_from(self, elder: "Locator") -> None:
+        """Take what another has learned of the radio and of each array's habits, where it has heard more."""
+        desk, known = self._memory.desk, elder._memory
+        if known.desk["num_delays"] > desk["num_delays"]:
+            for name in (*RADIO_LAW, *RIFLES):
+                desk[name] = known.desk[name]
+        ours, theirs = (
+            self._memory.listeners[: len(known.listeners)],
+            known.listeners[: len(self._memory.listeners)],
+        )
+        rows = np.flatnonzero((theirs["num_strays"] > ours["num_strays"]) | (ours["dead_s"] == 0))
+        for name in HABITS:
+            ours[name][rows] = theirs[name][rows]
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""

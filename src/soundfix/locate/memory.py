@@ -9,11 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.locate.cache import LINE_BYTES, in_lines, zeros_on_lines
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.scene import FAMILIES, MAX_NEAR
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import inlined
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.report import REPORT
 from soundfix.model.tables import extended
 
@@ -32,7 +30,6 @@ AWAITED = 256
 """The same for the tracks that are due at it, which are several times as many as it reports."""
 BEAMS = 8
 """The runs that one array can be expected to hear at once."""
-SIEVE_BITS = 256
 MAX_KIN = 8
 MAX_PARTNERS = 48
 MAX_STARTS = 4
@@ -41,44 +38,38 @@ LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT = 2, 3, 4, 6
 SHOT_STATE = 8
 DELAY_BINS = 640
 BEARING_BINS = 64
-ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS, DURATION_BINS = 17, 11, 24, 21
+ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS = 17, 11, 24
 CARRIES = (1.0, 0.78, 0.6, 0.46, 0.35)
 """How far a sound may carry, as a share of the usual for its kind. It may be faint, or masked by rain."""
-CALM_CARRY = 0.88
-"""The learned laws allow for faint sounds already. They make the mean carry about this."""
 REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded", "unsearched")
 """The causes for which a report is turned away, or for the last one starts no search. Each is counted."""
 
-PAIRED_LINES, WHOLE_LINES = 2, 4
-"""The cache lines of a report that say whether it can pair with another, and all that a search may read."""
-SOURCE_LINES, OWN_LINES = 4, 10
-"""The lines of a track up to its covariance, and those of a listener before its rings."""
-
-# A report, read with its clock and placement. Here and in TRACK and LISTENER, fields that are read together
-# share a cache line, and those that most searches read come first: see cache.py.
-HEARD = in_lines(
+# A report, read with its clock and placement. Here and in TRACK and LISTENER, what every search reads
+# comes first, to share cache lines.
+HEARD = np.dtype(
     [
         ("serial", "i8"),
         ("track", "i8"),  # the serial of the track that holds it
+        ("gain", "f4"),  # log odds that it belongs to its track
+        ("frame", "i4"),
+        ("array", "i4"),
+        ("aimed", "?"),
+        ("usable", "?"),
         ("time_s", "f8"),
         ("x_m", "f8"),
         ("y_m", "f8"),
-        ("gain", "f4"),  # log odds that it belongs to its track
-        ("frame", "i4"),
-        ("east", "f4"),  # its direction as a horizontal unit vector
-        ("north", "f4"),
-        ("family", "i4"),
-        ("aimed", "?"),
-        ("usable", "?"),
-        # The second line.
         ("z_m", "f8"),
-        ("array", "i4"),
-        ("bearing_var", "f4"),  # of `east` and `north`
         ("toward_x", "f4"),  # the likeliest unit vector toward the sound, in the frame
         ("toward_y", "f4"),
         ("toward_z", "f4"),
+        ("east", "f4"),  # the same direction as a horizontal unit vector, and its variance
+        ("north", "f4"),
+        ("bearing_var", "f4"),
         ("azimuth_var", "f4"),  # this and the next are the array's own noise, before the factor for range
         ("elevation_var", "f4"),
+        ("across", "f4", 3),  # this and the next two complete its `measurement.Reading`
+        ("top", "f4", 3),
+        ("sensing", "i4"),
         ("heading_var", "f4"),  # this and the next four are the errors of the calibration
         ("tilt_var", "f4"),
         ("position_var", "f4"),
@@ -86,39 +77,35 @@ HEARD = in_lines(
         ("clock_var", "f4"),
         ("range_scale", "f4"),
         ("reach", "f4"),  # the share of its usual range that its array had: see activity.py
-        # The third.
-        ("across", "f4", 3),  # this and the next two complete its `measurement.Reading`
-        ("top", "f4", 3),
-        ("sensing", "i4"),
+        ("stray", "f4"),  # its weight in its array's counts: see clutter.py
         ("clutter_hz", "f4"),  # the rate of chance reports like it, from the fields that follow `cue_chance`
         ("echo_hz", "f4"),  # the rate of echoes of known sounds at this moment
         ("repeat_hz", "f4"),  # the rate of unknown sounds from where its last reports pointed
         ("lasting_hz", "f4"),  # the same for the known runs: see beams.py
-        ("stray", "f4"),  # its weight in its array's counts: see clutter.py
+        ("stray_focus", "f4"),  # a factor on the array's clutter and echoes, for its bearing
+        ("direction_chance", "f4"),  # the density of a chance report's direction, per square radian
         ("cues", "f4", 2),  # reliability and level, which both fall with range; NaN if absent
         ("cue_stretch", "f4", 2),  # a factor on its range for each, since rain can make a near sound seem far
-        # The fourth.
-        ("direction_chance", "f4"),  # the density of a chance report's direction, per square radian
-        ("stray_focus", "f4"),  # a factor on the array's clutter and echoes, for its bearing
-        ("cue_chance", "f4"),  # the density of its cues for a chance report
+        ("cue_chance", "f4"),  # their density for a chance report
         ("usual_hz", "f4"),  # its array's usual strays, for its bearing
         ("lull", "f4"),  # this and the next two were its array's
         ("surge_hz", "f4"),
         ("district_surge_hz", "f4"),
-        ("surge_focus", "f4"),  # a factor on the surge for its label, direction and duration: see marks.py
+        ("surge_focus", "f4"),  # a factor on the surge for its label and direction: see marks.py
+        ("surge_cue", "f4"),
+        ("surge_causes", "f4", 3),
         ("work", "f4"),  # what its search cost its array: see budget.py
         ("placement", "i4"),
         ("region", "i4"),
         ("kind", "i4"),
+        ("family", "i4"),
         ("event", "i8"),  # the event that last listed it, and the line that did
         ("line", "i8"),
-        # The fifth, which only a surge needs.
-        ("surge_cue", "f4"),
-        ("surge_causes", "f4", 3),
-    ]
+    ],
+    align=True,
 )
 
-TRACK = in_lines(
+TRACK = np.dtype(
     [
         ("serial", "i8"),  # NOBODY once it is dissolved
         ("number", "i8"),  # of the event that it bears, or NOBODY
@@ -131,14 +118,12 @@ TRACK = in_lines(
         ("wind_mps", "f8", 2),
         ("half_range_m", "f8"),
         ("onset_var", "f8"),
-        ("speed_var", "f8"),
-        ("wind_var", "f8"),
-        ("odds", "f8"),  # log odds against both of the explanations in `support` and `originality`
         ("covariance", "f8", (4, 4)),
         ("born_s", "f8"),
         ("fading_s", "f8"),  # from when a report may be its last of any weight
         ("support", "f8"),  # log odds against chance reports
         ("originality", "f8"),  # log odds against an image of a known sound
+        ("odds", "f8"),  # against both
         ("fitted_at", "f8", 2),  # where it was last linearised
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
@@ -148,15 +133,15 @@ TRACK = in_lines(
         ("ground_at", "f8", 2),
         ("ground_gradient", "f8", 2),
         ("ground_var", "f8"),
+        ("speed_var", "f8"),
+        ("wind_var", "f8"),
         ("region", "i4"),
         ("placement", "i4"),  # the nearest member's
-        ("sieve", "u1", SIEVE_BITS // 8),  # a bit for each array that it may hold a report of: see tracks.py
         ("members", "i8", MAX_MEMBERS),
         ("gains", "f4", MAX_MEMBERS),
-    ]
+    ],
+    align=True,
 )
-
-TRACK_LINES = TRACK.itemsize // LINE_BYTES
 
 # A lasting source, such as a running saw or an engine. Its members are the reports that it was last fitted
 # to, and it holds none of them. Its source and covariance are those for the report that it last met.
@@ -176,7 +161,6 @@ RUN = extended(
     ("heard_s", "f8"),  # when it was last surely sounding
     ("due_s", "f8"),  # when it is next followed
     ("listed_s", "f8"),  # its reports up to this time have had their line
-    ("shown_s", "f8"),  # when it last had one
     ("anchor", "f8", 3),  # x and y when it was last seen to have moved, and their variance
     ("moved_s", "f8"),  # that time, or -inf
     ("kin_ids", "i8", MAX_KIN),  # some of the reports that its last line listed
@@ -204,10 +188,8 @@ EVENT = np.dtype(
     align=True,
 )
 
-_ENTRY = np.dtype([("time_s", "f8"), ("serial", "i8")], align=True)
-
 # One array's recent past: two rings, each kept in order of time.
-LISTENER = in_lines(
+LISTENER = np.dtype(
     [
         ("reachable", "?"),
         ("usable", "?"),
@@ -216,20 +198,14 @@ LISTENER = in_lines(
         ("counts", "f4", 3),  # of its strays, as they stood at the next: see clutter.py
         ("counted_s", "f8"),
         ("listening_s", "f8"),  # since when they have been counted; infinite until then
-        ("clock_sigma_s", "f8"),
-        ("newest_s", "f8"),  # the last time in `heard`
-        ("num_heard", "i8"),
-        ("num_expected", "i8"),
-        # The second line.
-        ("dead_s", "f8"),  # how long it is deaf after a report
-        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
-        ("sounds", "f4", 2),
-        ("carried", "f4", (2, len(CARRIES))),
-        # The rest is seldom read but for its own reports.
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
+        ("clock_sigma_s", "f8"),
+        ("dead_s", "f8"),  # how long it is deaf after a report
         ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
         ("beam_hz", "f4", BEAMS),
+        ("num_heard", "i8"),
+        ("num_expected", "i8"),
         ("pooled_s", "f8"),  # when the next four were set
         ("lull", "f4"),  # a factor on its usual clutter
         ("surge_hz", "f4"),
@@ -241,14 +217,19 @@ LISTENER = in_lines(
         ("activity", "f4"),  # a factor on the usual rate of sounds
         ("reach", "f4"),
         ("carry", "f4", len(CARRIES)),  # the chance of each
-        ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
-        ("front_rad", "f4"),
+        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
+        ("sounds", "f4", 2),
+        ("carried", "f4", (2, len(CARRIES))),
+        ("front_s", "f8"),  # when it last heard a far front: see fronts.py
         ("settled_s", "f8"),  # its reports up to this time are counted in the next two
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
-        ("heard", _ENTRY, RECENT),
-        ("expected", _ENTRY, AWAITED),  # when a track's sound reaches it
-    ]
+        ("heard_s", "f8", RECENT),
+        ("heard", "i8", RECENT),
+        ("expected_s", "f8", AWAITED),  # when a track's sound reaches it
+        ("expected", "i8", AWAITED),
+    ],
+    align=True,
 )
 
 HABITS = (
@@ -289,7 +270,6 @@ MARKS = np.dtype(
         ("recent", "f8"),  # the same, but faded with time, as it stood at the next
         ("recent_s", "f8"),
         ("calm_s", "f8"),  # when that was last no more than in a calm forest
-        ("calm_hz", "f8"),  # the calibration's clutter before the last chorus: see singers.py
         ("blind", "f8"),
         ("labels", "f8", FAMILIES),
         ("elevated", "f8"),  # those with an elevation
@@ -297,8 +277,6 @@ MARKS = np.dtype(
         ("causes", "f8", 3),
         ("cued", "f8", 4),  # by which cues they have
         ("cues", "f8", (RELIABILITY_BINS + 1, LEVEL_BINS + 1)),
-        ("reliabilities", "f8", RELIABILITY_BINS),  # the same, whatever the level
-        ("durations", "f8", (2, FAMILIES, DURATION_BINS + 1)),  # and those of sounds: see durations.py
     ]
 )
 
@@ -318,18 +296,6 @@ _SHOT = np.dtype(
         ("moves", "f8", (SHOT_STATE, 4)),
         ("headings_rad", "f8", MAX_MEMBERS),  # that its reports suggest
         ("readings", [("odds", "f8"), ("square", "f8", 3)], 32),
-    ]
-)
-
-# A near array's reports that could be partners: see search.py.
-_WINDOW = np.dtype(
-    [
-        ("array", "i8"),
-        ("apart_m", "f8"),
-        ("from_s", "f8"),
-        ("until_s", "f8"),
-        ("first", "i8"),  # this and the next are places in its ring
-        ("stop", "i8"),
     ]
 )
 
@@ -373,7 +339,6 @@ DESK = np.dtype(
         ("carry_chances", "f8", len(CARRIES)),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
-        ("windows", _WINDOW, MAX_NEAR),
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
@@ -473,9 +438,9 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
 
 
 def _new_listeners(count: int) -> Table:
-    listeners = zeros_on_lines(count, LISTENER)
+    listeners = np.zeros(count, LISTENER)
     listeners["reachable"], listeners["settled_s"] = True, -np.inf
-    listeners["listening_s"], listeners["newest_s"] = np.inf, -np.inf
+    listeners["listening_s"] = np.inf
     for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s"):
         listeners[name] = _LONG_AGO_S
     return listeners
@@ -483,7 +448,7 @@ def _new_listeners(count: int) -> Table:
 
 def _widen(ring: Table, last_serial: int, size: int) -> Table:
     serials = np.arange(max(last_serial - len(ring), 0), last_serial) + 1
-    wider = zeros_on_lines(size, ring.dtype)
+    wider = np.zeros(size, ring.dtype)
     wider[serials % size] = ring[serials % len(ring)]
     return wider
 
@@ -491,8 +456,7 @@ def _widen(ring: Table, last_serial: int, size: int) -> Table:
 @kernel
 def at(ring: Table, serial: int) -> Record:
     """Return the serial's slot, which holds another serial if this one is gone."""
-    # An unsigned index spares the test for a negative one.
-    return ring[np.uintp(serial & (len(ring) - 1))]
+    return ring[serial & (len(ring) - 1)]
 
 
 @kernel
@@ -503,49 +467,46 @@ def is_listening(listener: Record) -> bool:
 
 @kernel
 def note_heard(listener: Record, time_s: float, serial: int) -> None:
-    _insert(listener["heard"], listener["num_heard"], time_s, serial)
+    _insert(listener["heard_s"], listener["heard"], listener["num_heard"], time_s, serial)
     listener["num_heard"] += 1
-    listener["newest_s"] = max(listener["newest_s"], time_s)
 
 
 @kernel
 def note_expected(listener: Record, time_s: float, serial: int) -> None:
-    _insert(listener["expected"], listener["num_expected"], time_s, serial)
+    _insert(listener["expected_s"], listener["expected"], listener["num_expected"], time_s, serial)
     listener["num_expected"] += 1
 
 
-@inlined
+@kernel
 def heard_between(listener: Record, from_s: float, until_s: float) -> range:
     """Return the places in `heard`, to be taken modulo RECENT, of the reports between two times."""
-    if listener["newest_s"] < from_s:
-        return range(listener["num_heard"], listener["num_heard"])
-    return _between(listener["heard"], listener["num_heard"], from_s, until_s)
-
-
-@inlined
-def expected_between(listener: Record, from_s: float, until_s: float) -> range:
-    """Return the places in `expected`, to be taken modulo AWAITED, of the tracks due between two times."""
-    return _between(listener["expected"], listener["num_expected"], from_s, until_s)
+    return _between(listener["heard_s"], listener["num_heard"], from_s, until_s)
 
 
 @kernel
-def _insert(ring: Table, count: int, time_s: float, serial: int) -> None:
+def expected_between(listener: Record, from_s: float, until_s: float) -> range:
+    """Return the places in `expected`, to be taken modulo AWAITED, of the tracks due between two times."""
+    return _between(listener["expected_s"], listener["num_expected"], from_s, until_s)
+
+
+@kernel
+def _insert(times_s: Floats, serials: Ints, count: int, time_s: float, serial: int) -> None:
     """Put one more entry in order into one of a listener's rings, which has had `count`."""
-    place = count
-    while place > max(count - len(ring) + 1, 0) and at(ring, place - 1)["time_s"] > time_s:
-        ring[place & (len(ring) - 1)] = at(ring, place - 1)
+    place, last = count, len(times_s) - 1
+    while place > max(count - last, 0) and times_s[(place - 1) & last] > time_s:
+        times_s[place & last] = times_s[(place - 1) & last]
+        serials[place & last] = serials[(place - 1) & last]
         place -= 1
-    entry = at(ring, place)
-    entry["time_s"], entry["serial"] = time_s, serial
+    times_s[place & last], serials[place & last] = time_s, serial
 
 
-@inlined
-def _between(ring: Table, count: int, from_s: float, until_s: float) -> range:
-    oldest, stop = max(count - len(ring), 0), count
-    while stop > oldest and at(ring, stop - 1)["time_s"] > until_s:
+@kernel
+def _between(times_s: Floats, count: int, from_s: float, until_s: float) -> range:
+    oldest, stop, last = max(count - len(times_s), 0), count, len(times_s) - 1
+    while stop > oldest and times_s[(stop - 1) & last] > until_s:
         stop -= 1
     first = stop
-    while first > oldest and at(ring, first - 1)["time_s"] >= from_s:
+    while first > oldest and times_s[(first - 1) & last] >= from_s:
         first -= 1
     return range(first, stop)
 

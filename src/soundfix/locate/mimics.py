@@ -94,7 +94,7 @@ def _find_shot(scene: Scene, memory: Memory, track: Record) -> tuple[int, float]
         return best, math.inf
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
     for place in expected_between(listener, time_s - _LATEST_S, time_s + LONGEST_LEAD_S):
-        serial = listener["expected"][place % AWAITED]["serial"]
+        serial = listener["expected"][place % AWAITED]
         shot = at(memory.tracks, serial)
         if shot["serial"] == serial and serial != track["serial"] and shot["count"] >= 3:
             odds = odds_of_cracks(scene, memory, shot, track)

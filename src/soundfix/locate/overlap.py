@@ -36,9 +36,9 @@ _USUAL_MISFIT = 0.5
 def find_overlap(scene: Scene, memory: Memory, track: Record) -> int:
     """Return the serial of the nearest track that contests this one's reports, or NOBODY."""
     nearest, least_s, source = NOBODY, _OVERLAP_S, track["source"]
-    expected, places = neighbours(scene, memory, track, _OVERLAP_S, _OVERLAP_S)
+    serials, places = neighbours(scene, memory, track, _OVERLAP_S, _OVERLAP_S)
     for place in places:
-        serial = expected[place % AWAITED]["serial"]
+        serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
         if other["serial"] != serial or serial == track["serial"] or other["count"] < _LEAST_SIDE:
             continue

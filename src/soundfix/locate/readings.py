@@ -169,7 +169,7 @@ def _ask_witnesses(scene: Scene, memory: Memory, line: Record, has_bullet: bool)
         due = 0.0 if len(places) else share_delivered(desk, blast_s + sigma_s)
         odds = 1 - due * min(heard_share, _MOST_DETECTION)
         for place in places:
-            serial = listener["heard"][place % RECENT]["serial"]
+            serial = listener["heard"][place % RECENT]
             heard = at(memory.heard, serial)
             if not is_readable(heard, serial, line["frame"]):
                 continue

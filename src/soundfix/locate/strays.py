@@ -29,7 +29,7 @@ def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
     """Learn from the array's reports that have settled since this was last called for it."""
     strays = listener["strays"]
     for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
-        serial = listener["heard"][place % RECENT]["serial"]
+        serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
         if heard["serial"] != serial or heard["track"] != NOBODY or not (heard["aimed"] and heard["usable"]):
             continue

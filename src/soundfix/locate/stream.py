@@ -2,12 +2,11 @@
 
 import math
 
-from soundfix.locate.ahead import fetch_coming, fetch_tracks
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
-from soundfix.locate.cache import fetch
 from soundfix.locate.clutter import clear_strays, note_stray, sum_clutter
 from soundfix.locate.drafts import gain_by_joining, window_s
 from soundfix.locate.events import expire
+from soundfix.locate.evidence import place_of_array
 from soundfix.locate.intake import admit, read
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.marks import note_member
@@ -16,7 +15,6 @@ from soundfix.locate.memory import (
     AWAITED,
     NOBODY,
     PROPOSALS_PER_STEP,
-    TRACK_LINES,
     Memory,
     at,
     expected_between,
@@ -25,7 +23,7 @@ from soundfix.locate.memory import (
 from soundfix.locate.reference import by_reference
 from soundfix.locate.scene import Scene
 from soundfix.locate.search import search
-from soundfix.locate.tracks import adopt, check, follow_up, join, move_frame, place_of_rival, set_aside
+from soundfix.locate.tracks import adopt, check, follow_up, join, move_frame, set_aside
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
@@ -65,7 +63,6 @@ def _advance(
             break
         elif index < len(reports):
             desk["now_s"] = max(desk["now_s"], next_s)
-            fetch_coming(scene, memory, reports, clock_rows, index)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
@@ -85,7 +82,7 @@ def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
     if serial == NOBODY:
         note_stray(scene, memory, heard)
     else:
-        note_member(memory, heard)
+        note_member(memory.desk, heard)
     if gain < scene.options["firm_odds"] and heard["usable"] and search(scene, memory, heard):
         if memory.drafts[1]["odds"] >= scene.options["publish_odds"]:
             clear_strays(memory, memory.drafts[1])
@@ -99,21 +96,15 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
     best, best_gain, best_surplus = NOBODY, 0.0, 0.0
     span_s = _ANNOUNCED_SLACK_S + 8 * listener["clock_sigma_s"]
-    places = expected_between(listener, time_s - span_s, time_s + span_s)
-    fetch_tracks(memory, listener, places)
-    for place in places:
-        serial = listener["expected"][place % AWAITED]["serial"]
+    for place in expected_between(listener, time_s - span_s, time_s + span_s):
+        serial = listener["expected"][place % AWAITED]
         track = at(memory.tracks, serial)
         if track["serial"] != serial or track["frame"] != heard["frame"]:
             continue
         if abs(arrival(track, heard)[1] - time_s) > window_s(track, listener):
             continue
-        fetch(track, TRACK_LINES)
-        gain = gain_by_joining(scene.laws, track, heard)
+        gain, rival = gain_by_joining(scene.laws, track, heard), place_of_array(memory, track, heard["array"])
         surplus = gain - scene.options["join_odds"]
-        if not surplus > best_surplus:
-            continue
-        rival = place_of_rival(memory, track, heard)
         if rival < track["count"]:
             surplus = min(surplus, gain - track["gains"][rival])
         if surplus > best_surplus:

@@ -7,11 +7,8 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 import math
 
 from soundfix.locate.activity import note_sound
-from soundfix.locate.ahead import fetch_members, fetch_reports
-from soundfix.locate.cache import fetch
 from soundfix.locate.clutter import clear_strays
 from soundfix.locate.cracks import has_rifles, is_crack, note_shot, trace_bullet
-from soundfix.locate.crowds import FIRST_CHECK_S
 from soundfix.locate.drafts import YOUNG, absorb_twin, best_report
 from soundfix.locate.events import abandon, inheritance, orphan
 from soundfix.locate.evidence import (
@@ -36,8 +33,6 @@ from soundfix.locate.memory import (
     NOBODY,
     RECENT,
     RETENTION_S,
-    SIEVE_BITS,
-    TRACK_LINES,
     Memory,
     at,
     heard_between,
@@ -50,6 +45,8 @@ from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revisi
 from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
 
+# Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
+_FIRST_CHECK_S = 0.12
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
 # Odds that no silence could undo, so they need not be worked out again while the reports are many.
@@ -84,7 +81,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
-    push_deadline(memory, desk["now_s"] + FIRST_CHECK_S, serial)
+    push_deadline(memory, desk["now_s"] + _FIRST_CHECK_S, serial)
     # An heir goes first, or a loser could publish what is left of it under the name. Any other goes last,
     # when the losers have become orphans or have freed its reports.
     if inheritance(memory, track) != NOBODY:
@@ -102,15 +99,12 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
     """Tell each witness when the sound reaches it, and let the track explain echoes already reported."""
     find_witnesses(scene, memory, track)
     for index in range(memory.desk["num_near"]):
-        listener = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]
-        fetch(at(listener["expected"], listener["num_expected"] - 1), 1)
-    for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
         note_expected(listener, due_s, track["serial"])
         relative_range = range_m / track["half_range_m"]
         for place in heard_between(listener, due_s, due_s + ECHO_WINDOW_S):
-            serial = listener["heard"][place % RECENT]["serial"]
+            serial = listener["heard"][place % RECENT]
             heard = at(memory.heard, serial)
             if heard["serial"] == serial and heard["track"] != track["serial"]:
                 heard["echo_hz"] += heard["stray_focus"] * echo_hz(
@@ -121,7 +115,7 @@ def _announce(scene: Scene, memory: Memory, track: Record) -> None:
 @kernel
 def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float) -> bool:
     """Add a new report to a track, in place of any from the same array. Return whether to `follow_up`."""
-    place = place_of_rival(memory, track, heard)
+    place = place_of_array(memory, track, heard["array"])
     replaces = place < track["count"]
     if replaces:
         _release(memory, track, place)
@@ -157,7 +151,7 @@ def _is_wanted(scene: Scene, memory: Memory, track: Record) -> bool:
 
 @kernel
 def _take(scene: Scene, track: Record, heard: Record, gain: float) -> None:
-    _hold(track, heard, gain)
+    heard["track"], heard["gain"] = track["serial"], gain
     fold_in(scene.laws, track, heard, gain)
     _credit(track, gain)
 
@@ -206,7 +200,6 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
     """Fit a track, shed the members that do not belong, and set its odds."""
     if track["count"] < 2:
         return
-    fetch_members(memory, track)
     while True:
         fit(scene, memory, track)
         weakest = weigh_members(scene, memory, track)
@@ -223,11 +216,9 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
 def check(scene: Scene, memory: Memory, track: Record) -> None:
     """Meet a track's deadline: count the silence since the last one, or close the track."""
     desk, options = memory.desk, scene.options
-    fetch(track, TRACK_LINES)
     close_s = _close_s(memory, track)
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
-        fetch_members(memory, track)
         _gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
@@ -247,7 +238,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         if settled and give_way(scene, memory, track):
             _dissolve(memory, track)
         # Each wait is as long as all those before it.
-        close_s = min(close_s, desk["now_s"] + max(age_s, FIRST_CHECK_S))
+        close_s = min(close_s, desk["now_s"] + max(age_s, _FIRST_CHECK_S))
     if track["serial"] == NOBODY:
         return
     if not closing:
@@ -336,7 +327,6 @@ def _gather(scene: Scene, memory: Memory, track: Record) -> None:
     """Take in the reports that came while the track stood elsewhere, or that another explains less well."""
     desk = memory.desk
     find_witnesses(scene, memory, track)
-    fetch_reports(scene, memory, desk["num_near"], track["source"][3])
     index = 0
     # The source moves as it gathers, so the witnesses may change.
     while index < desk["num_near"]:
@@ -361,24 +351,9 @@ def _give_up(memory: Memory, track: Record, heard: Record) -> None:
 
 @kernel
 def _claim_members(memory: Memory, track: Record) -> None:
-    for byte in range(SIEVE_BITS // 8):
-        track["sieve"][byte] = 0
     for k in range(track["count"]):
-        _hold(track, at(memory.heard, track["members"][k]), track["gains"][k])
-
-
-@kernel
-def _hold(track: Record, heard: Record, gain: float) -> None:
-    heard["track"], heard["gain"] = track["serial"], gain
-    track["sieve"][heard["array"] % SIEVE_BITS // 8] |= 1 << heard["array"] % 8
-
-
-@kernel
-def place_of_rival(memory: Memory, track: Record, heard: Record) -> int:
-    """Do as `place_of_array` does for a report's array, but seldom read the members. Not for drafts."""
-    if track["sieve"][heard["array"] % SIEVE_BITS // 8] >> heard["array"] % 8 & 1:
-        return place_of_array(memory, track, heard["array"])
-    return int(track["count"])
+        heard = at(memory.heard, track["members"][k])
+        heard["track"], heard["gain"] = track["serial"], track["gains"][k]
 
 
 @kernel

@@ -13,12 +13,11 @@ changed in place between epochs where possible, because epochs are stored as dif
 import math
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.jit import compiled, inlined
+from soundfix.model.jit import compiled
 from soundfix.model.noise import Noise
 
 
@@ -110,7 +109,6 @@ PLACEMENT = np.dtype(
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
-        ("crest_shift_m", "f4", 2),  # a sigma of how far sound that comes over crests may have moved it
     ],
     align=True,
 )
@@ -169,8 +167,6 @@ CHANGE = np.dtype(
 )
 
 NO_ROW = -1
-NUMBERS_PER_CELL = 100_000
-"""A cell numbers its regions and frames from this many times its own number, so that names are unique."""
 # About one provisional placement in 3,000 is 50 to 110 m out, and its own ellipse allows for that. A fix does
 # not inherit it: such an array's reports misfit, and count for little.
 _PROVISIONAL_SIGMA_M = 50.0
@@ -219,14 +215,6 @@ class Calibration:
     rejected_ties: tuple[tuple[int, str], ...] = ()
     """The array and the cause, for each tie that was set aside."""
     changes: Table = field(default_factory=lambda: np.zeros(0, CHANGE))
-    cell: int = 0
-    """Whose it is. See `NUMBERS_PER_CELL`."""
-
-
-@inlined
-def has_heading(placements: Any) -> Any:
-    """Return whether it is known which way a `PLACEMENT` row faces, or each of a table of them."""
-    return placements["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
 
 
 def position_covariance_m2(calibration: Calibration, placements: Table) -> Floats:

@@ -105,8 +105,6 @@ class RegionReason(StrEnum):
     """Sounds came out double along a crack in its map."""
     UNEXPLAINED = "unexplained"
     """Its map does not explain what a district of its arrays reports."""
-    STALLED = "stalled"
-    """Most of the machines that keep its cell are down or cut off, so its lines wait."""
 
 
 class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):

@@ -19,7 +19,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT, kind_of
 
 MAX_LINE_BYTES = 4096  # ten times a report with every hint
-MAX_ARRAYS = 400_000  # at one time; half as many again as the largest site that is planned for
+MAX_ARRAYS = 200_000  # at one time; ten times the largest site that was measured
 MAX_KINDS = 256  # the log holds a kind in one byte
 # Until the year 2242 a float64 holds a microsecond. A time in milliseconds lies far beyond it.
 MAX_TIME_S = 2.0**33
@@ -100,8 +100,6 @@ REPORT = np.dtype(
         ("temperature_c", "f4"),
         ("duration_s", "f4"),
         ("sender", "i4"),  # index into Roster.senders; 0 where that is not known
-        ("home", "i4"),  # 0 for a cell's own report; for a copy, 1 + the cell that stored it first
-        ("home_id", "i8"),  # a copy's id in that cell
     ],
     align=True,
 )

@@ -19,9 +19,8 @@ import numpy as np
 
 from soundfix.client import Client, ClientOptions, Refused, Unreachable
 from soundfix.cluster.helpers import Stream
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
-from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import report_lines, written_deliveries
 from soundfix.simulator.radio import deliveries
 from soundfix.simulator.scoring.figures import Figures, percentile
@@ -48,7 +47,7 @@ _Piece = tuple[Floats, list[bytes]]
 class Playback:
     urls: tuple[str, ...]
     token: str = field(repr=False)
-    shard: tuple[int, int] = (0, 1)  # this player has every array, or district, whose number is I modulo N
+    shard: tuple[int, int] = (0, 1)  # this player has every array whose number is I modulo N
     out: Path | None = None  # gets the whole world, and sends.csv with this player's batches
 
     def __post_init__(self) -> None:
@@ -121,10 +120,10 @@ def _figures(sends: Floats) -> Figures:
         "reports": float(reports.sum()),
         "rejected": float(rejected.sum()),
         "batches": len(sends),
-        "ack_p50_s": float(percentile(acknowledged_s - sent_s, 50)),
-        "ack_p99_s": float(percentile(acknowledged_s - sent_s, 99)),
-        "ack_worst_s": float(percentile(acknowledged_s - sent_s, 100)),
-        "send_lag_p99_s": float(percentile(sent_s - due_s, 99)),
+        "ack_p50_s": percentile(acknowledged_s - sent_s, 50),
+        "ack_p99_s": percentile(acknowledged_s - sent_s, 99),
+        "ack_worst_s": percentile(acknowledged_s - sent_s, 100),
+        "send_lag_p99_s": percentile(sent_s - due_s, 99),
     }
 
 
@@ -141,19 +140,9 @@ async def _fetch_pieces(stage: Stage, playback: Playback) -> AsyncGenerator[_Pie
             fetching.cancel()
 
 
-def shard_deliveries(stage: Stage, shard: tuple[int, int], out: Path | None = None) -> Iterator[Table]:
-    """One player's deliveries. Other districts are made only if the whole world is to be written."""
-    unit = np.arange(len(stage.fleet.names))
-    slices = written_deliveries(stage, out) if out else deliveries(stage)
-    if stage.scenario.district_arrays:
-        districts = Districts(stage)
-        unit, slices = districts.of_array, slices if out else districts.merged(districts.shard(*shard))
-    for delivered in slices:
-        yield delivered.compress(unit[delivered["detection"]["array"]] % shard[1] == shard[0])
-
-
 def _make_pieces(stage: Stage, shard: tuple[int, int], out: Path | None) -> Iterator[_Piece]:
-    for own in shard_deliveries(stage, shard, out):
+    for delivered in written_deliveries(stage, out) if out else deliveries(stage):
+        own = delivered[delivered["detection"]["array"] % shard[1] == shard[0]]
         for first in range(0, len(own), _PIECE_LINES):
             piece = own[first : first + _PIECE_LINES]
             lines = report_lines(stage, piece, received=False).splitlines(keepends=True)

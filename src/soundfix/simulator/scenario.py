@@ -8,7 +8,7 @@ ARRAYS_PER_KM2 = 800 / 60
 PEAK_EVENTS_PER_ARRAY_S = 30 / 800
 DAY_S = 86_400.0
 MIN_ARRAYS = 8  # one for each phone tie
-MAX_ARRAYS = 400_000
+MAX_ARRAYS = 100_000
 MAX_FALSE_SHARE = 0.9
 MAX_NOISE = 5.0
 MAX_EVENTS = 20_000_000  # the table of sounds is held whole, at about 100 bytes each
@@ -55,7 +55,6 @@ class Scenario:
     churn: bool = False  # reboots, clock steps, moves, an outage and a wrong tie
     rollout: bool = False  # two teams drop the arrays, each sounding a horn as it walks
     silence_s: float = 0.0  # follows `duration_s`, and ends with one shot
-    district_arrays: int = 0  # if not 0, the world is made in districts of about this size, each by itself
     effects: frozenset[str] = frozenset()
     noise: float = 1.0  # multiplies the drawn errors of time and direction, and the odds of a false detection
 
@@ -64,9 +63,6 @@ class Scenario:
             raise InputError(f"a world has {MIN_ARRAYS} to {MAX_ARRAYS:,} arrays, not {self.num_arrays:,}")
         if unknown := self.effects.difference(EFFECTS):
             raise InputError(f"no effect is called {min(unknown)!r}; there are {', '.join(EFFECTS)}")
-        changing = self.effects or self.churn or self.rollout or self.camp_share or self.silence_s
-        if self.district_arrays and changing:
-            raise InputError(f"{self.name} is made district by district, and takes no effects; resize park")
         if not 0 < self.noise <= MAX_NOISE:
             raise InputError(f"the noise factor must be above 0 and at most {MAX_NOISE:g}")
         birds = bool(self.effects & {"dawn", "chorus", "mixed"})
@@ -98,7 +94,6 @@ SCENARIOS = {
         Scenario(name="grove", num_arrays=60, events_per_array_s=2.5 / 60, heartbeat_s=30.0),
         Scenario(name="fernmoor", num_arrays=800),
         Scenario(name="park", num_arrays=20_000, duration_s=300.0, gateways=True),
-        Scenario(name="reserve", num_arrays=260_000, gateways=True, district_arrays=2000),
         Scenario(name="camps", num_arrays=200, camp_share=0.9, thermometer_share=0.0),
         Scenario(name="churn", num_arrays=800, churn=True),
         Scenario(name="weather", num_arrays=400, two_parts=True, storm=True, heartbeat_s=30.0),

@@ -81,12 +81,6 @@ class Arbiter:
         ):
             self._pen.retract(own)
 
-    def event_for(self, proposal: Proposal, live: bool) -> Revision | None:
-        """Return the live event that a proposal would revise: its track's own, or one of the same sound."""
-        self._published.recall(proposal.time_s)
-        own = self._live(self._track_events.get(proposal.track)) if live else None
-        return own or self._same_sound(proposal)
-
     def prepare(self, time_s: float) -> Iterator[None]:
         """Read, in small steps, the events that may hold the reports of a sound at this time."""
         return self._published.prepare(time_s)
@@ -134,13 +128,8 @@ class Arbiter:
         return self._pen.write(proposal, solved, own)
 
 
-def are_twins(shared: int, num_reports: int, num_others: int) -> bool:
-    """Return whether two sets of reports that share so many are one sound."""
-    return 2 * shared > min(num_reports, num_others)
-
-
 def _is_twin(proposal: Proposal, event: Revision, shared: int) -> bool:
-    return are_twins(shared, len(proposal.report_ids), len(event.report_ids))
+    return 2 * shared > min(len(proposal.report_ids), len(event.report_ids))
 
 
 def _outweighs(event: Revision, proposal: Proposal) -> bool:

@@ -30,12 +30,6 @@ _LAST_ID = np.iinfo(np.int64).max
 _NO_SPAN = np.array((_LAST_ID, -1), SPAN)
 
 
-def add_debt(debts: Debts, array: int, first_id: int, last_id: int) -> None:
-    """Widen an array's debt to take in a span."""
-    first, last = debts.get(array, (first_id, last_id))
-    debts[array] = min(first, first_id), max(last, last_id)
-
-
 class Debtors:
     """Every array's debt. Times are on the clock of `received_s`."""
 

@@ -30,16 +30,6 @@ class Revision(msgspec.Struct, frozen=True, gc=False):
         return Revision(msgspec.structs.replace(self.location, reports=None), self.report_ids)
 
 
-class Note(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """From one cell's leader to another's. It is committed at both ends, and arrives once and in order."""
-
-    cell: int
-    """The addressee when it is sent, and the sender when it is received."""
-    body: bytes
-    after_cursor: int = 0
-    """It is not delivered until the sender's lines up to this one have their place in the site's feed."""
-
-
 class Batch(msgspec.Struct, frozen=True):
     """One step of the feed, committed whole or not at all. Cursors rise by one from line to line."""
 
@@ -51,11 +41,6 @@ class Batch(msgspec.Struct, frozen=True):
     """Every region's state, whenever any has changed."""
     checkpoint: bytes | None = None
     """The core's own note of its progress. The newest is handed back in `Head`."""
-    notes: list[Note] = []
-    holders: list[tuple[int, int]] = []
-    """Each report that has changed hands, and the cell that now holds it."""
-    notes_read: int | None = None
-    """How many of the notes ever received have now been dealt with."""
 
 
 class Head(msgspec.Struct, frozen=True):
@@ -72,7 +57,6 @@ class Head(msgspec.Struct, frozen=True):
     next_report_id: int = 0
     regions: list[RegionState] = []
     checkpoint: bytes | None = None
-    notes_read: int = 0
 
 
 class History(Protocol):
@@ -95,9 +79,6 @@ class History(Protocol):
 
     def lines_before(self, cursor: int) -> list[Revision]:
         """Return a few of the last lines before a cursor, in order; none only if history has none."""
-
-    def holders(self, first_id: int, stop_id: int) -> dict[int, int]:
-        """Return the cell that holds each report with first_id <= id < stop_id that has changed hands."""
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""

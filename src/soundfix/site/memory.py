@@ -48,7 +48,6 @@ class MemoryHistory:
         self._events: defaultdict[int, dict[str, Any]] = defaultdict(dict)
         """By bucket of time and event: the shelf's ticket for its newest line."""
         self._buckets: dict[str, int] = {}
-        self._holders: dict[int, int] = {}
         self._lines: deque[bytes] = deque(maxlen=MOST_LINES_FOLLOWED)
 
     def receive_until(self, now_s: float) -> Table:
@@ -67,7 +66,6 @@ class MemoryHistory:
             self._buckets[event] = bucket
             self._lines.append(encoded := _encode(revision.outline()))
             self._events[bucket][event] = self._shelf.put(encoded)
-        self._holders.update(batch.holders)
         head = self._head
         self._head = Head(
             cursor=head.cursor + len(batch.revisions),
@@ -75,7 +73,6 @@ class MemoryHistory:
             published_s=batch.published_s,
             regions=head.regions if batch.regions is None else batch.regions,
             checkpoint=batch.checkpoint or head.checkpoint,
-            notes_read=head.notes_read if batch.notes_read is None else batch.notes_read,
         )
 
     def head(self) -> Head:
@@ -111,9 +108,6 @@ class MemoryHistory:
     def lines_before(self, cursor: int) -> list[Revision]:
         last = min(cursor - 1, self._head.cursor)
         return self.lines_between(max(last - _LINES_AT_ONCE, 0), last)
-
-    def holders(self, first_id: int, stop_id: int) -> dict[int, int]:
-        return {each: self._holders[each] for each in self._holders.keys() & range(first_id, stop_id)}
 
     def opener(self) -> Callable[[], History]:
         return lambda: self

@@ -4,9 +4,7 @@ Invariants: cursors rise by one; `epoch` and `published` never fall; an event's 
 Which event a line is for is the arbiter's business.
 """
 
-from collections.abc import Callable, Set
-
-import msgspec
+from collections.abc import Set
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
@@ -15,6 +13,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import Head, Revision
+from soundfix.site.incidents import carried_on
 from soundfix.site.labels import Labels
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
@@ -38,8 +37,6 @@ class Pen:
         """The names of the degraded regions."""
         self.outages = Outages(Epoch(0, Calibration()), [])
         self.written: list[Revision] = []
-        self.watcher: Callable[[Revision | None, Revision], None] | None = None
-        """Is shown each line, after the revision that it replaces."""
 
     @property
     def cursor(self) -> int:
@@ -55,9 +52,9 @@ class Pen:
         self._cursor += 1
         old = previous.location if previous else None
         event = old.event if old else make_id("e", self._cursor)
-        frame, region = solved.region_frames[proposal.region], solved.line_regions[proposal.region]
+        frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
-        x_m = y_m = z_m = lat = lon = ellipse = None
+        x_m = y_m = z_m = lat = lon = ellipse = incident = None
         delayed = True
         if fix is not None:
             x_m, y_m, z_m = round(fix.x_m, 2), round(fix.y_m, 2), round(fix.z_m, 2)
@@ -68,6 +65,14 @@ class Pen:
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
+            incident = old.incident if old and old.kind == kind else None
+            if proposal.kin_ids and not incident:
+                kin = [(each.location, shared) for each, shared in self._published.owning(proposal.kin_ids)]
+                incident = carried_on(kin, frame.name, time_s, x_m, y_m, ellipse, proposal.sort)
+            incident = incident or self._published.incidents.find(
+                frame.name, kind, time_s, x_m, y_m, ellipse, proposal.sort
+            )
+            incident = incident or make_id("i", self._cursor)
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -77,6 +82,7 @@ class Pen:
             delayed=delayed,
             kind=kind,
             sort=SORT_NAMES[proposal.sort],
+            incident=incident,
             time=time_s,
             published=self.now_s,
             frame=frame.name,
@@ -91,11 +97,7 @@ class Pen:
             reports=self._labels.of(proposal.report_ids),
             cursor=str(self._cursor),
         )
-        if fix is not None:
-            owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
-            name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
-            location = msgspec.structs.replace(location, incident=name or make_id("i", self._cursor))
-        self._commit(Revision(location, proposal.report_ids), previous)
+        self._commit(Revision(location, proposal.report_ids))
         return event
 
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
@@ -116,7 +118,7 @@ class Pen:
             merged_into=merged_into,
             cursor=str(self._cursor),
         )
-        self._commit(Revision(location, []), previous)
+        self._commit(Revision(location, []))
 
     def _next_revision(self, old: Location | None) -> int:
         if old is None:
@@ -124,8 +126,6 @@ class Pen:
         from_before_restore = int(old.cursor) <= self._head.floor_cursor
         return max(old.revision, self._head.revision_floor if from_before_restore else 0) + 1
 
-    def _commit(self, revision: Revision, previous: Revision | None) -> None:
+    def _commit(self, revision: Revision) -> None:
         self._published.record(revision.outline())
         self.written.append(revision)
-        if self.watcher:
-            self.watcher(previous, revision)

@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
-from soundfix.site.grouping import LONGEST_GAP_S, Incidents
 from soundfix.site.history import MOST_LINES_FOLLOWED, History, Revision
+from soundfix.site.incidents import LONGEST_GAP_S, Incidents
 
 # Live reports wait while a bucket is loaded or dropped. At the largest site's peak this is 400 events.
 _BUCKET_S = 0.5
@@ -80,18 +80,15 @@ class Published:
     def follow(self) -> None:
         """Catch up with the lines that another arbiter has committed, so that a standby starts warm.
 
-        A bucket that was loaded meanwhile is ahead of some of them. The next call puts that right.
+        A bucket that was loaded meanwhile is ahead of some of them. Taking them all in order puts that right.
         """
         after, self._followed_cursor = self._followed_cursor, self._history.head().cursor
         if not self._buckets or self._followed_cursor - after > MOST_LINES_FOLLOWED:
             self._buckets, self.events, self.owners = {}, {}, {}
             return
-        newest = {
-            line.location.event: line for line in self._history.lines_between(after, self._followed_cursor)
-        }
-        for old in filter(None, map(self.events.get, newest)):
-            self._drop(old)
-        for revision in newest.values():
+        for revision in self._history.lines_between(after, self._followed_cursor):
+            if old := self.events.get(revision.location.event):
+                self._drop(old)
             if math.floor((revision.location.time or 0.0) / _BUCKET_S) in self._buckets:
                 self._keep(revision)
 

@@ -63,6 +63,10 @@ class Reachability:
         self._spots_since_s = -np.inf
         self._epoch: Epoch | None = None
 
+    def believe(self, unreachable: list[int]) -> None:
+        """Take another core's verdicts. They stand until each array's next report."""
+        self._said_unreachable = unreachable
+
     def hear(self, reports: Table) -> None:
         """Take new reports, heartbeats included."""
         self._reports.append(reports)

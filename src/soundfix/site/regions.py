@@ -5,7 +5,6 @@ import numpy as np
 from soundfix.model.arrays import Floats, Mask
 from soundfix.model.calibration import Frame, Reason
 from soundfix.model.location import RegionReason, RegionState
-from soundfix.model.tables import widened
 from soundfix.site.epoch import Epoch, geolocate
 
 UNPLACED = "unplaced"
@@ -20,12 +19,10 @@ _NEWS_SHARE = 0.1  # a smaller change in the reachable share is not worth a line
 class Regions:
     """The regions of one epoch."""
 
-    def __init__(self, epoch: Epoch, own: Mask | None = None) -> None:
-        """In a divided site they hold only the cell's `own` arrays, a mask that may be short."""
-        self._epoch, self.own = epoch, own
-        calibration, placed = epoch.calibration, epoch.placed
-        self._placed = placed if own is None else np.intersect1d(placed, np.flatnonzero(own))
-        placements = calibration.placements[calibration.arrays["placement"][self._placed]]
+    def __init__(self, epoch: Epoch) -> None:
+        self._epoch = epoch
+        calibration = epoch.calibration
+        placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
         self._rows = placements["region"]
         self._sizes = np.bincount(self._rows, minlength=len(calibration.regions))
         self._faults = [
@@ -43,11 +40,9 @@ class Regions:
 
     def states(self, reachable: Mask, now_s: float, present: Mask) -> list[RegionState]:
         """Return every region's state. It is degraded while most of its `present` arrays are unreachable."""
-        if self.own is not None:
-            present = present & widened(self.own[: len(present)], len(present))
         epoch, reachable = self._epoch, reachable & present
-        sizes = np.bincount(self._rows[present[self._placed]], minlength=len(self._sizes))
-        counts = np.bincount(self._rows, reachable[self._placed], len(self._sizes))
+        sizes = np.bincount(self._rows[present[epoch.placed]], minlength=len(self._sizes))
+        counts = np.bincount(self._rows, reachable[epoch.placed], len(self._sizes))
         reasons: list[str | None] = [
             RegionReason.UNREACHABLE.value if 2 * count < size else fault
             for count, size, fault in zip(counts, sizes, self._faults, strict=True)
@@ -68,7 +63,7 @@ class Regions:
             if sizes[row]
         ]
         num_unplaced = int(present.sum() - sizes.sum())
-        if num_unplaced >= sizes.sum() and (num_unplaced or self.own is None):
+        if num_unplaced >= sizes.sum():
             share = round(float(reachable.sum() - counts.sum()) / num_unplaced, 2) if num_unplaced else 1.0
             states.append(
                 RegionState(

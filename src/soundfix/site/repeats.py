@@ -61,12 +61,6 @@ class Repeats:
         self._make_room(num_arrays)
         return self._all[:num_arrays].copy()
 
-    def marks_of(self, arrays: Ints) -> Table:
-        """Return the marks of some arrays. One that is negative, or has had no report, gets an empty mark."""
-        marks, known = np.zeros(len(arrays), MARK), (arrays >= 0) & (arrays < len(self._all))
-        marks[known] = self._all[arrays[known]]
-        return marks
-
     def _make_room(self, num_arrays: int) -> None:
         if num_arrays > len(self._all):
             size = max(2 * num_arrays, _LEAST_ROOM)
@@ -79,18 +73,13 @@ class Repeats:
             )
 
 
-def identities(reports: Table) -> list[tuple[int, int, int, float]]:
-    """Return, for each report, what its repeats share with it."""
-    return list(zip(*(reports[name].tolist() for name in _IDENTITY), strict=True))
-
-
 def among(reports: Table, others: Table) -> Mask:
     """Return which reports are repeats of any of the others."""
     near = others[np.isin(others["array_time_s"], reports["array_time_s"])]
     if not len(near):
         return np.zeros(len(reports), np.bool_)
-    known = set(identities(near))
-    return np.array([key in known for key in identities(reports)], np.bool_)
+    known = set(near[_IDENTITY].tolist())
+    return np.array([key in known for key in reports[_IDENTITY].tolist()], np.bool_)
 
 
 def first_copies(reports: Table) -> Mask:

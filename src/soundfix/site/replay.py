@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import ParamSpec, TypeVar
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
-from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
+from soundfix.calibrate.surveyed.calibrator import calibrator_for
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
@@ -21,6 +21,7 @@ from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.history import Batch
 from soundfix.site.memory import MemoryHistory, Shelf
+from soundfix.site.parts import MOST_PARTS, Parts, Run
 from soundfix.site.recording import Recording
 from soundfix.site.site import Site
 
@@ -31,6 +32,8 @@ _BUSY_STEP_S = 0.05
 _LEAST_PAUSE_S = 0.01  # between the calibrator's rounds
 _IDLE_S = 60.0  # after this long with no report and nothing owed, the clock takes long strides
 _IDLE_STEP_S = 30.0
+# Fewer parts than on a node: each costs a park 250 MB, and three already outrun the one arbiter.
+_PART_LOAD_HZ = 7_500.0
 _RESTART = Round(None, delay_s=10.0, pause_s=0.1)  # stands for a round that failed
 
 _Arguments = ParamSpec("_Arguments")
@@ -100,7 +103,7 @@ def calibrate(
     """
     cursor, newest, failed_s = _Cursor(recording), Calibration(), -math.inf
 
-    def start(memory_s: float) -> AnyCalibrator:
+    def start(memory_s: float) -> Calibrator:
         calibrator = calibrator_for(cursor.roster, newest, options, workers)
         calibrator.set_ties(ties)
         calibrator.observe(cursor.recent(memory_s))
@@ -130,16 +133,18 @@ def replay(
     rounds: Iterator[Adopted],
     executor: Inline,
     workers: Workers,
+    run: Run = map,
     shelf: Shelf | None = None,
 ) -> Iterator[Batch | Adopted]:
     """Yield what a live service would have committed, in order, given what `calibrate` yields.
 
     `executor` runs the backfill's jobs, and alone hears of one that fails.
-    A large site shares those among `workers`, which does not change the output.
+    A large site shares those among `workers`, and its locating by `run`. Neither changes the output.
     The feed is kept on the `shelf`, or else in memory.
     """
     cursor = _Cursor(recording, shelf)
-    site = Site(cursor.roster, cursor.history, executor, workers=workers, instant=True)
+    parts = Parts(MOST_PARTS, run, _PART_LOAD_HZ)
+    site = Site(cursor.roster, cursor.history, executor, parts, workers=workers, instant=True)
     site.lead()
     now_s, pending = cursor.start_s, next(rounds, None)
     while now_s < math.inf:

@@ -1,41 +1,44 @@
 """The core of one site: reports and calibrations go in, and batches of the feed come out.
 
-A standby's locates all along, and only the leader's makes batches. It has no sockets, disks or clocks: a node
-and a replay drive it alike.
+Every node runs one, which locates the parts that it holds and answers the leader's calls. Only the
+leader's makes batches. It has no sockets, disks or clocks: a node and a replay drive it alike.
 """
 
 import math
-from collections import Counter
+from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Executor
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from soundfix.calibrate.workers import InProcess, Workers
-from soundfix.locate.locator import Locator, Setting
+from soundfix.locate.locator import Setting
+from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import widened
-from soundfix.site.border.ground import Ground
+from soundfix.site.chair import Chair
 from soundfix.site.deafness import Deafness
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import Batch, History, Note
+from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels
-from soundfix.site.leader import OPEN_S, Checkpoint, Leader
+from soundfix.site.leader import Guidance, Leader
+from soundfix.site.parts import CUT_SHORT_S, Parts, part_of
 from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
 from soundfix.site.regions import Regions
-from soundfix.site.tracks import RecentTracks
+from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
 from soundfix.site.withdrawals import Withdrawn, without_withdrawn
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.
-_REREAD_S, _CUT_SHORT_S = 10.0, 3.0
+_REREAD_S = 10.0
 _CHORES_S = 1.0
-_FOLLOW_S = 0.5  # between a standby's readings of the feed: a takeover begins with what has come since
+_FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_REPORTS = np.zeros(0, REPORT)
 
 
@@ -55,6 +58,7 @@ class Site:
         roster: Roster,
         history: History,
         executor: Executor,
+        parts: Parts | None = None,
         *,
         workers: Workers | None = None,
         instant: bool = False,
@@ -71,25 +75,27 @@ class Site:
         self._workers = workers or InProcess()
         self._instant = instant
         self._epoch = Epoch(0, Calibration())
+        self._epochs = {0: self._epoch}
+        """Those that a proposal may still name."""
+        self._replaced: deque[tuple[float, int]] = deque()
         self._regions = Regions(self._epoch)
-        self._locator = Locator(self._epoch.calibration)
-        self._ignored: Counter[str] = Counter()
+        self._parts = Parts() if parts is None else parts
         self._published = Published(history)
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
-        self._reachability = Reachability(Checkpoint.decode(head.checkpoint).unreachable)
+        self._reachability = Reachability(_guidance(head.checkpoint).unreachable)
         self._deafness: Deafness | None = None
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
-        self._ground: Ground | None = None
-        self._notes: list[Note] = []
+        self._checkpoint: bytes | None = None
         self._leader: Leader | None = None
-        self._tracks = RecentTracks()
+        self._chair: Chair | None = None
+        self._speaker = Speaker(self._parts.name)
+        self.outbox: list[tuple[str, Call | Answer]] = []
+        """For other nodes' cores, each with its node. The caller empties it."""
         recent = _recent_past(history, head.next_report_id)
         self._unread = [recent]
-        self._whole_from_s = float(recent["received_s"][0]) + _CUT_SHORT_S if len(recent) else -math.inf
-        self._owed_s = -math.inf
-        """Up to this time the backfill is owed what the locator may have cut short."""
+        self._whole_from_s = float(recent["received_s"][0]) + CUT_SHORT_S if len(recent) else -math.inf
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
         self._lag_s = 0.0
@@ -106,6 +112,11 @@ class Site:
         """Whether everything that can be located so far has been, open tracks aside."""
         return self._leader is not None and self._leader.backfill.settled
 
+    @property
+    def call(self) -> Call | None:
+        """The leader's call, if it has lately made one."""
+        return self._speaker.call
+
     def adopt(self, epoch: int, calibration: Calibration) -> None:
         """Locate with this calibration from now on. It comes into force with the next batch."""
         self.enter(self.prepare(epoch, calibration))
@@ -113,14 +124,15 @@ class Site:
     def prepare(self, number: int, calibration: Calibration) -> Prepared:
         """Do most of `adopt`. It changes nothing, so another thread may do it while the feed goes on."""
         epoch = Epoch(number, calibration)
-        return Prepared(epoch, self._regions_of(epoch), self._locator.prepare(calibration))
+        return Prepared(epoch, Regions(epoch), self._parts.prepare(epoch))
 
     def enter(self, prepared: Prepared) -> None:
         """Do the rest of `adopt`, for the calibration that was last prepared."""
+        if prepared.epoch.number != self._epoch.number:
+            self._replaced.append((self._heard_s, self._epoch.number))
         self._epoch, self._regions = prepared.epoch, prepared.regions
-        if self._ground and self._regions.own is not self._ground.own:
-            self._regions = self._regions_of(self._epoch)
-        self._locator.enter(prepared.setting)
+        self._epochs[self._epoch.number] = self._epoch
+        self._parts.enter(prepared.epoch, prepared.setting)
         self._chores_s = -math.inf
 
     def receive(self, reports: Table) -> None:
@@ -129,31 +141,25 @@ class Site:
             self._unread.append(reports)
             self.next_report_id = int(reports["id"][-1]) + 1
 
-    def receive_notes(self, notes: Sequence[Note]) -> None:
-        """Take the next notes from other cells, while leading. `decide` reads them."""
-        if self._leader:
-            self._notes += notes
-
-    def set_ground(self, cell: int, own: Mask) -> None:
-        """Say which cell this is, and which arrays are on its ground. `own` may be short."""
-        if self._ground and np.array_equal(own, self._ground.own):
-            return
-        self._ground = self._ground or Ground(cell, own)
-        self._ground.own = own
-        self._regions, self._chores_s = self._regions_of(self._epoch), -math.inf
-        if self._leader and not self._leader.border:
-            self._leader.open_border(self._ground)
-
     def exclude(self, withdrawals: Sequence[Withdrawn], absent: Mask) -> None:
         """Say which reports do not count, and which arrays no region waits for. `absent` may be short."""
         if self._leader and withdrawals != self._withdrawals:
             self._leader.withdraw(withdrawals, self.next_report_id)
         self._withdrawals, self._absent = withdrawals, absent
 
-    def lead(self) -> None:
+    def take(self, message: Call | Answer, now_s: float) -> None:
+        """Take what another node's core has sent."""
+        if self._chair and isinstance(message, Answer):
+            self._chair.hear(message, now_s)
+        elif not self._chair and isinstance(message, Call):
+            self._speaker.hear(message, now_s)
+
+    def lead(self, term: int = 0) -> None:
         """Continue the feed from where history says it ends."""
-        self._published.follow()
-        self._locate(self._take_unread())
+        self._follow_leader()
+        self._speaker.call = None
+        for proposals in self._parts.step(self._take_unread(), self._heard_s):
+            self._speak(proposals, self._heard_s)
         self._leader = Leader(
             self._roster,
             self._history,
@@ -162,19 +168,15 @@ class Site:
             self._workers,
             self._published,
             self._epoch,
-            self._tracks.standing(),
         )
         self._leader.withdraw(self._withdrawals, self.next_report_id)
-        if self._ground:
-            self._leader.open_border(self._ground)
-        self._notes = []
         self._deafness = Deafness(self._history.head().regions)
-        self._owed_s = self._heard_s
+        self._chair = Chair(self._parts.name, term, self._parts, self._leader, self._epochs)
         self._chores_s = -math.inf
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = self._deafness = None
+        self._leader = self._chair = self._deafness = self._speaker.call = self._checkpoint = None
         self._published = Published(self._history)
 
     def decide(self, now_s: float) -> Batch | None:
@@ -184,45 +186,37 @@ class Site:
             leader.begin(self._epoch, None if self._instant else now_s)
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s
-            self._published.follow()
+            self._follow_leader()
         reports = self._take_unread()
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
             self._lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
         self._heard_s = max(self._heard_s, now_s - self._lag_s)
-        if self._notes and leader and leader.border:
-            leader.border.read(self._notes)
-            self._notes = []
-        self._locate(reports)
+        for proposals in self._parts.step(reports, self._heard_s):
+            self._speak(proposals, now_s)
         if leader and len(reports):
             leader.backfill.note(reports, self._epoch)
+            self._parts.layouts.count(reports, self._epoch)
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s, self._epoch) if leader else None
 
-    def take_ignored(self) -> dict[str, int]:
-        """Return, by cause, the reports that the locator has turned away since the last call."""
-        ignored = Counter(self._locator.ignored())
-        new, self._ignored = ignored - self._ignored, ignored
-        return dict(new)
-
-    def _regions_of(self, epoch: Epoch) -> Regions:
-        if self._ground is None:
-            return Regions(epoch)
-        regions = Regions(epoch, self._ground.own)
-        epoch.line_regions = self._ground.line_regions(epoch)
-        return regions
+    def _follow_leader(self) -> None:
+        self._published.follow()
+        if (checkpoint := self._history.head().checkpoint) != self._checkpoint:
+            self._checkpoint, guidance = checkpoint, _guidance(checkpoint)
+            if guidance.plan:
+                self._parts.follow(guidance.plan)
+            if self._parts.crews:
+                # This core sees the sounds of its own parts alone, and may have to lead.
+                self._reachability.believe(guidance.unreachable)
 
     def _take_unread(self) -> Table:
-        """Return the unread reports that count, which all but the locator have then taken note of."""
+        """Return the unread reports that count, which all but the locators have then taken note of."""
         unread, self._unread = self._unread or [_NO_REPORTS], []
         reports = unread[0] if len(unread) == 1 else np.concatenate(unread, dtype=REPORT)
         if len(reports):
             self._labels.extend(reports)
-            if self._ground:
-                self._ground.hear(reports)
-            if self._leader and self._leader.border:
-                self._leader.border.holdings.hear(reports)
             self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
         if len(reports := without_withdrawn(reports, self._withdrawals)):
             self._hear(reports)
@@ -233,39 +227,78 @@ class Site:
         if self._deafness:
             self._deafness.hear(reports)
 
-    def _locate(self, reports: Table) -> None:
-        proposals = self._locator.step(reports, self._heard_s)
-        self._reachability.witness(proposals, self._epoch)
+    def _progress(self) -> Progress:
+        parts = self._parts
+        whole_from_s = {part: max(self._whole_from_s, from_s) for part, from_s in parts.whole_from_s.items()}
+        return Progress(
+            self.next_report_id,
+            self._heard_s,
+            self._epoch.number,
+            parts.layouts.number,
+            parts.room_cores,
+            whole_from_s,
+        )
+
+    def _speak(self, proposals: list[Proposal], now_s: float) -> None:
+        """Pass on what this core's locators propose. The leader's then publishes what all have."""
+        self._note_sounds(proposals, self._epoch)
+        progress, chair, speaker = self._progress(), self._chair, self._speaker
+        whole = [new for new in proposals if new.time_s >= progress.whole_from_s[part_of(new.track)]]
+        if chair is None:
+            if (answer := speaker.answer(whole, progress, now_s)) and speaker.call:
+                self.outbox.append((speaker.call.leader, answer))
+            return
+        self._witness(chair.follow(progress))
+        for node, call in chair.calls(progress, now_s):
+            if node == call.leader:
+                speaker.hear(call, now_s)
+            else:
+                self.outbox.append((node, call))
+        if answer := speaker.answer(whole, progress, now_s):
+            chair.hear(answer, now_s)
+            chair.follow(progress)
+
+    def _witness(self, answers: list[Answer]) -> None:
+        for answer in answers:
+            if solved := self._epochs.get(answer.progress.epoch):
+                self._note_sounds(answer.proposals, solved)
+
+    def _note_sounds(self, proposals: list[Proposal], solved: Epoch) -> None:
+        self._reachability.witness(proposals, solved)
         if self._deafness:
-            self._deafness.witness(proposals)
-        whole = [new for new in proposals if new.time_s >= self._whole_from_s]
-        self._tracks.remember(whole, self._epoch)
-        if self._leader:
-            self._leader.publish(whole)
+            self._deafness.witness(proposals, solved)
 
     def _do_chores(self, now_s: float) -> None:
         self._chores_s = now_s
         self._labels.trim(self._heard_s)
-        self._tracks.forget(self._heard_s)
+        self._speaker.forget(self._heard_s)
+        while self._replaced and self._replaced[0][0] < self._heard_s - MEMORY_S:
+            del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
         present = ~widened(self._absent[: len(reachable)], len(reachable))
         states = self._regions.states(reachable, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, self._epoch)
+            self._parts.layouts.note_rain(self._deafness.raining, self._heard_s)
         cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
-        self._locator.set_reachable(
+        if self._leader:
+            self._parts.rebalance(self._heard_s)
+        self._parts.set_reachable(
             reachable & present, np.array([name in cut_off for name in self._epoch.region_names], bool)
         )
-        if self._leader:
-            if self._owed_s < self._whole_from_s + OPEN_S:
-                self._leader.owe_unfinished(self.next_report_id)
-                self._owed_s = self._heard_s
-            unreachable = np.flatnonzero(~reachable).tolist()
-            self._leader.do_chores(self._heard_s, states, unreachable, self.next_report_id)
+        if self._leader and self._chair:
+            spoken_s, unreachable = self._chair.do_chores(self._progress(), now_s), np.flatnonzero(~reachable)
+            self._leader.do_chores(
+                self._heard_s, spoken_s, states, unreachable.tolist(), self.next_report_id, self._parts.plan()
+            )
         else:
             self._published.age()
-            if self._tracks:
+            if self._speaker.has_tracks or self._parts.crews:
                 self._published.recall(self._heard_s)
+
+
+def _guidance(checkpoint: bytes | None) -> Guidance:
+    return msgspec.msgpack.decode(checkpoint, type=Guidance) if checkpoint else Guidance()
 
 
 def _recent_past(history: History, stop_id: int) -> Table:

@@ -21,10 +21,9 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.kinds import kind_key
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
-from soundfix.site.history import Note
 from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
-from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
+from soundfix.store.epochs import TABLES, StoredEpoch, Tables, unpack_calibration, unpack_tables
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
@@ -142,15 +141,6 @@ class Archive:
             return stop_id, recast(unpack_table(block), STORED_MARK)
         return 0, None
 
-    def holders(self, first_id: int, stop_id: int) -> dict[int, int]:
-        """Return the cell that holds each of these reports that has changed hands."""
-        return dict(self.select("SELECT * FROM holders WHERE report >= ? AND report < ?", first_id, stop_id))
-
-    def notes(self, cell: int, first: int, limit: int) -> list[Note]:
-        """Return the notes that were sent to a cell, from a number on."""
-        sql = "SELECT cell, body, after_cursor FROM notes WHERE cell=? AND number>=? ORDER BY number LIMIT ?"
-        return [Note(*row) for row in self.select(sql, cell, first, limit)]
-
     def report_chunk(self, chunk: int) -> Table:
         """Return one chunk's reports. The caller must not change them."""
         table = self._reports.get(chunk)
@@ -237,12 +227,11 @@ class Archive:
         if number == 0:
             return _NO_EPOCH
         if number != self._last_epoch.number:
-            sql = "SELECT published_s, block FROM epochs WHERE epoch = ? AND published_s NOT NULL"
+            sql = "SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL"
             if not (rows := self.select(sql, number)):
                 return None
-            published_s, block = rows[0]
             # Every open map asks for the epoch in force again and again.
-            self._last_epoch = StoredEpoch(number, published_s, self.calibration(number), is_widened(block))
+            self._last_epoch = StoredEpoch(number, rows[0][0], self.calibration(number))
         return self._last_epoch
 
     def calibration(self, epoch: int, tables: tuple[str, ...] = TABLES) -> Calibration:

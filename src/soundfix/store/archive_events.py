@@ -19,11 +19,11 @@ from soundfix.site.history import Revision
 from soundfix.site.incidents import summarise
 from soundfix.store.archive import CHUNK_LINES, Archive, as_json
 from soundfix.store.atlas import atlas_of
-from soundfix.store.queries import Key, Line, Page, Query, StoredIncident, page_after
+from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.records import Entry, decode_outline, decode_report_ids
 from soundfix.store.sieve import Sieve
 
-_PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18}|[1-8][0-9]{18})")
+_PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18})")
 # Stands for no limit: beyond any report's time, yet its microseconds fit SQLite's integers.
 _FAR_S = 1e11
 _CHUNKS_KEPT = 4
@@ -32,6 +32,7 @@ _LIST = "(SELECT value FROM json_each(?))"
 _KIND_KEY = "CASE WHEN kind IN ('gunshot', 'chainsaw', 'other') THEN kind ELSE kind_key(kind) END"
 
 _Item = TypeVar("_Item")
+_Key = tuple[int, int]
 _Sql = tuple[str, list[object]]
 
 
@@ -93,8 +94,7 @@ def find_incidents(archive: Archive, query: Query, regions: Sequence[RegionState
     """Return a page of incidents, ordered by the first of their events that matches."""
     search = _Search(archive, query, regions)
     page = _page(((row, row.incident) for row in search.first_rows(_start(query))), query.limit)
-    incidents = [found for number in page.items if (found := read_incident(archive, number))]
-    return Page(incidents, page.next, page.keys)
+    return Page([found for number in page.items if (found := read_incident(archive, number))], page.next)
 
 
 def list_incidents(archive: Archive, query: Query, after_cursor: int) -> list[str]:
@@ -107,7 +107,8 @@ def list_incidents(archive: Archive, query: Query, after_cursor: int) -> list[st
 
 def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident as it stands, or None if no event has it."""
-    if not (lines := _lines_of(archive, incident)):
+    sql = "SELECT id, revisions FROM events WHERE incident = ? ORDER BY time_us, id"
+    if not (lines := _lines(archive, _newest(archive.select(sql, incident)))):
         return None
     atlas, published = atlas_of(archive), [line.location for line in lines]
     events = [atlas.restate(line).location for line in lines]
@@ -119,17 +120,6 @@ def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
         else None,
         last_event=max(located, key=number_of, default=None),
     )
-
-
-def prompt_events(archive: Archive, incidents: Iterable[int]) -> list[list[Location]]:
-    """Return, for each incident, its located events that are not delayed."""
-    events = ([line.location for line in _lines_of(archive, incident)] for incident in incidents)
-    return [[event for event in own if event.status == "located" and not event.delayed] for own in events]
-
-
-def _lines_of(archive: Archive, incident: int) -> list[Line]:
-    sql = "SELECT id, revisions FROM events WHERE incident = ? ORDER BY time_us, id"
-    return _lines(archive, _newest(archive.select(sql, incident)))
 
 
 def _newest(rows: Iterable[Sequence[Any]]) -> list[int]:
@@ -163,7 +153,7 @@ class _Search:
         self._near = as_json([region.region for region in regions if query.overlaps(region)])
         self._chunks: LRUCache[int, dict[int, Entry]] = LRUCache(_CHUNKS_KEPT)
 
-    def rows(self, after: Key | None, also: _Sql = ("true", []), index: str = "time") -> Iterator[_Row]:
+    def rows(self, after: _Key | None, also: _Sql = ("true", []), index: str = "time") -> Iterator[_Row]:
         """Yield in order at least the events that match, and without a box no others."""
         later, order = ("<", "DESC") if self._query.newest_first else (">", "ASC")
         while True:
@@ -179,7 +169,7 @@ class _Search:
                 return
             after = rows[-1].time_us, rows[-1].id
 
-    def first_rows(self, after: Key | None) -> Iterator[_Row]:
+    def first_rows(self, after: _Key | None) -> Iterator[_Row]:
         """Yield in order the first matching event of each incident."""
         if self._sieve is None:
             matching, values = _matching(self._query)
@@ -228,7 +218,7 @@ class _Search:
         return learned
 
 
-def _start(query: Query) -> Key | None:
+def _start(query: Query) -> _Key | None:
     if query.page is None:
         return None
     if not (place := _PAGE.fullmatch(query.page)):
@@ -238,9 +228,8 @@ def _start(query: Query) -> Key | None:
 
 def _page(found: Iterator[tuple[_Row, _Item]], limit: int) -> Page[_Item]:
     taken = list(itertools.islice(found, limit + 1))
-    keys = [(row.time_us, row.id) for row, _ in taken[:limit]]
-    following = page_after(keys[-1]) if len(taken) > limit else None
-    return Page([item for _, item in taken[:limit]], following, keys)
+    following = "{}_{}".format(*taken[-2][0]) if len(taken) > limit else None
+    return Page([item for _, item in taken[:limit]], following)
 
 
 def _matching(query: Query) -> _Sql:

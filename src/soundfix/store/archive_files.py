@@ -3,16 +3,13 @@
 import contextlib
 import math
 import sqlite3
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
-
-import msgspec
 
 from soundfix.store.archive import CHUNK_LINES, CHUNK_REPORTS, Archive, connect, naming_damage
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
-from soundfix.store.cuts import SiteHead
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.state import Changes, Setting, State
 
@@ -28,12 +25,8 @@ _BLOCK_TABLES = ("reports", "lines", "epochs", "marks")
 # the same backup. So the jump grows with the backup's age, faster than any site can count.
 _CURSORS_PER_S = 1_000_000
 _EPOCHS_PER_S = 10
-_SITE_EPOCHS_PER_S = 100  # one with every cut
 _REVISIONS_PER_S = 10
 _MIN_AGE_S = 3600.0  # allows for a clock that is behind
-
-Sources = Mapping[int, tuple[int, int]]
-"""By neighbouring cell: how many reports its own restored archive has, and how many notes to this one."""
 
 _Value = TypeVar("_Value")
 
@@ -42,12 +35,6 @@ def read_state(path: Path) -> State:
     """Return where an archive stands."""
     with contextlib.closing(Archive(path)) as archive:
         return archive.state()
-
-
-def read_ledger(path: Path) -> tuple[State, dict[str, Setting]]:
-    """Return where an archive stands, and its settings."""
-    with contextlib.closing(Archive(path)) as archive, archive.snapshot():
-        return archive.state(), archive.settings()
 
 
 def check_archive(path: Path, *, whole: bool = False) -> int:
@@ -68,13 +55,10 @@ def _check_everything(archive: Archive, state: State) -> None:
     (verdict,) = archive.select("PRAGMA integrity_check(1)")[0]
     if verdict != "ok":
         raise ArchiveDamaged(verdict)
-    counts = {"reports": state.next_report_id, "lines": state.num_lines}
-    if state.site:
-        counts["segments"] = state.site.num_segments
-    for table in {*_BLOCK_TABLES, *counts}:
+    for table in _BLOCK_TABLES:
         for (block,) in archive.scan(f"SELECT block FROM {table}"):
             verify(block)
-    for table, expected in counts.items():
+    for table, expected in (("reports", state.next_report_id), ("lines", state.num_lines)):
         if archive.select(f"SELECT total(count) FROM {table}")[0][0] != expected:
             raise ArchiveDamaged(f"some {table} are missing")
 
@@ -113,9 +97,7 @@ def import_archive(copy_path: Path, path: Path) -> int:
     return position
 
 
-def restore_archive(
-    backup: Path, path: Path, now_s: float, kept: Iterable[Setting] = (), sources: Sources | None = None
-) -> State:
+def restore_archive(backup: Path, path: Path, now_s: float, kept: Iterable[Setting] = ()) -> State:
     """Make a stopped node's archive from a checked backup, to start a new log. Return its state.
 
     Cursors, epochs and revisions jump past any that clients may have seen since the backup. The `kept`
@@ -125,22 +107,16 @@ def restore_archive(
     with contextlib.closing(connect(draft)) as db:
         # It holds secrets, and an archive is copied from node to node.
         db.executescript("PRAGMA secure_delete = ON; DROP TABLE IF EXISTS enclosure;")
-    state = jump_archive(draft, RESTORED_POSITION, now_s, kept, sources)
+    state = jump_archive(draft, RESTORED_POSITION, now_s, kept)
     install(draft, path)
     return state
 
 
-def jump_archive(
-    path: Path, position: int, now_s: float, kept: Iterable[Setting] = (), sources: Sources | None = None
-) -> State:
+def jump_archive(path: Path, position: int, now_s: float, kept: Iterable[Setting] = ()) -> State:
     """Make a stopped node's archive stand at this position of a new log, past all that the old one gave."""
     with contextlib.closing(Archive(path)) as archive, contextlib.closing(ArchiveWriter(path)) as writer:
         old = archive.state()
         state = _jump(old, position, now_s)
-        for cell, (reports, notes) in (sources or {}).items():
-            # A neighbour that was copied earlier will use the numbers after its own end again.
-            if pulled := state.pulled.get(cell):
-                state.pulled[cell] = min(pulled[0], reports), min(pulled[1], notes)
         changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
         key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
         changes.calibrations.append((state.epoch, True, key_frame))
@@ -165,17 +141,6 @@ def _copy(path: Path, destination: Path) -> Path:
     return draft
 
 
-def _jump_site(old: SiteHead, age_s: float, now_s: float) -> SiteHead:
-    cursor = old.cursor + math.ceil(age_s * _CURSORS_PER_S)
-    return msgspec.structs.replace(
-        old,
-        cursor=cursor,
-        gaps=[*old.gaps, (old.cursor, cursor)],
-        epoch=old.epoch + math.ceil(age_s * _SITE_EPOCHS_PER_S),
-        published_s=max(old.published_s, now_s),
-    )
-
-
 def _jump(old: State, position: int, now_s: float) -> State:
     age_s = max(0.0, now_s - max(old.published_s, old.received_s)) + _MIN_AGE_S
     cursor = old.cursor + math.ceil(age_s * _CURSORS_PER_S)
@@ -193,9 +158,4 @@ def _jump(old: State, position: int, now_s: float) -> State:
         next_report_id=old.next_report_id,
         regions=old.regions,
         checkpoint=old.checkpoint,
-        pulled=dict(old.pulled),
-        notes_sent=old.notes_sent,
-        notes_read=old.notes_read,
-        unread_notes=old.unread_notes,
-        site=old.site and _jump_site(old.site, age_s, now_s),
     )

@@ -9,13 +9,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.ids import number_of
 from soundfix.model.report import REPORT
-from soundfix.store import archive_cuts
 from soundfix.store.archive import (
     APPLICATION_ID,
     BUCKET_S,
@@ -29,7 +27,6 @@ from soundfix.store.archive import (
 )
 from soundfix.store.archive_events import to_microseconds
 from soundfix.store.blocks import join, pack_table, seal, unseal
-from soundfix.store.cuts import Segment
 from soundfix.store.disk import sync_path
 from soundfix.store.records import Entry
 from soundfix.store.state import Changes, Committed, State
@@ -55,18 +52,6 @@ CREATE TABLE events (
 CREATE INDEX events_by_time ON events (time_us);
 CREATE INDEX events_by_incident ON events (incident, time_us);
 COMMIT;
-"""
-# An archive of an earlier release gains these as it is opened.
-_ADDED_TABLES = """
-CREATE TABLE IF NOT EXISTS holders (report INTEGER PRIMARY KEY, cell INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS notes (
-    cell INTEGER, number INTEGER, body BLOB NOT NULL, after_cursor INTEGER NOT NULL,
-    PRIMARY KEY (cell, number)
-) WITHOUT ROWID;
-"""
-_STORE_HOLDERS = """
-INSERT OR REPLACE INTO holders
-SELECT json_extract(value, '$[0]'), json_extract(value, '$[1]') FROM json_each(?)
 """
 _EVENT_COLUMNS = ["time_us", "retracted", "kind", "incident", "frame", "region", "x", "y", "lat", "lon"]
 # One statement for all the lines: a call for each would contend with the event loop for Python's lock.
@@ -95,24 +80,18 @@ class _Series:
 _REPORTS = _Series(
     "reports",
     CHUNK_REPORTS,
-    lambda rows: pack_table(rows, rising=("id", "received_s"), lasting=len(rows) == CHUNK_REPORTS),
+    lambda rows: pack_table(rows, rising=("id", "received_s")),
     lambda block, rows: join([unpack_reports_block(block), rows], REPORT),
 )
 _LINES = _Series("lines", CHUNK_LINES, seal, lambda block, entries: unseal(block, list[Entry]) + entries)
-_SEGMENTS = _Series(
-    "segments", archive_cuts.CHUNK_SEGMENTS, seal, lambda block, more: unseal(block, list[Segment]) + more
-)
 
 
-def create_archive(path: Path, seed: Changes | None = None) -> None:
-    """Make a new archive, readable by its owner only. It appears whole or not at all."""
+def create_archive(path: Path) -> None:
+    """Make an empty archive, readable by its owner only. It appears whole or not at all."""
     draft = new_draft(path)
     with contextlib.closing(connect(draft)) as db:
-        db.executescript(_SCHEMA + _ADDED_TABLES)
+        db.executescript(_SCHEMA)
         db.execute("INSERT INTO state VALUES (?)", [seal(State())])
-    if seed:
-        with contextlib.closing(ArchiveWriter(draft)) as writer:
-            writer.write(seed)
     install(draft, path)
 
 
@@ -151,8 +130,6 @@ class ArchiveWriter:
             self._db.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
             self._db.execute("PRAGMA synchronous = NORMAL")
             self._db.execute("SELECT 1 FROM state").fetchall()  # creates the write-ahead file
-            self._db.executescript(_ADDED_TABLES)
-            self._db.executescript(archive_cuts.SCHEMA)
         sync_path(path.parent)
 
     def sync(self) -> None:
@@ -191,10 +168,6 @@ class ArchiveWriter:
         if changes.lines:
             self._extend(_LINES, changes.lines[0].cursor, [line.entry for line in changes.lines])
             execute(_INDEX_EVENTS, [as_json(_event_rows(changes.lines))])
-        if changes.segments and changes.state.site:
-            self._add_segments(changes.state.site.num_segments, changes.segments)
-        for change in changes.epoch_changes:
-            execute("INSERT INTO site_epochs VALUES (?, ?, ?, ?, ?)", msgspec.structs.astuple(change))
         for calibration in changes.calibrations:
             execute("INSERT INTO epochs VALUES (?, ?, NULL, ?)", calibration)
         for after, epoch, published_s in changes.in_force:
@@ -202,10 +175,6 @@ class ArchiveWriter:
             execute(sql, [published_s, after, epoch])
         for key, setting in changes.settings.items():
             execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [key, seal(setting)])
-        if changes.holders:
-            execute(_STORE_HOLDERS, [as_json(list(changes.holders.items()))])
-        notes = [(note.cell, number, note.body, note.after_cursor) for number, note in changes.notes]
-        self._db.executemany("INSERT INTO notes VALUES (?, ?, ?, ?)", notes)
 
     def _add_reports(self, reports: Table) -> None:
         self._extend(_REPORTS, int(reports["id"][0]), reports)
@@ -215,24 +184,14 @@ class ArchiveWriter:
             buckets = np.unique(np.concatenate(times_s) // BUCKET_S).astype(np.int64)
             self._db.execute(_INDEX_TIMES, [chunk, as_json(buckets.tolist())])
 
-    def _add_segments(self, stop: int, segments: list[Segment]) -> None:
-        first, size = stop - len(segments), _SEGMENTS.chunk_size
-        self._extend(_SEGMENTS, first, segments)
-        for finished in range(first // size, stop // size):
-            (block,) = self._db.execute(
-                "SELECT block FROM segments WHERE first = ?", [finished * size]
-            ).fetchone()
-            starts = archive_cuts.Chunk(finished, unseal(block, list[Segment])).starts()
-            self._db.executemany("INSERT INTO segment_starts VALUES (?, ?, ?, ?)", starts)
-
-    def _extend(self, series: _Series, first: int, items: Table | list[Any]) -> None:
+    def _extend(self, series: _Series, first: int, items: Table | list[Entry]) -> None:
         start = 0
         while start < len(items):
             stop = start + series.chunk_size - (first + start) % series.chunk_size
             self._add_block(series, first + start, items[start:stop])
             start = stop
 
-    def _add_block(self, series: _Series, first: int, items: Table | list[Any]) -> None:
+    def _add_block(self, series: _Series, first: int, items: Table | list[Entry]) -> None:
         """Add to the open chunk, swallowing earlier blocks unless they are over twice as long.
 
         The open chunk then has a logarithmic number of blocks, however slowly it fills.

@@ -50,13 +50,8 @@ def verify(block: bytes) -> None:
     _expand(block)
 
 
-def pack_table(
-    table: Table, rising: Sequence[str] = (), base: Table | None = None, lasting: bool = True
-) -> bytes:
-    """Return a table as a block. With a `base` of the same fields, only differences from it cost space.
-
-    Compressing plane by plane takes Python's lock twice for each, which only a `lasting` block is worth.
-    """
+def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = None) -> bytes:
+    """Return a table as a block. With a `base` of the same fields, only differences from it cost space."""
     types = [(name, table.dtype[name]) for name in table.dtype.names or ()]
     layout = _Layout([(name, kind.base.str, kind.shape) for name, kind in types], list(rising))
     rows = table.astype(layout.fields)
@@ -66,8 +61,7 @@ def pack_table(
     _toggle(rows, base)
     planes = np.ascontiguousarray(_bytes_of(rows).T)
     header = msgspec.msgpack.encode(layout)
-    by_plane = lasting and len(rows) >= _MIN_PLANE_ROWS
-    body = [plane.tobytes() for plane in planes] if by_plane else [planes.tobytes()]
+    body = [plane.tobytes() for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
     return _compress([len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body])
 
 

@@ -25,24 +25,11 @@ class StoredReport(Report, frozen=True, omit_defaults=True, kw_only=True, gc=Fal
     withdrawn: bool = False
 
 
-class Exported(msgspec.Struct, array_like=True):
-    """Some reports, in order of receipt."""
-
-    lines: bytes
-    received_s: list[float]
-    """Of each line."""
-
-
-def export_chunk(
+def export_reports(
     archive: Archive, first_id: int, stop_id: int, roster: Roster, withdrawals: Sequence[Withdrawn] = ()
-) -> Exported:
-    """Return the reports with first_id <= id < stop_id, but for the copies of those of other cells."""
+) -> bytes:
+    """Return the reports with first_id <= id < stop_id."""
     rows = archive.reports_by_id(first_id, stop_id)
-    rows = rows[rows["home"] == 0]
-    return Exported(_as_lines(rows, roster, withdrawals), rows["received_s"].tolist())
-
-
-def _as_lines(rows: Table, roster: Roster, withdrawals: Sequence[Withdrawn]) -> bytes:
     columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
     columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]

@@ -3,13 +3,11 @@
 Whether a record counts is decided here and nowhere else. Invariants:
 - A report is stored once, and ids are dense. `received_s` never falls as the id rises.
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
-  So are the inputs that share their entries.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
 """
 
 import copy
 import itertools
-from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -18,21 +16,10 @@ from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
-from soundfix.model.report import MAX_ARRAYS, MAX_KINDS, Roster
+from soundfix.model.report import MAX_ARRAYS, Roster
 from soundfix.model.tables import recast, widened
 from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
 from soundfix.store.archive import Archive
-from soundfix.store.cuts import (
-    VIEW_PREFIX,
-    CellView,
-    EpochChange,
-    Segment,
-    decode_view,
-    divide,
-    first_view,
-    take_cut,
-)
-from soundfix.store.notes import SentNotes
 from soundfix.store.recent import RecentReports
 from soundfix.store.records import (
     CALIBRATOR,
@@ -40,15 +27,11 @@ from soundfix.store.records import (
     Beat,
     CalibrationPart,
     Claim,
-    Cut,
     Feed,
-    Foreseen,
-    Offer,
     Put,
     Record,
     Reports,
     Resign,
-    Seal,
     SeatName,
     Step,
     decode_outline,
@@ -75,13 +58,6 @@ class Outcome:
     """New arrays for which the roster has no room."""
     lines: list[Committed] = field(default_factory=list)
     regions: list[RegionState] | None = None
-    segments: Sequence[Segment] = ()
-    epoch_changes: Sequence[EpochChange] = ()
-
-
-def is_input(record: Record) -> bool:
-    """Return whether a record bears on which reports are stored, so that only the writer may commit it."""
-    return isinstance(record, Reports | Seal)
 
 
 class Ledger:
@@ -92,7 +68,6 @@ class Ledger:
         self.roster = archive.roster()
         self.settings = archive.settings()
         self.reports = RecentReports(archive, self.state.next_report_id)
-        self.sent_notes = SentNotes(self.state.notes_sent)
         self._max_arrays = max_arrays
         self._changes = Changes()
         self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
@@ -108,17 +83,6 @@ class Ledger:
     def last_heard(self) -> Table:
         """A `LAST_HEARD` for each array of the roster."""
         return self._last_heard[: len(self.roster.arrays)]
-
-    def apply_entry(self, position: int, records: list[Record]) -> Iterator[tuple[Record, Outcome]]:
-        """Apply an entry's records one by one, and yield each with what it did.
-
-        Inputs behind a fence that fails are passed over, for they will come again in another entry.
-        """
-        last = records[-1]
-        if isinstance(last, Feed) and last.fences_entry and not self._is_next(LEADER, last):
-            records = [last]
-        for record in records:
-            yield record, self.apply(position, record)
 
     def apply(self, position: int, record: Record) -> Outcome:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
@@ -136,14 +100,8 @@ class Ledger:
                 outcome = Outcome(self._resign(record))
             case CalibrationPart():
                 outcome = Outcome(self._add_part(record))
-            case Cut():
-                outcome = self._cut(record)
-            case Seal():
-                self.state.seal, outcome = max(self.state.seal, record.directory), Outcome()
             case Put():
                 outcome = Outcome(self._put(record))
-            case Offer():
-                outcome = Outcome()
         self.state.position = position
         return outcome
 
@@ -152,7 +110,6 @@ class Ledger:
         changes, self._changes = self._changes, Changes()
         changes.state = copy.copy(self.state)
         changes.state.seats = {name: copy.copy(seat) for name, seat in self.state.seats.items()}
-        changes.state.pulled, changes.state.notes_sent = dict(self.state.pulled), dict(self.state.notes_sent)
         first_id, num_arrays, num_kinds = self._taken
         stop_id = self.state.next_report_id
         changes.arrays = self.roster.arrays.names[num_arrays:]
@@ -173,70 +130,20 @@ class Ledger:
         table["array"] = np.array(numbers, np.int32)[draft["array"]]
         return table, self._repeats.peek(table)
 
-    def foresee(self, record: Reports) -> Table | None:
-        """Return the rows that repeat no applied report, with no id or receipt yet. Nothing changes.
-
-        None means that only applying the record can tell what becomes of it.
-        """
-        roster = self.roster
-        numbers = self._numbers_of(record.arrays)
-        known = (
-            _UNKNOWN not in numbers
-            and all(kind in roster.kinds.index or len(roster.kinds) >= MAX_KINDS for kind in record.kinds)
-            and all(name in roster.senders.index for name, _ in record.senders)
-        )
-        if not (known and self._admits(record)):
-            return None
-        if not record.rows:
-            return unpack_reports(record)
-        table = self._rows_of(record, numbers)
-        verdicts = self._repeats.peek(table)
-        if not verdicts.any():
-            return table
-        return None if (verdicts == UNSURE).any() else table[verdicts != REPEAT]
-
     def setting(self, key: str) -> Setting:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
 
-    def report_counts(self) -> NDArray[np.int64]:
-        """Return how many reports each array of the roster has brought."""
-        return np.array(self._repeats.marks(len(self.roster.arrays))["count"])
-
-    def marks_of(self, arrays: list[str]) -> Table:
-        """Return a `MARK` for each name, beyond which this ledger has no report of it."""
-        return self._repeats.marks_of(np.array(self._numbers_of(arrays), np.int64))
-
-    def _admits(self, record: Reports) -> bool:
-        """Only `is_input` records may change the answer, since the writer relies on it before the commit."""
-        if record.directory is not None and record.directory < self.state.seal:
-            return False
-        return not record.pulled or self.state.pulled.get(record.pulled.cell) == record.pulled.since
-
-    def _rows_of(self, record: Reports, numbers: list[int]) -> Table:
-        """Return a record's rows in the site's numbers, which its new kinds and senders are given here."""
+    def _add_reports(self, record: Reports) -> Outcome:
         table = unpack_reports(record)
-        if pulled := record.pulled:
-            table["home"], table["home_id"] = 1 + pulled.cell, np.frombuffer(pulled.home_ids, "<i8")
+        numbers = self._numbers_of(record.arrays)
+        if _UNKNOWN in numbers:
+            numbers = [self._enrol(name, record.num_absent) for name in record.arrays]
         table["array"] = np.array(numbers, np.int32)[table["array"]]
         table["kind"] = np.array([self.roster.add_kind(kind) for kind in record.kinds])[table["kind"]]
         senders, start = table["sender"], 0
         for name, count in record.senders:
             senders[start : (start := start + count)] = self._number_sender(name)
-        return table
-
-    def _add_reports(self, record: Reports) -> Outcome:
-        if not self._admits(record):
-            return Outcome(taken=False)
-        if pulled := record.pulled:
-            self.state.pulled[pulled.cell] = pulled.until
-            self.state.unread_notes += tuple(pulled.notes)
-            if not record.rows:
-                return Outcome(reports=unpack_reports(record))
-        numbers = self._numbers_of(record.arrays)
-        if _UNKNOWN in numbers:
-            numbers = [self._enrol(name, record.num_absent) for name in record.arrays]
-        table = self._rows_of(record, numbers)
         verdicts = self._repeats.note(table)
         new = (verdicts != REPEAT) & (table["array"] != _UNKNOWN)
         if (unsure := verdicts == UNSURE).any():
@@ -304,14 +211,10 @@ class Ledger:
         seat.origin = NOBODY
         return True
 
-    def _is_next(self, name: SeatName, record: Feed | CalibrationPart) -> bool:
-        seat = self.state.seats[name]
-        return (seat.origin, seat.term, seat.sequence) == (record.origin, record.term, record.sequence)
-
     def _pass_fence(self, name: SeatName, record: Feed | CalibrationPart) -> bool:
-        if not self._is_next(name, record):
-            return False
         seat = self.state.seats[name]
+        if (seat.origin, seat.term, seat.sequence) != (record.origin, record.term, record.sequence):
+            return False
         seat.sequence += 1
         seat.pulse += 1
         return True
@@ -320,18 +223,12 @@ class Ledger:
         if not self._pass_fence(LEADER, feed):
             return Outcome(taken=False)
         outcome = Outcome()
-        steps = (self._add_step(decode_step(step), outcome) for step in feed.steps)
-        outcome.taken = (feed.foreseen is None or self._came_true(feed.foreseen)) and all(steps)
+        outcome.taken = all(self._add_step(decode_step(step), outcome) for step in feed.steps)
         if not outcome.taken:
             # The leader has lost track of the feed. A new term starts again from what is committed.
             self.state.seats[LEADER].origin = NOBODY
         self._changes.lines += outcome.lines
         return outcome
-
-    def _came_true(self, foreseen: Foreseen) -> bool:
-        if not foreseen.first_id < foreseen.stop_id <= self.state.next_report_id:
-            return False
-        return Foreseen.of(self.reports.by_id(foreseen.first_id, foreseen.stop_id)) == foreseen
 
     def _add_step(self, step: Step, outcome: Outcome) -> bool:
         state = self.state
@@ -352,11 +249,6 @@ class Ledger:
         if step.checkpoint is not None:
             whole = state.seats[LEADER].gather(step.checkpoint, not step.checkpoint_continues)
             state.checkpoint = whole or state.checkpoint
-        self._changes.notes += [(self.sent_notes.add(note), note) for note in step.notes]
-        self._changes.holders.update(step.holders)
-        if step.notes_read is not None:
-            state.unread_notes = state.unread_notes[step.notes_read - state.notes_read :]
-            state.notes_read = step.notes_read
         return True
 
     def _add_part(self, part: CalibrationPart) -> bool:
@@ -367,25 +259,6 @@ class Ledger:
             state.stored_epoch += 1
             self._changes.calibrations.append((state.stored_epoch, part.key_frame, block))
         return True
-
-    def _cut(self, cut: Cut) -> Outcome:
-        state = self.state
-        taken = take_cut(state.site or divide(state.cursor, state.epoch, state.published_s), cut)
-        if taken is None:
-            return Outcome(taken=False)
-        if state.site is None:
-            self._put_view(0, first_view(state.regions))
-        state.site, segments, epoch_changes = taken
-        self._changes.segments += segments
-        self._changes.epoch_changes += epoch_changes
-        for change in cut.views:
-            view = decode_view(self.setting(f"{VIEW_PREFIX}{change.cell}").value)
-            self._put_view(change.cell, view.changed(change, state.site.published_s))
-        return Outcome(segments=segments, epoch_changes=epoch_changes)
-
-    def _put_view(self, cell: int, view: CellView) -> None:
-        key = f"{VIEW_PREFIX}{cell}"
-        self._put(Put(key, self.setting(key).version, msgspec.msgpack.encode(view)))
 
     def _put(self, put: Put) -> bool:
         leader = self.state.seats[LEADER]

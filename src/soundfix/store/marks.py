@@ -1,12 +1,11 @@
 """Rangers' marks. Each is a setting of its own, written once, so none can replace another.
 
-An incident's marks are under `mark/INCIDENT/1` and so on, with no gaps. One more may be under
-`mark/INCIDENT`. That is only read, since a node of 0.3.0 replaces it during a rolling upgrade.
+An incident's first mark is under `mark/INCIDENT`, where releases up to 0.3.0 kept its only one. The later
+ones are under `mark/INCIDENT/1` and so on, with no gaps.
 """
 
-import bisect
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -37,36 +36,24 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
         """Return whether no sound has joined the incident since."""
         if self.cursor is None:
             return incident.last_time is None or incident.last_time <= self.time
-        if incident.last_event is None:
-            return True
-        return int(incident.last_event_cursor or number_of(incident.last_event)) <= int(self.cursor)
+        return incident.last_event is None or number_of(incident.last_event) <= int(self.cursor)
 
 
-_decode = msgspec.msgpack.Decoder(Mark).decode
-
-
-def _keys(incident: str) -> Iterator[str]:
-    return (f"{_PREFIX}{incident}/{number}" for number in itertools.count(1))
-
-
-def next_mark_key(settings: Mapping[str, Setting], incident: str) -> str:
-    """Return the setting that is to hold an incident's next mark."""
-    return next(itertools.filterfalse(settings.__contains__, _keys(incident)))
+def mark_key(incident: str, number: int) -> str:
+    """Return the setting that holds an incident's mark, counted from 0."""
+    return f"{_PREFIX}{incident}/{number}" if number else _PREFIX + incident
 
 
 def marks_of(settings: Mapping[str, Setting], incident: str) -> list[Mark]:
     """Return an incident's marks, oldest first."""
-    keys = itertools.takewhile(settings.__contains__, _keys(incident))
-    marks = [_decode(value) for key in keys if (value := settings[key].value)]
-    if (unnumbered := settings.get(_PREFIX + incident)) and unnumbered.value:
-        bisect.insort_left(marks, _decode(unnumbered.value), key=lambda mark: mark.time)
-    return marks
+    keys = itertools.takewhile(settings.__contains__, (mark_key(incident, n) for n in itertools.count()))
+    return [msgspec.msgpack.decode(value, type=Mark) for key in keys if (value := settings[key].value)]
 
 
 def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
     """Return the marks made from a time on. Those of each incident are oldest first."""
-    incidents = dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(_PREFIX))
-    marks = (mark for incident in incidents for mark in marks_of(settings, incident))
+    incidents = (key.removeprefix(_PREFIX) for key in settings if key.startswith(_PREFIX))
+    marks = (mark for incident in incidents if "/" not in incident for mark in marks_of(settings, incident))
     return [mark for mark in marks if mark.time >= since_s]
 
 

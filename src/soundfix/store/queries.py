@@ -1,7 +1,7 @@
 """What history can be asked, and the shapes of its answers."""
 
-from dataclasses import dataclass, field
-from typing import Generic, NamedTuple, TypeVar
+from dataclasses import dataclass
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -14,9 +14,6 @@ MAX_PAGE = 1000
 
 Box = tuple[float, float, float, float]
 """West, south, east and north. In degrees, west > east spans the 180th meridian."""
-
-Key = tuple[int, int]
-"""An event's place in history: its time in microseconds, and the number of its id."""
 
 _Item = TypeVar("_Item")
 
@@ -56,15 +53,6 @@ class Line(msgspec.Struct, frozen=True, gc=False):
         return self.json if role == "admin" else self.viewer_json
 
 
-class FeedFilter(NamedTuple):
-    """What one client wants. The box is in metres if there is a frame, else in degrees."""
-
-    kinds: frozenset[str] = frozenset()
-    """Each is a `kind_key`."""
-    box: Box | None = None
-    frame: str | None = None
-
-
 class StoredIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
     """An incident as history gives it."""
 
@@ -72,8 +60,6 @@ class StoredIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
     """Where its lines on the feed put it, if a later calibration has restated any of them."""
     last_event: str | None = None
     """Of its located events, the one that was the last to be published for the first time."""
-    last_event_cursor: str | None = None
-    """That event's first line. It is given in a divided site, where an id does not tell it."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -131,10 +117,3 @@ class Page(Generic[_Item]):
 
     items: list[_Item]
     next: str | None
-    keys: list[Key] = field(default_factory=list)
-    """Of each item. They compare across cells, so that pages can be merged."""
-
-
-def page_after(key: Key) -> str:
-    """Return the `Query.page` that goes on from an item."""
-    return "{}_{}".format(*key)

@@ -2,15 +2,13 @@
 
 Any record may land twice, late, or not at all. Each therefore carries what the ledger needs to void a
 stale copy: reports their own identity, a claim the seat as it was seen, a seat holder's records
-their term and sequence, and a setting the version that it replaces. Reports and seals are *inputs*, which
-only the leader commits, in entries that end with a `Feed` whose fence they share.
+their term and sequence, and a setting the version that it replaces.
 """
 
 import itertools
 import math
-import zlib
 from collections.abc import Iterator, Sequence
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 import numpy as np
@@ -18,11 +16,9 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import REPORT, Report, Roster, tabulate
-from soundfix.site.history import Batch, Note
+from soundfix.site.history import Batch
 
-_VERSION = b"\x02"
-# In the first format any node appended reports, and no record's fate depended on another's.
-_READABLE_VERSIONS = (b"\x01", _VERSION)
+_VERSION = b"\x01"
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.
 PART_BYTES = 256 * 1024
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
@@ -77,16 +73,8 @@ class _BeatFields(_Record):
 class Beat(_BeatFields, tag=1, kw_only=True):
     """A node's heartbeat. The first in a log founds the site."""
 
-
-class Pulled(msgspec.Struct, array_like=True, frozen=True):
-    """Marks reports as copies from another cell. A position there is a report's id and a note's number."""
-
-    cell: int
-    since: tuple[int, int] | None
-    """The record is void unless the last one from that cell ended here."""
-    until: tuple[int, int]
-    home_ids: bytes
-    notes: list[Note]
+    knows_senders: bool = False
+    """Whether its ledger reads the further fields of `Reports`. None is used until every node's does."""
 
 
 class _ReportsFields(_Record):
@@ -104,15 +92,6 @@ class Reports(_ReportsFields, tag=2, kw_only=True):
     """Who brought the rows, in runs: a sender's name, and a number of rows."""
     num_absent: int = 0
     """How many of the roster's names do not count toward its limit."""
-    pulled: Pulled | None = None
-    directory: int | None = None
-    """The version of the directory that sent them to this cell. Below the cell's seal, the record is void."""
-
-
-class Seal(_Record, tag=17):
-    """Voids all later reports that were routed to this cell by a version of the directory below this."""
-
-    directory: int
 
 
 class Claim(_Record, tag=3):
@@ -148,45 +127,14 @@ class Step(msgspec.Struct, array_like=True, frozen=True, gc=False):
     checkpoint: bytes | None
     checkpoint_continues: bool = False
     """Whether the next step has more of it."""
-    notes: list[Note] = []
-    holders: list[tuple[int, int]] = []
-    notes_read: int | None = None
 
 
-class Foreseen(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """The reports that the leader's core read before they were committed."""
+class Feed(_Record, tag=5):
+    """The leader's next steps, each a `Step` in MessagePack."""
 
-    first_id: int
-    stop_id: int
-    checksum: int
-
-    @classmethod
-    def of(cls, reports: Table) -> "Foreseen":
-        """Return the summary of one or more consecutive `REPORT` rows."""
-        columns = b"".join(reports[name].tobytes() for name in ("array", "boot", "seq", "array_time_s"))
-        first_id = int(reports["id"][0])
-        return cls(first_id, first_id + len(reports), zlib.crc32(columns))
-
-
-class _FeedFields(_Record):
     term: int
     sequence: int
     steps: list[bytes]
-
-
-class Feed(_FeedFields, tag=5, kw_only=True):
-    """The leader's next steps, each a `Step` in MessagePack."""
-
-    fences_entry: bool = False
-    """Whether it ends an entry whose other records count only if it passes the fence."""
-    foreseen: Foreseen | None = None
-    """Its steps are void, and its term is over, unless the ledger numbered these reports in the same way."""
-
-
-class Offer(_Record, tag=8):
-    """An encoded input for the leader to commit, from a node that cannot reach it. It changes nothing."""
-
-    record: bytes
 
 
 class CalibrationPart(_Record, tag=6):
@@ -210,45 +158,12 @@ class Put(_Record, tag=7):
     """If given, the write is void unless this is still the leader's term."""
 
 
-class Run(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A cell's lines with after < cursor <= last, all of this epoch. With none, it only raises the epoch."""
-
-    cell: int
-    after: int
-    last: int
-    epoch: int
-
-
-Reach = dict[str, tuple[float, float, float, float]]
-"""Boxes that hold every position that a cell has published: in metres by frame, and in degrees under ""."""
-
-
-class ViewChange(msgspec.Struct, array_like=True, frozen=True):
-    """A cell's regions that have changed or ceased to exist, and the boxes of its reach that have grown."""
-
-    cell: int
-    regions: list[RegionState]
-    removed: list[str]
-    reach: Reach
-
-
-class Cut(_Record, tag=16):
-    """Adds some cells' next lines to the site's feed, if the last cut still has the number before."""
-
-    number: int
-    published_s: float
-    runs: list[Run]
-    views: list[ViewChange]
-    directory: int = 0
-    """The version of the directory of homes, as the leader knew it."""
-
-
-Record = Cut | Beat | Reports | Seal | Claim | Resign | Feed | CalibrationPart | Put | Offer
+Record = Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put
+_KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
 _encode = msgspec.msgpack.Encoder().encode
 _encode_json = msgspec.json.Encoder().encode
 _decode_entry = msgspec.msgpack.Decoder(list[Record]).decode
-decode_record = msgspec.msgpack.Decoder(Record).decode
 decode_step = msgspec.msgpack.Decoder(Step).decode
 decode_location = msgspec.json.Decoder(Location).decode
 decode_report_ids = msgspec.msgpack.Decoder(list[int]).decode
@@ -263,6 +178,11 @@ def encode_record(record: Record) -> bytes:
     return _encode(record)
 
 
+def kind_of(record: bytes) -> type[Record]:
+    """Return an encoded record's type, without decoding it. Its tag follows the byte that opens the list."""
+    return _KINDS[record[1]]
+
+
 def encode_entry(records: Sequence[bytes]) -> bytes:
     """Return encoded records as one entry of the log."""
     return _VERSION + _encode([msgspec.Raw(record) for record in records])
@@ -270,7 +190,7 @@ def encode_entry(records: Sequence[bytes]) -> bytes:
 
 def decode_entry(data: bytes) -> list[Record]:
     """Return an entry's records."""
-    if data[:1] not in _READABLE_VERSIONS:
+    if data[:1] != _VERSION:
         raise NewerFormat(f"the log holds an entry of format {data[0]}: upgrade this node")
     return _decode_entry(memoryview(data)[1:])
 
@@ -318,8 +238,7 @@ def _split(batch: Batch) -> Iterator[Step]:
         room = max(PART_BYTES - size, 0)
         yield Step(batch.epoch, batch.published_s, entries, None, checkpoint[:room], True)
         entries, size, checkpoint = [], 0, checkpoint[room:]
-    border = batch.notes, batch.holders, batch.notes_read
-    yield Step(batch.epoch, batch.published_s, entries, batch.regions, checkpoint, False, *border)
+    yield Step(batch.epoch, batch.published_s, entries, batch.regions, checkpoint)
 
 
 def draft_reports(reports: Sequence[Report]) -> tuple[Table, Roster]:

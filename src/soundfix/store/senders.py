@@ -40,8 +40,6 @@ class Sender(NamedTuple):
     arrays: frozenset[str] | None = None
     """The only arrays that it may report for, as `permitted` gives them. None for any."""
     max_unplaced: int = MAX_UNPLACED
-    directory: int = 0
-    """The version of the directory by which these reports were routed."""
 
 
 class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):

@@ -15,8 +15,6 @@ from soundfix.store.senders import MAX_UNPLACED, Sender
 Role = Literal["device", "viewer", "admin"]
 
 TIES_KEY = "ties"
-STITCH_KEY = "stitch"
-"""In a cell: the axes that the root has given to its frames."""
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
 

@@ -8,9 +8,8 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import extended
-from soundfix.site.history import Head, Note
+from soundfix.site.history import Head
 from soundfix.site.repeats import MARK
-from soundfix.store.cuts import EpochChange, Segment, SiteHead
 from soundfix.store.records import CALIBRATOR, LEADER, Entry, SeatName
 
 NOBODY = 0
@@ -58,18 +57,9 @@ class State(msgspec.Struct):
     received_s: float = 0.0
     revision_floor: int = 0
     next_report_id: int = 0
-    seal: int = 0
-    """Reports that were routed here by a version of the directory below this are void."""
     regions: list[RegionState] = []
     checkpoint: bytes | None = None
     seats: dict[SeatName, Seat] = msgspec.field(default_factory=lambda: {LEADER: Seat(), CALIBRATOR: Seat()})
-    pulled: dict[int, tuple[int, int]] = {}
-    """By neighbouring cell: where the last `Pulled` ended."""
-    notes_sent: dict[int, int] = {}
-    notes_read: int = 0
-    unread_notes: tuple[Note, ...] = ()
-    site: SiteHead | None = None
-    """In the root, from its first cut on. The cursor and epoch above are then only those of cell 0."""
 
     @property
     def floor_cursor(self) -> int:
@@ -92,7 +82,6 @@ class State(msgspec.Struct):
             next_report_id=self.next_report_id,
             regions=self.regions,
             checkpoint=self.checkpoint,
-            notes_read=self.notes_read,
         )
 
 
@@ -130,8 +119,3 @@ class Changes:
     in_force: list[tuple[int, int, float]] = field(default_factory=list)
     """For each change of the epoch in force: from which, to which, and when."""
     settings: dict[str, Setting] = field(default_factory=dict)
-    notes: list[tuple[int, Note]] = field(default_factory=list)
-    """Those sent, each with its number."""
-    holders: dict[int, int] = field(default_factory=dict)
-    segments: list[Segment] = field(default_factory=list)
-    epoch_changes: list[EpochChange] = field(default_factory=list)

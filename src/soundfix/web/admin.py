@@ -1,11 +1,15 @@
 """What only an admin may do: see the arrays' places, and raw reports."""
 
+import asyncio
 from dataclasses import dataclass, field
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
+from soundfix.model.report import Roster
+from soundfix.site.calibration_lines import calibration_lines
+from soundfix.store.epochs import StoredEpoch
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, read_json, reply
 from soundfix.web.downloads import download
@@ -28,6 +32,8 @@ class Shelf:
     """What this node keeps in memory for the operator's view."""
 
     overlay: Overlay = field(default_factory=Overlay)
+    calibration: tuple[int, bytes] = (0, b"")
+    """The epoch last asked for, and its lines."""
 
 
 SHELF = web.AppKey("shelf", Shelf)
@@ -42,13 +48,20 @@ async def get_reports(request: web.Request) -> web.StreamResponse:
 
 
 @calls.add("GET /v1/calibration", "admin", gives=_JSON_LINES, query={"epoch": "By default the one in force."})
-async def get_calibration(request: web.Request) -> web.StreamResponse:
+async def get_calibration(request: web.Request) -> web.Response:
     """Get one epoch, a line for each array. Epoch 0 has no lines."""
-    number = params.count_of(request, "epoch")
-    pieces = await request.app[SERVICE].calibration_lines(number)
-    if pieces is None:
+    service, shelf, number = request.app[SERVICE], request.app[SHELF], params.count_of(request, "epoch")
+    epoch = await service.calibration(number)
+    if epoch is None:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
-    return await download(request, pieces, _JSON_LINES, "calibration.jsonl")
+    if shelf.calibration[0] != epoch.number:
+        shelf.calibration = epoch.number, await asyncio.to_thread(_encode_epoch, epoch, service.roster)
+    return web.Response(body=shelf.calibration[1], content_type=_JSON_LINES)
+
+
+def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
+    lines = calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster)
+    return msgspec.json.Encoder().encode_lines(lines)
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

@@ -11,14 +11,19 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.model.calibration import State
 from soundfix.web.calls import SERVICE, Calls, reply
 
 SAMPLE_EVERY_S = 10.0
 _KEPT_S = 6 * 3600.0
+ALL_QUIET_S = 60.0
+"""After this long with no report at all, no array is called working, though the forest may only be quiet."""
 
 _Sample = tuple[float, int | None]
 
@@ -61,12 +66,13 @@ async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
 async def _look(app: web.Application) -> Condition:
     service, past = app[SERVICE], app[PAST]
     try:
-        roll = await service.roll()
+        condition = await _condition(service)
     except Unavailable:
         _note(past, service.now_s(), None)
         raise
-    _note(past, service.now_s(), roll.working)
-    return Condition(roll.working, roll.silent, roll.all_quiet, list(past))
+    _note(past, service.now_s(), condition.working)
+    condition.past = list(past)
+    return condition
 
 
 def _note(past: deque[_Sample], now_s: float, working: int | None) -> None:
@@ -75,3 +81,16 @@ def _note(past: deque[_Sample], now_s: float, working: int | None) -> None:
     while len(past) > 1 and past[1][0] < now_s - _KEPT_S:
         past.popleft()
     past[0] = max(past[0][0], round(now_s - _KEPT_S, 1)), past[0][1]
+
+
+async def _condition(service: Service) -> Condition:
+    epoch = await service.calibration()
+    assert epoch is not None
+    heard_s, unreachable = service.last_heard()
+    states = epoch.calibration.arrays["state"][: len(heard_s)]
+    calibrated = np.flatnonzero((states == State.CALIBRATED) & ~service.census.absent()[: len(states)])
+    all_quiet = bool(len(heard_s) and service.now_s() - heard_s.max() > ALL_QUIET_S)
+    silent = calibrated if all_quiet else np.intersect1d(calibrated, unreachable)
+    names = service.roster.arrays.names
+    since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
+    return Condition(len(calibrated) - len(silent), since, all_quiet, [])

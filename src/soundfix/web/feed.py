@@ -9,7 +9,6 @@ from prometheus_client import Counter, Gauge
 
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
-from soundfix.cluster.serving.feed import Watch
 from soundfix.model.errors import InputError
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer
@@ -36,7 +35,7 @@ async def run_hub(app: web.Application) -> AsyncIterator[None]:
     app[_DROPPED] = Counter(
         "soundfix_feed_dropped", "Clients that stopped reading", registry=service.registry
     )
-    unsubscribe = service.subscribe(hub, watches=True)
+    unsubscribe = service.subscribe(hub)
     chores = asyncio.gather(hub.keep_alive(), hub.watch_tokens())
     yield
     unsubscribe()
@@ -96,23 +95,21 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
     stream.write(region_events({}, stream.regions) + stream.framing.keepalive(stream.cursor), loop.time())
     index = FilterIndex(hub.extents)
     index.add(stream.wanted)
-    watch = Watch(stream.wanted, lambda: hub.fall_behind(stream))
-    async with service.watching(watch):
-        while not stream.ended and not stream.transport.is_closing():
-            if stream.cursor == service.cursor:
-                hub.go_live(stream)
-                await stream.left.wait()
-            else:
-                await _catch_up(stream, watch, service, hub, index)
-            async with while_client_reads(stream.transport):
-                await request.writer.drain()
+    while not stream.ended and not stream.transport.is_closing():
+        if stream.cursor == service.cursor:
+            hub.go_live(stream)
+            await stream.left.wait()
+        else:
+            await _catch_up(stream, service, hub, index)
+        async with while_client_reads(stream.transport):
+            await request.writer.drain()
 
 
-async def _catch_up(stream: Stream, watch: Watch, service: Service, hub: Hub, index: FilterIndex) -> None:
+async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
     """Send one batch of past lines. Batches end at round numbers, so that clients read the same ones."""
     await asyncio.sleep(0)  # Live clients come first.
-    limit = BATCH_LINES - stream.cursor % BATCH_LINES
-    lines, stream.cursor = await service.lines_for(watch, stream.cursor, limit)
+    lines = await service.lines_after(stream.cursor, BATCH_LINES - stream.cursor % BATCH_LINES)
+    stream.cursor = lines[-1].cursor if lines else service.cursor
     shortlist, now_s = hub.shortlists.of(lines, stream.wanted), asyncio.get_running_loop().time()
     events = b"".join(location_event(line, stream.role) for line in shortlist if index.passed_by(line))
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:

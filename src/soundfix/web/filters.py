@@ -7,16 +7,26 @@ was sent, so it gives the same answer live, after a resume, and on any node.
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
-from soundfix.store.queries import Box, FeedFilter, Line, halves, holds, overlap
+from soundfix.store.queries import Box, Line, halves, holds, overlap
 
 _MIN_CELL = 1e-4  # degrees or metres; only keeps a box with no area from making cells of no size
 _RUNS_KEPT = 256  # 20 s of the largest site's feed, in 6 MB
+
+
+class FeedFilter(NamedTuple):
+    """What one client wants. The box is in metres if there is a frame, else in degrees."""
+
+    kinds: frozenset[str] = frozenset()
+    """Each is a `kind_key`."""
+    box: Box | None = None
+    frame: str | None = None
 
 
 class RegionExtents:
@@ -112,8 +122,8 @@ class Shortlists:
         self._runs: LRUCache[tuple[int, int], np.ndarray] = LRUCache(_RUNS_KEPT)
 
     def of(self, lines: Sequence[Line], wanted: FeedFilter) -> Sequence[Line]:
-        """Return at least the lines that pass. Those that a cell has thinned out already are not a run."""
-        if wanted.box is None or not lines or lines[-1].cursor - lines[0].cursor >= len(lines):
+        """Return at least the lines that pass. They must be consecutive lines of the feed."""
+        if wanted.box is None or not lines:
             return lines
         if (run := (lines[0].cursor, lines[-1].cursor)) not in self._runs:
             rows = [

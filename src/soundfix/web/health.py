@@ -3,12 +3,15 @@
 import contextlib
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Gauge, generate_latest
 
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
-from soundfix.cluster.serving.tally import CellHealth
+from soundfix.model.calibration import Calibration, State
+from soundfix.site.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 from soundfix.web.siblings import ORIGINS
@@ -30,17 +33,12 @@ class Status(msgspec.Struct):
     epoch: int
     cursor: str
     arrays: dict[str, int]
-    """How many are in each state. One that has reported but is in no epoch yet is `calibrating`.
-
-    Those of a cell that does not answer are `unknown`.
-    """
+    """How many are in each state. One that has reported but is in no epoch yet is `calibrating`."""
     hearing_range_m: float
     """Half the arrays at this range report a gunshot or a chainsaw, whichever carries less far."""
     nodes: list[NodeHealth]
     urls: list[str]
     """Those of all the nodes, as the settings give them, if there are several."""
-    cells: list[CellHealth]
-    """Empty unless the site is divided."""
 
 
 class Nodes(msgspec.Struct):
@@ -72,22 +70,11 @@ async def metrics(request: web.Request) -> web.Response:
     service, site = request.app[SERVICE], CollectorRegistry()
     states = Gauge("soundfix_arrays_by_state", "Absent while the node is not ready", ["state"], registry=site)
     with contextlib.suppress(Unavailable):
-        if service.ready:
-            tally = await service.tally()
-            for state, count in tally.states.items():
+        if service.ready and (epoch := await service.calibration()):
+            for state, count in _count_states(epoch.calibration, service).items():
                 states.labels(state).set(count)
-            if tally.cells:
-                _gauge_cells(tally.cells, site)
-    text = await service.metrics() + generate_latest(site)
+    text = generate_latest(service.registry) + generate_latest(site)
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
-
-
-def _gauge_cells(cells: list[CellHealth], registry: CollectorRegistry) -> None:
-    serving = Gauge("soundfix_cells_serving", "Whether a cell answers", ["cell"], registry=registry)
-    ready = Gauge("soundfix_cells_ready_replicas", "A cell's that can serve", ["cell"], registry=registry)
-    for each in cells:
-        serving.labels(each.cell).set(each.serving)
-        ready.labels(each.cell).set(sum(replica.ready for replica in each.replicas))
 
 
 @calls.add("GET /v1/nodes", "viewer", gives=Nodes)
@@ -100,17 +87,27 @@ async def get_nodes(request: web.Request) -> web.Response:
 async def get_status(request: web.Request) -> web.Response:
     """Get the epoch, the end of the feed, the number of arrays in each state, and the nodes' health."""
     service = request.app[SERVICE]
-    tally = await service.tally()
+    epoch = await service.calibration()
+    assert epoch is not None
+    alert_kinds = [service.roster.kinds.index[kind] for kind in ALERT_KINDS]
     status = Status(
         node=service.name,
         role=request[TOKEN].role,
         now=service.now_s(),
-        epoch=service.epoch,
+        epoch=epoch.number,
         cursor=str(service.cursor),
-        arrays=tally.states,
-        hearing_range_m=round(tally.hearing_range_m),
+        arrays=_count_states(epoch.calibration, service),
+        hearing_range_m=round(float(epoch.calibration.noise.half_range_m[alert_kinds].min())),
         nodes=service.health(),
         urls=request.app[ORIGINS],
-        cells=tally.cells,
     )
     return reply(status)
+
+
+def _count_states(calibration: Calibration, service: Service) -> dict[str, int]:
+    """An array that is retired, or a name that came to nothing, is in no state."""
+    present = ~service.census.absent()
+    states = calibration.arrays["state"][: len(present)]
+    counts = np.bincount(states[present[: len(states)]], minlength=len(State)).tolist()
+    counts[State.CALIBRATING] += int(present.sum()) - sum(counts)
+    return {state.name.lower(): counts[state] for state in State}

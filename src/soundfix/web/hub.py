@@ -16,9 +16,9 @@ import msgspec
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
-from soundfix.store.queries import FeedFilter, Line
+from soundfix.store.queries import Line
 from soundfix.store.settings import Role
-from soundfix.web.filters import FilterIndex, RegionExtents, Shortlists
+from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
@@ -80,7 +80,7 @@ def region_events(before: dict[str, RegionState], after: dict[str, RegionState])
     changed = [
         new
         for name, new in after.items()
-        if (old := before.get(name)) is not new and (not old or replace(old, published=new.published) != new)
+        if name not in before or replace(before[name], published=new.published) != new
     ]
     now_s = max((region.published for region in after.values()), default=0.0)
     changed += [
@@ -114,7 +114,7 @@ class Hub:
 
     def regions(self, regions: Sequence[RegionState]) -> None:
         """Send the changes."""
-        self.extents.learn([each for each in regions if self.region_states.get(each.region) is not each])
+        self.extents.learn(regions)
         before, self.region_states = self.region_states, {region.region: region for region in regions}
         events, now_s = region_events(before, self.region_states), self._loop.time()
         for streams in self._live.values():
@@ -144,12 +144,6 @@ class Hub:
                 self._index.remove(stream.wanted)
             stream.regions = self.region_states
             stream.left.set()
-
-    def fall_behind(self, stream: Stream) -> None:
-        """Have a stream catch up from here, if it was live."""
-        if stream in self._live.get(stream.wanted, ()):
-            stream.cursor = self._service.cursor
-            self.release(stream)
 
     async def keep_alive(self) -> None:
         """Write to idle streams, and end those whose client has gone."""

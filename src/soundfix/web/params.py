@@ -8,7 +8,8 @@ from aiohttp import web
 from soundfix.formats.times import parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
-from soundfix.store.queries import MAX_PAGE, Box, FeedFilter, Query
+from soundfix.store.queries import MAX_PAGE, Box, Query
+from soundfix.web.filters import FeedFilter
 
 FILTER = {
     "kind": "Only these kinds, separated by commas or repeated.",

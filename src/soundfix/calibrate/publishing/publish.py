@@ -10,7 +10,6 @@ from dataclasses import fields
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.publishing.anchors import Stitch, inherited_stitch
 from soundfix.calibrate.publishing.tying import Tying
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart
 from soundfix.calibrate.state.intake import Intake
@@ -52,8 +51,6 @@ class Publisher:
     ) -> None:
         self._chart, self._intake, self._last = chart, intake, previous
         self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c)
-        if previous.cell:
-            self._tying.set_stitch(inherited_stitch(previous, roster.arrays.names))
         # The published rows, with their ids.
         self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
         self._placements["id"], self._clocks["id"] = chart.placements["id"], chart.clocks["id"]
@@ -63,10 +60,6 @@ class Publisher:
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         self._tying.set_ties(ties)
-        self._checked_s = -np.inf
-
-    def set_stitch(self, stitch: Stitch) -> None:
-        self._tying.set_stitch(stitch)
         self._checked_s = -np.inf
 
     def geometry_changed(self) -> None:
@@ -89,7 +82,7 @@ class Publisher:
         if not urgent and now_s - self._checked_s < _ROUTINE_GAP_S:
             return None
         self._checked_s = now_s
-        tied = self._tying.apply(shown, now_s)
+        tied = self._tying.apply(shown)
         placements, num_placements = _refreshed(self._placements, tied.placements, _placements_differ)
         clocks = chart.clocks[timed]
         clocks["placement"] = renumbering(shown)[clocks["placement"]]
@@ -112,7 +105,6 @@ class Publisher:
             noise if _noise_differs(self._last.noise, noise) else self._last.noise,
             tied.rejected,
             chart.changes.table,
-            self._last.cell,
         )
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()
         self._published_s, self._published_id = now_s, self._intake.last_id

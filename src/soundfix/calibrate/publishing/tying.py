@@ -2,36 +2,35 @@
 
 A frame keeps its name until its axes change: when it is tied or untied, merged, or moved far by new ties.
 Names are never reused, since a new one is numbered above all that were published before.
-A cell fits no ties. Its frames take their axes and names from the site's `Stitch`.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
-from soundfix.calibrate.publishing.anchors import Anchoring, Laid, Stitch, lay_frames
-from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion
-from soundfix.calibrate.publishing.georeference import sigmas_m
-from soundfix.calibrate.publishing.tie_fit import TieFitter
-from soundfix.calibrate.publishing.unfolding import unfolded_m2
+from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion, share_left
+from soundfix.calibrate.publishing.georeference import Georeference, georeference, sigmas_m
 from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.motion import Motion, tying_of, with_motion
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.calibrate.state.motion import Motion, tying_of
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Frame
-from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
 from soundfix.model.tie import Tie
 
-SITE_PREFIX = "m-"
-"""Begins the name of a frame that the stitch has named."""
 _SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
-_RESTATED_TILT, _RESTATED_SCALE = 1e-3, 1e-4
+_NO_AGREEMENT = "its frame has no two ties that are well apart and agree with most of the others"
+_SWAPPED = "latitude and longitude look swapped"
+_MIRRORED = "the ties are the map's mirror image, so the arrays' axes look left-handed"
+_MORE_TIES = "; two more ties, well off the line of the others, will settle it"
+# Three ties are also a mirror image if two of them were given each other's names. So a map is mirrored on the
+# word of this many, and this many more than agree with it as it stands.
+_MIRRORING_TIES, _MIRRORING_LEAD = 4, 2
+_SLIGHT_SHARE = 0.1  # of a tie's variance; a lesser distortion is not worth a second fit
+_RESTATED_TILT = 1e-3
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
 _RESTATED, _RESTATED_M = 0.15, 5.0
 
@@ -46,16 +45,6 @@ class Tied:
     rejected: tuple[tuple[int, str], ...]
 
 
-class _Axes(NamedTuple):
-    """How one frame is published. `stated` has a name only if the site has given it one."""
-
-    motion: Motion
-    stated: Frame
-    added_m2: Floats
-    shift_share: float
-    refused: tuple[tuple[int, str], ...] = ()
-
-
 class Tying:
     """Holds the ties, and the axes last given to each frame."""
 
@@ -64,14 +53,7 @@ class Tying:
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
         self._ties: list[Tie] = []
-        self._fitters: defaultdict[int, TieFitter] = defaultdict(TieFitter)
-        self._stitch = Stitch()
-        self._anchored: set[int] = {
-            index
-            for index, frame in enumerate(previous)
-            if chart.calibration.cell or frame.name.startswith(SITE_PREFIX)
-        }
-        """The frames whose last names were the site's to give."""
+        self._explained: dict[int, tuple[object, Georeference | None, str]] = {}
         self._last_number = max(
             (int(frame.name[1:]) for frame in previous if frame.name[1:].isdigit()), default=0
         )
@@ -80,32 +62,32 @@ class Tying:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         self._ties = list(ties)
 
-    def set_stitch(self, stitch: Stitch) -> None:
-        self._stitch = stitch
-
-    def apply(self, shown: Mask, now_s: float = 0.0) -> Tied:
+    def apply(self, shown: Mask) -> Tied:
         """Return the shown placements, with their regions and frames."""
         chart = self._chart
         placements, frame_of = chart.placements[shown], chart.frame_of_placements()[shown]
-        regions, frames, rejected = chart.regions.copy(), [], list[tuple[int, str]]()
-        index, present = self._roster.arrays.index, placements["until_s"] == np.inf
-        anchored = lay_frames(self._stitch, index, placements[present], frame_of[present])
-        rejected += [(index[name], cause) for name, cause in self._stitch.rejected_ties if name in index]
-        rejected = [each for each in rejected if each[0] < len(chart.arrays)]
+        regions, frames, rejected = chart.regions.copy(), [], []
         for frame in np.unique(frame_of).tolist():
             own = placements[frame_of == frame]
+            speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
+            scale_sigma = on_the_earth(chart.sheets[frame].scale_sigma, speed_mps, self._thermometer_error_c)
             distortion = possible_distortion(own)
-            chart.placements["tie_sigma_m"][chart.frame_of_placements() == frame] = 0.0
-            motion, stated, added_m2, shift_share, refused = (
-                self._stitched(own, distortion, *anchored[frame])
-                if frame in anchored
-                else self._tied(frame, own, distortion)
-            )
-            frames.append(self._name(frame, own, motion, stated, now_s))
-            swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], shift_share)
+            scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
+            fit, share, refused = self._georeference(frame, own, scale_sigma, distortion)
+            motion = Motion(fit.scale, fit.rotation, fit.apply(np.zeros((1, 3)))[0]) if fit else Motion()
+            stated, added_m2 = Frame("", scale_sigma=chart.sheets[frame].scale_sigma), distortion.untied_m2
+            if fit:
+                stated = replace(stated, origin_lat_lon=fit.origin_lat_lon, tie_scale=fit.scale)
+                stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), mirrored=fit.mirrored)
+                added_m2 = fit.covariance_m2(own["position_m"])
+                added_m2 += (share * distortion.variance_m2 + distortion.unfolded_m2)[:, None, None] * np.eye(
+                    2
+                )
+            else:
+                stated = replace(stated, stretch_sigma=scale_sigma, middle_m=_middle_m(own))
+            frames.append(self._name(frame, own, motion, stated))
             own = motion.placements(own)
-            flat = motion.scale * motion.rotation[:2, :2]
-            own["shared_covariance_m2"] = own["bending_covariance_m2"] + flat @ swung_m2 @ flat.T + added_m2
+            own["shared_covariance_m2"] = own["bending_covariance_m2"] + added_m2
             placements[frame_of == frame] = own
             regions[regions["frame"] == frame] = motion.air(regions[regions["frame"] == frame])
             rejected += refused
@@ -114,51 +96,54 @@ class Tying:
         regions["frame"] = np.unique(regions["frame"], return_inverse=True)[1]
         return Tied(tuple(frames), regions, placements, tuple(sorted(rejected)))
 
-    def _stitched(self, own: Table, distortion: Distortion, anchoring: Anchoring, laid: Laid) -> _Axes:
-        """Return the axes that the site has given to a cell's frame."""
-        if pairs := self._tied_placements(own, anchoring.ties):
-            self._note_agreed([tie for tie, _ in pairs], own[[row for _, row in pairs]], ())
-        stated = with_motion(anchoring.frame, laid.motion)
-        added_m2 = distortion.left_m2(anchoring.distortion_share, stated.origin_lat_lon is not None)
-        return _Axes(laid.motion, stated, added_m2 + laid.added_m2(own["position_m"]), anchoring.shift_share)
+    def _georeference(
+        self, frame: int, own: Table, scale_sigma: float, distortion: Distortion
+    ) -> tuple[Georeference | None, float, list[tuple[int, str]]]:
+        """Return the ties' fit, the share of the possible distortion that they leave, and those refused."""
+        published, pairs = self._chart.sheets[frame].published, self._tied_placements(own)
+        ties, rows = [tie for tie, _ in pairs], [row for _, row in pairs]
+        self._chart.placements["tie_sigma_m"][self._chart.frame_of_placements() == frame] = 0.0
+        if len(ties) < 2:
+            return None, 1.0, []
+        tied, possible_m2, tilt_sigma_rad = own[rows], distortion.variance_m2[rows], distortion.tilt_sigma_rad
+        origin = published.origin_lat_lon if published else None
+        map_m2 = np.trace(tied["bending_covariance_m2"], axis1=1, axis2=2) / 2 + tied["position_sigma_m"] ** 2
 
-    def _tied(self, frame: int, own: Table, distortion: Distortion) -> _Axes:
-        """Return the axes that the ties give to a frame, or its own."""
-        chart, pairs = self._chart, self._tied_placements(own, self._ties)
-        ties, rows, sheet = [tie for tie, _ in pairs], [row for _, row in pairs], chart.sheets[frame]
-        speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
-        scale_sigma = on_the_earth(sheet.scale_sigma, speed_mps, self._thermometer_error_c)
-        scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
-        fit, share, shift_share, refused = self._fitters[frame].fit(
-            ties,
-            own[rows],
-            distortion.variance_m2[rows],
-            spread_m2=own["position_m"][:, :2].var(axis=0).sum(),
-            scale_sigma=scale_sigma,
-            tilt_sigma_rad=distortion.tilt_sigma_rad,
-            origin=sheet.published.origin_lat_lon if sheet.published else None,
-        )
-        refused = tuple((int(own["array"][rows[index]]), cause) for index, cause in refused)
+        def fitting(ties: list[Tie], mirrored: bool = False, share: float = 1.0) -> Georeference | None:
+            covariance_m2 = (map_m2 + share * possible_m2)[:, None, None] * np.eye(2)
+            return georeference(
+                tied["position_m"], ties, scale_sigma, covariance_m2, origin, tilt_sigma_rad, mirrored
+            )
+
+        # Ties that disagree take most of a second to explain, and nothing but a solve moves their arrays.
+        asked = ties, tied["position_m"].tobytes(), round(math.log(scale_sigma * tilt_sigma_rad), 1)
+        if frame not in self._explained or self._explained[frame][0] != asked:
+            self._explained[frame] = asked, *_explain(fitting, ties)
+        _, fit, cause = self._explained[frame]
         if fit is None:
-            stated = Frame("", stretch_sigma=scale_sigma, middle_m=_middle_m(own))
-            return _Axes(Motion(), stated, distortion.untied_m2, shift_share, refused)
-        self._note_agreed(ties, own[rows], [index for index, _ in fit.rejected])
-        stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
-        stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
-        added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
-        return _Axes(fit.motion, stated, added_m2, shift_share, refused)
+            return None, 1.0, [(array, cause) for array in tied["array"].tolist()]
+        share, known_m2 = 1.0, sigmas_m(ties) ** 2 + map_m2
+        if (possible_m2 > _SLIGHT_SHARE * known_m2).any():
+            agreed = np.isin(np.arange(len(ties)), [index for index, _ in fit.rejected], invert=True)
+            spread = (
+                tied["position_m"][agreed, :2].var(axis=0).sum() / own["position_m"][:, :2].var(axis=0).sum()
+            )
+            share = share_left(fit.misses_m[agreed], known_m2[agreed], possible_m2[agreed], spread)
+            fit = fitting(ties, fit.mirrored, share) or fit
+        self._note_agreed(ties, tied, fit)
+        return fit, share, [(int(tied["array"][index]), cause) for index, cause in fit.rejected]
 
-    def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:
+    def _note_agreed(self, ties: list[Tie], tied: Table, fit: Georeference) -> None:
         """Leave the sound ties in the chart, for the next solve to straighten the map by."""
         placements, rows = self._chart.placements, find_rows(self._chart.placements["id"], tied["id"])
         placements["tie_lat_lon"][rows] = [(tie.lat, tie.lon) for tie in ties]
         placements["tie_sigma_m"][rows] = sigmas_m(ties)
-        placements["tie_sigma_m"][rows[list(rejected)]] = 0.0
+        placements["tie_sigma_m"][rows[[index for index, _ in fit.rejected]]] = 0.0
 
-    def _tied_placements(self, own: Table, ties: Sequence[Tie]) -> list[tuple[Tie, int]]:
+    def _tied_placements(self, own: Table) -> list[tuple[Tie, int]]:
         """Return each tie whose placement is among these, with its row."""
         everywhere, pairs = self._chart.placements[["array", "id", "shown", "until_s"]], []
-        for tie in ties:
+        for tie in self._ties:
             array = self._roster.arrays.index.get(tie.array)
             history = everywhere[(everywhere["array"] == array) & everywhere["shown"]]
             if tie.time is not None:
@@ -166,38 +151,18 @@ class Tying:
             pairs += [(tie, row) for row in np.flatnonzero(np.isin(own["id"], history["id"][:1])).tolist()]
         return pairs
 
-    def _name(self, frame: int, own: Table, motion: Motion, stated: Frame, now_s: float) -> Frame:
+    def _name(self, frame: int, own: Table, motion: Motion, stated: Frame) -> Frame:
         """Return `stated` under the name that it is due, or the frame as last published if that will do."""
         sheet, before = self._chart.sheets[frame], self._motions.get(frame, motion)
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = sheet.published, motion
-        stated = replace(stated, scale_sigma=sheet.scale_sigma, founded_s=sheet.founded_s)
-        if stated.name:
-            self._anchored.add(frame)
-        elif old is None or frame in self._anchored or are_other_axes(old, stated, moved_m):
-            self._anchored.discard(frame)
-            stated = replace(stated, name=self._new_name(now_s))
+        stated = replace(stated, founded_s=sheet.founded_s)
+        if old is None or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
+            self._last_number += 1
+            sheet.published = replace(stated, name=f"f{self._last_number}")
         else:
-            stated = replace(stated, name=old.name)
-        sheet.published = stated if old is None or frames_differ(old, stated) else old
+            sheet.published = replace(stated, name=old.name) if _differ(old, stated) else old
         return sheet.published
-
-    def _new_name(self, now_s: float) -> str:
-        self._last_number += 1
-        if not (cell := self._chart.calibration.cell) and not self._stitch.anchorings:
-            return f"f{self._last_number}"
-        self._last_number = max(self._last_number, int(now_s))
-        return frame_name(f"f{cell}-", self._last_number)
-
-
-def frame_name(prefix: str, time_s: int) -> str:
-    """Name a frame of a divided site. A cell's epochs forget its own names, so they go by the time."""
-    return prefix + np.base_repr(time_s, 36).lower()
-
-
-def are_other_axes(old: Frame, new: Frame, moved_m: float) -> bool:
-    """Return whether a frame needs a new name, given how far its arrays have moved at most."""
-    return old.origin_lat_lon != new.origin_lat_lon or moved_m > _SAME_AXES_M
 
 
 def _middle_m(placements: Table) -> tuple[float, float]:
@@ -207,14 +172,36 @@ def _middle_m(placements: Table) -> tuple[float, float]:
     return x_m, y_m
 
 
-def frames_differ(old: Frame, new: Frame) -> bool:
-    """Return whether a frame is worth stating again."""
+def _differ(old: Frame, new: Frame) -> bool:
     scale = max(abs(new.scale_sigma - old.scale_sigma), abs(new.tie_scale - old.tie_scale))
     return (
-        (old.name, old.origin_lat_lon) != (new.name, new.origin_lat_lon)
-        or scale > max(_RESTATED * old.scale_sigma, _RESTATED_SCALE)
+        scale > _RESTATED * old.scale_sigma
         or abs(new.stretch_sigma - old.stretch_sigma) > _RESTATED * old.stretch_sigma
         or old.mirrored != new.mirrored
         or math.dist(old.tie_tilt, new.tie_tilt) > _RESTATED_TILT
         or math.dist(old.middle_m, new.middle_m) > _RESTATED_M
     )
+
+
+def _explain(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> tuple[Georeference | None, str]:
+    """Return the fit of the ties, or None and the cause. If they fit badly, a shared fault is sought."""
+    fit = fitting(ties)
+    if fit is not None and not fit.rejected and fit.doubt == 1:
+        return fit, ""
+    image = fitting(ties, mirrored=True) if len(ties) > 2 else None
+    plain, mirrored = (
+        (len(ties) - len(each.rejected), -each.doubt) if each else (0, 0.0) for each in (fit, image)
+    )
+    if (fit is None or fit.rejected) and _look_swapped(fitting, ties):
+        return None, f"{_SWAPPED}, or {_MIRRORED}" if mirrored > plain else _SWAPPED
+    if mirrored[0] >= max(_MIRRORING_TIES, plain[0] + _MIRRORING_LEAD):
+        return image, ""
+    return (None, _MIRRORED + _MORE_TIES) if mirrored > plain else (fit, _NO_AGREEMENT)
+
+
+def _look_swapped(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> bool:
+    """Swapping mirrors and stretches the ties. Two show only the stretch, so they may pass unnoticed."""
+    if any(abs(tie.lon) > 90 for tie in ties):
+        return False
+    fit = fitting([Tie(tie.array, tie.lon, tie.lat, tie.accuracy_m) for tie in ties])
+    return fit is not None and not fit.rejected

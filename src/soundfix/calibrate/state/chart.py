@@ -23,7 +23,6 @@ from soundfix.model.calibration import (
     ARRAY,
     CLOCK,
     NO_ROW,
-    NUMBERS_PER_CELL,
     PLACEMENT,
     REGION,
     Calibration,
@@ -129,7 +128,6 @@ class Sheet:
     seamed: bool = False
     """It has taken in another frame, and the seam is not closed yet."""
     lateness: Floats = field(default_factory=lambda: np.zeros(NUM_LATENESS_TERMS))
-    crest_share: float = 0.0
     num_newcomers: int = 0
     """Arrays that joined since the last pass."""
     refined_reports: float = 0.0
@@ -154,9 +152,7 @@ class Chart:
     @classmethod
     def resume(cls, previous: Calibration) -> "Chart":
         """Carry on from a published calibration."""
-        chart = cls(
-            Calibration(noise=previous.noise, cell=previous.cell), changes=ChangeLog(previous.changes)
-        )
+        chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
         chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(
@@ -428,7 +424,7 @@ class Chart:
         return clocks
 
     def _add_region(self, air: Table) -> int:
-        air["number"] = self.regions["number"].max(initial=self.calibration.cell * NUMBERS_PER_CELL) + 1
+        air["number"] = self.regions["number"].max(initial=0) + 1
         self.regions = joined(self.regions, air)
         return len(self.regions) - 1
 

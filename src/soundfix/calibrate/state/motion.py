@@ -1,6 +1,6 @@
 """Changes of a frame's axes, metres or shape, and what they do to the tables that depend on them."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -24,15 +24,11 @@ class Motion(Similarity):
     def inverse(self) -> "Motion":
         return Motion(1 / self.scale, self.rotation.T, -self.shift_m @ self.rotation / self.scale)
 
-    def after(self, first: "Motion") -> "Motion":
-        return Motion(self.scale * first.scale, self.rotation @ first.rotation, self.apply(first.shift_m))
-
     def placements(self, placements: Table) -> Table:
         moved, flat = placements.copy(), self.scale * self.rotation[:2, :2]
         moved["position_m"] = self.apply(placements["position_m"])
         moved["frame_from_array"] = self.rotation @ placements["frame_from_array"]
         moved["bending_covariance_m2"] = flat @ placements["bending_covariance_m2"] @ flat.T
-        moved["crest_shift_m"] = placements["crest_shift_m"] @ flat.T
         return moved
 
     def air(self, rows: Table) -> Table:
@@ -58,13 +54,6 @@ def tied_axes(tilt: tuple[float, float], heading_rad: float, mirrored: bool) -> 
 def tying_of(frame: Frame) -> Motion:
     """Return what ties did to a published frame, less the turn and the shift, which no solve minds."""
     return Motion(frame.tie_scale, tied_axes(frame.tie_tilt, 0.0, frame.mirrored))
-
-
-def with_motion(frame: Frame, motion: Motion) -> Frame:
-    """Return the frame whose `tying_of` is this motion, but for its turn and its shift."""
-    east, north, up = motion.rotation[:, 2].tolist()
-    per_sine = 1 / float(np.sinc(np.arccos(min(up, 1.0)) / np.pi))
-    return replace(frame, tie_scale=motion.scale, tie_tilt=(per_sine * east, per_sine * north))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

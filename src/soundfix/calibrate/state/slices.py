@@ -57,9 +57,7 @@ def associate_in_slices(
     earlier: Table = NO_RUNS,
 ) -> Sounds:
     """Return what `associate` would, but for a few sounds at the cuts."""
-    # The cells of a divided site keep every core busy already, and slices' margins are heard twice.
-    shared = len(reports) > _SHARED_REPORTS and not calibration.cell
-    sharers = processes_for(len(calibration.arrays)) if shared else 1
+    sharers = processes_for(len(calibration.arrays)) if len(reports) > _SHARED_REPORTS else 1
     if (wanted := sharers * math.ceil(len(reports) / (sharers * slice_reports))) <= 1:
         return associate(reports, calibration, options=options, earlier=earlier)
     matches = np.zeros(len(reports), MATCH)

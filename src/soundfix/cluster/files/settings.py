@@ -16,14 +16,10 @@ from msgspec import Meta, field
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.model.errors import InputError
 from soundfix.site.incidents import ALERT_KINDS
-from soundfix.store.cells import REBUILD_AFTER_S
 from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
 LOOPBACK = "127.0.0.1"
-# One locator keeps up with about this many at peak, on one core of a slow machine.
-_MOST_CELL_ARRAYS = 7000
-_LEAST_CELL_PORTS = 30  # each replica of a cell takes three
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Name = Annotated[str, Meta(pattern=r"^[a-z][a-z0-9-]{0,31}\Z")]
@@ -107,16 +103,6 @@ class CalibrationSettings(Section, frozen=True):
         )
 
 
-class CellSettings(Section, frozen=True):
-    most_arrays: Annotated[int, Meta(ge=20)] = _MOST_CELL_ARRAYS
-    rebuild_after_s: Annotated[float, Meta(ge=5)] = REBUILD_AFTER_S
-    ports: tuple[Port, Port] = (9000, 9999)
-
-    def __post_init__(self) -> None:
-        if self.ports[1] - self.ports[0] < _LEAST_CELL_PORTS - 1:
-            raise ValueError(f"`ports` must be the first and the last of {_LEAST_CELL_PORTS} ports or more")
-
-
 class TlsSettings(Section, frozen=True, kw_only=True):
     """A server elsewhere. Without `ca`, the machine's own authorities are trusted."""
 
@@ -171,7 +157,6 @@ class Settings(Section, frozen=True, kw_only=True):
     http: HttpSettings = field(default_factory=HttpSettings)
     log: LogSettings = field(default_factory=LogSettings)
     calibration: CalibrationSettings = field(default_factory=CalibrationSettings)
-    cells: CellSettings = field(default_factory=CellSettings)
     mqtt: tuple[MqttSettings, ...] = ()
     alerts: tuple[AlertSettings, ...] = ()
 
@@ -216,7 +201,7 @@ def load_settings(path: Path) -> Settings:
 
 def render_settings(nodes: list[NodeSettings], listen: str = LOOPBACK) -> str:
     """Returns a settings file for these nodes, with every default shown and explained."""
-    log, cells = LogSettings(), CellSettings()
+    log = LogSettings()
     head = f"""\
 # Settings of one soundfix site. Every node reads the same file, when it starts.
 # A path is relative to this file. A line that is commented out shows the default.
@@ -256,15 +241,6 @@ listen = {_toml(listen)}
 # thermometer_error_c = 6.0
 # Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
 # true_clocks = false
-
-# A large site of three or more nodes divides itself into cells: see docs/cells.md.
-# [cells]
-# A site is divided once it has placed more arrays than this, and no cell is made much larger.
-# most_arrays = {cells.most_arrays}
-# How long a node may be away before its replicas of cells are rebuilt on others.
-# rebuild_after_s = {cells.rebuild_after_s}
-# The first and the last port that replicas of cells may use, three each. They carry only mutual TLS.
-# ports = {list(cells.ports)}
 
 # A LoRaWAN server's MQTT broker, to take uplinks from. There is none until one is added: see docs/radios.md.
 # [[mqtt]]

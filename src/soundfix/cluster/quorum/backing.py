@@ -23,9 +23,9 @@ from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.quorum.trimming import Trimmer
-from soundfix.cluster.quorum.voter import InForce, Voter
+from soundfix.cluster.quorum.voter import Voter
+from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
-from soundfix.cluster.serving.wire import CallServer
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import export_archive, import_archive
@@ -53,11 +53,14 @@ _logger = logging.getLogger(__name__)
 class Backing(Protocol):
     seats: Seats
     """Set by the node, for each service that it runs."""
-    call_server: CallServer
 
     @property
     def relay(self) -> Relay | None:
         """The way to pass records to other nodes, if there are any."""
+
+    @property
+    def post(self) -> Post | None:
+        """The same for letters between cores."""
 
     @property
     def waiting_for(self) -> str:
@@ -69,30 +72,22 @@ class Backing(Protocol):
     async def until_voting(self) -> None:
         """Returns once this node counts toward the majority, if it is meant to."""
 
-    def go_on_without(self, names: Sequence[str]) -> None:
-        """Stops waiting for these replicas' disks, until there is a majority again."""
-
     async def refill(self, cause: Exception) -> None:
         """Replaces an archive that is damaged, or too far behind the log. It must not be open."""
 
 
 def open_backing(
-    settings: Settings, node: NodeSettings, folder: NodeFolder, in_force: InForce | None = None
+    settings: Settings, node: NodeSettings, folder: NodeFolder
 ) -> contextlib.AbstractAsyncContextManager[Backing]:
-    return (
-        _embedded(settings.log, folder)
-        if settings.embedded
-        else _replicated(settings, node, folder, in_force)
-    )
+    return _embedded(settings.log, folder) if settings.embedded else _replicated(settings, node, folder)
 
 
 class Embedded:
-    relay = None
+    relay = post = None
     waiting_for = "starting"
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
         self.seats: Seats = lambda: None
-        self.call_server = CallServer()
         self._log = log
         self._folder = folder
 
@@ -100,9 +95,6 @@ class Embedded:
         return self._log
 
     async def until_voting(self) -> None:
-        return
-
-    def go_on_without(self, names: Sequence[str]) -> None:
         return
 
     async def refill(self, cause: Exception) -> None:
@@ -133,11 +125,10 @@ class Replicated:
         folder: NodeFolder,
         members: dict[str, Member],
         peers: Peers,
-        in_force: InForce | None = None,
     ) -> None:
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
+        self.post = Post(settings, identity_of(settings.keys, node.name))
         self.seats: Seats = lambda: None
-        self.call_server = CallServer()
         self._settings = settings
         self._disk = DiskTimer(node.dir)
         self._named_members = members
@@ -146,7 +137,7 @@ class Replicated:
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
-        self._voter = Voter(settings, node, folder, members, peers, in_force) if node.replica else None
+        self._voter = Voter(settings, node, folder, members, peers) if node.replica else None
         self._home = members.get(node.name)
         # A replica starts with its own member, and the other nodes share the members out.
         first = (
@@ -218,6 +209,7 @@ class Replicated:
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
         log = EtcdLog(self._members, live.origin.encode(), live.origin.base, timeout_s, self._fit_home)
+        self.relay.gatherer = lambda: self._names.get(log.leader)
         try:
             if self._folder.archived > await _first_head(log):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
@@ -290,12 +282,10 @@ class Replicated:
 
 
 @contextlib.asynccontextmanager
-async def _replicated(
-    settings: Settings, node: NodeSettings, folder: NodeFolder, in_force: InForce | None
-) -> AsyncIterator[Backing]:
+async def _replicated(settings: Settings, node: NodeSettings, folder: NodeFolder) -> AsyncIterator[Backing]:
     identity = identity_of(settings.keys, node.name)
     async with contextlib.aclosing(Peers(identity)) as peers, connect(settings, identity) as members:
-        backing = Replicated(settings, node, folder, members, peers, in_force)
+        backing = Replicated(settings, node, folder, members, peers)
         async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
             yield backing
 

@@ -21,8 +21,8 @@ from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.rejoin import Holding
+from soundfix.cluster.serving.post import POST_PATH, Post
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
-from soundfix.cluster.serving.wire import CALLS_PATH, CallServer
 from soundfix.cluster.tasks import running
 from soundfix.store.etcd_quorum import Identity
 
@@ -60,7 +60,7 @@ class _Listed(msgspec.Struct):
 
 class Answers(Protocol):
     relay: Relay
-    call_server: CallServer
+    post: Post
 
     def progress(self) -> Progress: ...
 
@@ -98,7 +98,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/archive", archive),
             web.put("/v1/without", without),
             web.get(RELAY_PATH, answers.relay.answer),
-            web.get(CALLS_PATH, answers.call_server.serve),
+            web.get(POST_PATH, answers.post.inbox.answer),
         ]
     )
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)

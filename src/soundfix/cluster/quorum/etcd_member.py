@@ -23,8 +23,7 @@ from soundfix.store.disk import sync_path
 
 # Enough to hand over the lead. With no majority left, etcd would go on trying for seconds.
 _STOP_GRACE_S = 1.0
-# The fewest that etcd allows. Heartbeats are most of an idle member's work, and a machine may have several.
-_HEARTBEATS_PER_ELECTION_TIMEOUT = 5
+_HEARTBEATS_PER_ELECTION_TIMEOUT = 10
 # Trimming keeps the log short. A quota, once passed, would stop all writes until an etcd expert came.
 _NO_QUOTA = -1
 # Before 3.4 there are no learners, the first three of 3.5 can skip a write after a crash, and 3.7 has

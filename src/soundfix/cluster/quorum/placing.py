@@ -1,7 +1,7 @@
 """Which replica should lead etcd. It is a matter of speed alone.
 
-Every write waits for the disk of etcd's leader. And a writer on another node pays a further round trip for
-each entry. The price of sharing a node is that, when it fails, the takeover must wait for etcd's election.
+Every write waits for the disk of etcd's leader. And if the node that makes the feed fails with it, the
+takeover can only begin once the election is over, so that the two stalls add up.
 """
 
 import asyncio
@@ -40,12 +40,11 @@ def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
     """Returns the replica that should take over from the one that leads, if any."""
     slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in (own, *others.values())))
 
-    better = [name for name, other in others.items() if _weight(other, slow_s) < _weight(own, slow_s)]
-    return min(better, key=lambda name: (_weight(others[name], slow_s), others[name].sync_s), default=None)
+    def weight(burden: Burden) -> tuple[bool, ...]:
+        return burden.sync_s > slow_s, LEADER in burden.seats, CALIBRATOR in burden.seats
 
-
-def _weight(burden: Burden, slow_s: float) -> tuple[bool, ...]:
-    return burden.sync_s > slow_s, LEADER not in burden.seats, CALIBRATOR in burden.seats
+    better = [name for name, other in others.items() if weight(other) < weight(own)]
+    return min(better, key=lambda name: (weight(others[name]), others[name].sync_s), default=None)
 
 
 class DiskTimer:

@@ -53,7 +53,7 @@ def majority(num_replicas: int) -> int:
     return num_replicas // 2 + 1
 
 
-def decide(name: str, holdings: Mapping[str, Holding | None], *, of_cell: bool = False) -> Start | Wait:
+def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
     """`holdings` has every replica, with None for one that has not answered. `name` has the newest origin."""
     if silent := sorted(other for other, holding in holdings.items() if holding is None):
         return Wait(
@@ -67,23 +67,18 @@ def decide(name: str, holdings: Mapping[str, Holding | None], *, of_cell: bool =
         return Start.FOUND
     # A node that has yet to take up the newest origin has nothing of it.
     empty = Holding(origin, archived=0)
-    return _decide_among_voters(name, {other: current.get(other, empty) for other in answers}, of_cell)
+    return _decide_among_voters(name, {other: current.get(other, empty) for other in answers})
 
 
-def _decide_among_voters(name: str, holdings: Mapping[str, Holding], of_cell: bool) -> Start | Wait:
+def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | Wait:
     voters = {other: holding for other, holding in holdings.items() if not holding.learner}
     ends = {other: holding.end for other, holding in voters.items() if holding.end is not None}
     needed = majority(len(voters))
     if not ends or len(voters) - len(ends) >= needed:
         furthest = max(holdings, key=lambda other: (holdings[other].archived, other))
-        remedy = (
-            f"run `soundfix backup` while {furthest} is running, and restore the site from that"
-            if of_cell
-            else f"run `soundfix recover --from-archive {furthest}`"
-        )
         return Wait(
             f"only {len(ends)} of {len(holdings)} replicas can use their logs: look for full or failing "
-            f"disks. Only if the others are lost for good, {remedy}"
+            f"disks. Only if the others are lost for good, run `soundfix recover --from-archive {furthest}`"
         )
     newest = max(ends.values())
     # One that is running keeps its turn, since it may have voted already.

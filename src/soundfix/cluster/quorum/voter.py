@@ -12,7 +12,7 @@ import logging
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from aetcd import rpc
 
@@ -37,9 +37,6 @@ _MEMBER_BYTES = 160_000_000
 # Shorter waits are part of every start, and not worth the operator's attention.
 _QUIET_WAIT_S = 5.0
 
-# For a cell, whose replicas the site may change: whether those in the settings are the ones now in force.
-InForce = Callable[[], Awaitable[bool]]
-
 _logger = logging.getLogger(__name__)
 
 
@@ -51,7 +48,6 @@ class Voter:
         folder: NodeFolder,
         members: Mapping[str, Member],
         peers: Peers,
-        in_force: InForce | None = None,
     ) -> None:
         # Set once the member has first been a voter in a majority.
         self.has_voted = asyncio.Event()
@@ -61,7 +57,6 @@ class Voter:
         self._node = node
         self._folder = folder
         self._peers = peers
-        self._in_force = in_force
         self._member = EtcdMember(settings, node)
         self._other_nodes = [other for other in settings.replicas if other.name != node.name]
         self._own = members[node.name]
@@ -91,9 +86,7 @@ class Voter:
 
     def go_on_without(self, names: Sequence[str]) -> None:
         """Takes the operator's word that these nodes' disks are lost, until there is a majority again."""
-        # A running member waits for nobody, and must not keep the word for some later fault.
-        if not self._member.running:
-            self._given_up.update(names)
+        self._given_up.update(names)
 
     async def _after_exit(self, code: int) -> None:
         self.joining = False
@@ -123,8 +116,6 @@ class Voter:
             self._interrupted = self._interrupted and await self._member.read_end() is not None
             if self._interrupted:
                 return await self._start_from_disk(Start.RESUME)
-            if self._in_force and not await self._in_force():
-                return Wait("the root has not confirmed the cell's replicas")
             live = await find_majority(self._others, self._settings.log.election_timeout_s)
             if live is not None and live.origin is not None:
                 self._given_up.clear()
@@ -147,10 +138,6 @@ class Voter:
         return not any(voters) or voters.count(False) >= majority(len(self._settings.replicas))
 
     async def _start_as_learner(self, live: Majority, places: list[Place]) -> Wait | None:
-        listed = [raft_url(node) for node in self._settings.replicas]
-        if self._in_force and (replaced := [place for place in places if place.url not in listed]):
-            await live.remove(replaced[0])
-            return Wait("removing the replica that this one replaces")
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
         for place in places:
             if place.learner and not self._is_mine(place):
@@ -207,8 +194,7 @@ class Voter:
             holdings[name] = holdings[name] or Holding(Origin(), archived=0)
         newest = max([self._folder.origin, *(holding.origin for holding in holdings.values() if holding)])
         self._folder.join(newest)
-        holdings[self._node.name] = await self.holding()
-        return decide(self._node.name, holdings, of_cell=self._in_force is not None)
+        return decide(self._node.name, {**holdings, self._node.name: await self.holding()})
 
     async def _until_voting(self) -> None:
         """Returns once the member is a voter in a majority, or has exited."""

@@ -15,7 +15,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
-from soundfix.store.settings import STITCH_KEY, TIES_KEY
+from soundfix.store.settings import TIES_KEY
 
 # Far longer than a cold start of the largest site, with compiling.
 _STUCK_S = 1800.0
@@ -59,7 +59,7 @@ class CalibratorRole:
                     await self._replica.archiver.flush()
                     reread = len(self._crashes) < _CRASHES_TO_SKIP
                     path, census = str(self._replica.archiver.path), self._census
-                    exclude = Exclude.of(census.withdrawals, absent := census.absent(), census.cell)
+                    exclude = Exclude.of(census.withdrawals, absent := census.absent())
                     worker.send(Prepare(path, self._options, self._processes, reread, exclude))
                     # A calibrator cannot unlearn reports or names, so another starts without them.
                     most_absent = absent.sum() + _ABSENT_TO_RESTART
@@ -75,8 +75,7 @@ class CalibratorRole:
         await self._replica.archiver.flush()
         self._ties_changed.clear()
         with self._metrics.calibration.time():
-            setting = self._replica.ledger.setting
-            worker.send(Calibrate(now_s, setting(TIES_KEY).value, setting(STITCH_KEY).value))
+            worker.send(Calibrate(now_s, self._replica.ledger.setting(TIES_KEY).value))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         block = result.block or b""
@@ -89,5 +88,5 @@ class CalibratorRole:
                 await self._ties_changed.wait()
 
     def _observe(self, record: Record, _: Outcome) -> None:
-        if isinstance(record, Put) and record.key in (TIES_KEY, STITCH_KEY):
+        if isinstance(record, Put) and record.key == TIES_KEY:
             self._ties_changed.set()

@@ -9,8 +9,7 @@ import msgspec
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
-from soundfix.calibrate.publishing.anchors import read_stitch
-from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
+from soundfix.calibrate.surveyed.calibrator import calibrator_for
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
@@ -21,7 +20,6 @@ from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
 from soundfix.site.withdrawals import without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
-from soundfix.store.cells import ROOT
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.settings import read_ties
 
@@ -41,7 +39,7 @@ class _Work:
 
     roster: Roster
     shortlist: Shortlist
-    calibrator: AnyCalibrator
+    calibrator: Calibrator
     next_id: int
     absent: Ints
     """Until the first round is over. A later report brings its array back."""
@@ -50,7 +48,6 @@ class _Work:
     committed: Calibration
     ties: bytes | None = None
     grew_s: float = -math.inf
-    stitch: bytes | None = None
 
 
 class CalibratorHost:
@@ -58,12 +55,11 @@ class CalibratorHost:
 
     def __init__(self, prepare: Prepare) -> None:
         self._archive = Archive(Path(prepare.archive))
+        self._prepare, self._workers = prepare, SiteWorkers(Roster(), prepare.processes)
         state = self._archive.state()
-        stored = self._archive.calibration(state.stored_epoch)
-        self._prepare = prepare
-        self._workers = SiteWorkers(Roster(), prepare.processes, in_cell=bool(stored.cell))
         settings = msgspec.msgpack.encode([state.cursor_base, state.gaps, prepare.options, prepare.exclude])
         self._progress = Progress(Path(prepare.archive).with_name(_PROGRESS_FILE), settings, SiteWorkers)
+        stored = self._archive.calibration(state.stored_epoch)
         saved: _Work | None = self._progress.load(self._workers) if prepare.reread else None
         if (
             saved
@@ -120,9 +116,6 @@ class CalibratorHost:
             work.ties, ties = request.ties, read_ties(request.ties)
             work.shortlist.tied = [tie.array for tie in ties]
             work.calibrator.set_ties(ties)
-        if request.stitch and request.stitch != work.stitch and isinstance(work.calibrator, Calibrator):
-            work.stitch = request.stitch
-            work.calibrator.set_stitch(read_stitch(request.stitch))
         self._read_news()
         outcome = work.calibrator.run(request.now_s)
         if outcome.calibration is not None:
@@ -163,9 +156,6 @@ def _serve(parent: Parent) -> None:
     while True:
         for message in parent.receive(None):
             if isinstance(message, Prepare):
-                if message.exclude.cell != ROOT:
-                    # Its machine is shared with other cells' writers, which should find its core free.
-                    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
                 host = CalibratorHost(message)
             else:
                 assert host is not None and isinstance(message, Calibrate)

@@ -1,11 +1,14 @@
 """The child process that runs the site's core, as leader or as hot standby."""
 
+import contextlib
 import gc
+import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
@@ -15,17 +18,18 @@ from soundfix.cluster.roles.messages import (
     Exclude,
     Heard,
     Lead,
+    Letter,
     Message,
-    Noted,
     Pulse,
-    Rest,
     Status,
     Warm,
-    unpack_mask,
 )
+from soundfix.cluster.roles.room import Room
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import REPORT, Roster
+from soundfix.site.parts import MOST_PARTS, Parts
 from soundfix.site.site import Prepared, Site
+from soundfix.site.speaker import Answer, Call
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.records import encode_steps
@@ -39,12 +43,15 @@ _STANDBY_TICK_S = 0.25
 _PULSE_S = 0.1
 _NEVER = 2**31 - 1
 
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Call | Answer).decode
+
 
 class CoreHost:
     """Turns the node's messages into calls of the core, and its batches into messages."""
 
-    def __init__(self, begin: Begin, executor: Executor, threads: Executor) -> None:
-        """`executor` runs the backfill. `threads` makes each epoch ready."""
+    def __init__(self, begin: Begin, executor: Executor, threads: Executor, most_parts: int) -> None:
+        """`executor` runs the backfill. `threads` run the parts, and make each epoch ready."""
         self._threads = threads
         self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
@@ -52,14 +59,16 @@ class CoreHost:
         self._history = ArchiveHistory(
             Path(begin.archive), Archive(Path(begin.archive)), begin.status.archived_id, begin.masked_id
         )
+        self._parts = Parts(most_parts, threads.map, name=begin.node)
+        self._parts.peers = begin.status.peers
         backfill = Held() if begin.holds_backfill else executor
-        self._site = Site(self._roster, self._history, backfill)
+        self._site = Site(self._roster, self._history, backfill, self._parts)
         self._status = begin.status
         self._epoch = 0
         self._preparing: Future[Prepared] | None = None
         self._adopt(wait=True)
         self._term: int | None = None
-        self._unheard, self._awaited = bytearray(), False
+        self._unheard = bytearray()
         self._heard_s = self._pulsed_s = -_QUIET_S
         self._take(begin.exclude)
 
@@ -69,36 +78,37 @@ class CoreHost:
         return self._term is not None
 
     @property
+    def speaking(self) -> bool:
+        """Whether another node's core, which leads, is waiting for this one's proposals."""
+        return not self.leading and bool(self._site.call and self._site.call.parts)
+
+    @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
-        if not self.leading:
+        if not (self.leading or self.speaking):
             return _STANDBY_TICK_S
-        if self._site.busy:
-            return _TICK_S
-        # On a busy log, lines wait for the next entry in any case, and its reports wake the core.
-        tick_s = max(_TICK_S, 2 * self._status.gap_s)
-        return tick_s if time.monotonic() - self._heard_s < _QUIET_S else _QUIET_TICK_S
+        active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
+        return _TICK_S if active else _QUIET_TICK_S
 
-    def step(self, messages: Sequence[Message]) -> list[Message]:
+    def step(self, messages: Sequence[Message], room_cores: float = 1.0) -> list[Message]:
         """Take the messages that have come, if any, and return what to say."""
-        started_s = time.monotonic()
-        last_lead = next((each for each in reversed(messages) if isinstance(each, Lead)), None)
+        started_s, self._parts.room_cores = time.monotonic(), room_cores
         for message in messages:
-            # The archive may already hold the lines of whoever led after a term that is over.
-            is_over = isinstance(message, Lead) and message is not last_lead
-            self._take(Lead(None) if is_over else message)
+            self._take(message)
         self._adopt(wait=False)
         self._hear()
         batch = self._site.decide(self._now_s())
-        replies: list[Message] = []
-        awaited, self._awaited = self._awaited, False
-        if self._term is not None and (batch is not None or awaited):
-            steps = [] if batch is None else list(encode_steps(batch))
-            took_s = time.monotonic() - started_s
-            replies.append(Decided(self._term, steps, took_s, self._site.next_report_id))
+        replies: list[Message] = [Letter(node, _encode(message)) for node, message in self._site.outbox]
+        self._site.outbox.clear()
+        if batch is not None:
+            assert self._term is not None
+            replies.append(Decided(self._term, list(encode_steps(batch)), time.monotonic() - started_s))
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
-            replies.append(Pulse(self._site.next_report_id, self._site.take_ignored()))
+            parts, next_id = self._parts, self._site.next_report_id
+            replies.append(
+                Pulse(next_id, len(parts), parts.take_ignored(), len(parts.whole_from_s), self.speaking)
+            )
         return replies
 
     def _now_s(self) -> float:
@@ -110,19 +120,17 @@ class CoreHost:
                 extend_roster(self._roster, message.arrays, message.kinds)
                 self._history.reports.add(message.rows)
                 self._unheard += message.rows
-                self._awaited |= message.awaited
             case Status():
                 self._history.reports.forget(message.archived_id)
-                self._status = message
+                self._status, self._parts.peers = message, message.peers
             case Exclude():
                 self._hear()
                 self._history.withdrawals = message.withdrawals
                 self._site.exclude(message.withdrawals, message.absent_mask())
-                if message.own is not None:
-                    self._site.set_ground(message.cell, unpack_mask(message.own))
-            case Noted():
-                self._hear()
-                self._site.receive_notes(message.notes)
+            case Letter():
+                # A node of another release may write what this one cannot read. It then seems silent.
+                with contextlib.suppress(msgspec.DecodeError):
+                    self._site.take(_decode(message.body), self._now_s())
             case Lead(term=None):
                 self._term = None
                 self._site.stand_by()
@@ -130,7 +138,7 @@ class CoreHost:
                 self._adopt(wait=True)
                 self._hear()
                 self._term = term
-                self._site.lead()
+                self._site.lead(term)
 
     def _hear(self) -> None:
         if self._unheard:
@@ -143,7 +151,10 @@ class CoreHost:
             self._preparing = self._preparing or self._threads.submit(self._prepare, self._status.epoch)
             if not (wait or self._preparing.done()):
                 return
-            prepared, self._preparing = self._preparing.result(), None
+            prepared, call = self._preparing.result(), self._site.call
+            if call and call.epoch < prepared.epoch.number and not (wait or self.leading):
+                return  # the leader goes first, so that no proposal has to wait for it
+            self._preparing = None
             self._site.enter(prepared)
             self._epoch = prepared.epoch.number
 
@@ -158,24 +169,19 @@ def _serve(parent: Parent) -> None:
     # a term leaves old cycles behind, so there is one then and at no other time.
     gc.set_threshold(*gc.get_threshold()[:2], _NEVER)
     parent.send(Warm())
-    backfill, threads = BackfillProcess(), ThreadPoolExecutor(1, "core")
-    host: CoreHost | None = None
+    while not (messages := parent.receive(None)):
+        pass
+    begin, *messages = messages
+    assert isinstance(begin, Begin)
+    threads = ThreadPoolExecutor(MOST_PARTS + 1, "core")
+    host = CoreHost(begin, BackfillProcess(), threads, most_parts=len(os.sched_getaffinity(0)))
+    room = Room()
     while True:
-        messages = parent.receive(host.wait_s if host else None)
-        for index, message in reversed(list(enumerate(messages))):
-            if isinstance(message, Begin | Rest):
-                # Two cores of a large site would not fit in memory at once.
-                host, messages = None, messages[index + 1 :]
-                gc.collect()
-                if isinstance(message, Begin):
-                    host = CoreHost(message, backfill, threads)
-                break
-        if host is None:
-            continue
-        for reply in host.step(messages):
+        for reply in host.step(messages, room.cores()):
             parent.send(reply)
         if Lead(None) in messages and not host.leading:
             gc.collect()
+        messages = parent.receive(host.wait_s)
 
 
 if __name__ == "__main__":

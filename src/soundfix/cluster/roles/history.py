@@ -56,9 +56,6 @@ class ArchiveHistory:
     def lines_before(self, cursor: int) -> list[Revision]:
         return [as_revision(entry) for entry in self._archive.lines_before(cursor)]
 
-    def holders(self, first_id: int, stop_id: int) -> dict[int, int]:
-        return self._archive.holders(first_id, stop_id)
-
     def opener(self) -> Callable[[], History]:
         first_id = self.reports.first_id
         rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()

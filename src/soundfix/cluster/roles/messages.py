@@ -7,7 +7,6 @@ import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.arrays import Mask
-from soundfix.site.history import Note
 from soundfix.site.withdrawals import Withdrawn
 
 _LENGTH_BYTES = 4
@@ -30,8 +29,8 @@ class Status(_Message):
     """The archive has every report below this."""
     epoch: int
     """The newest in the archive."""
-    gap_s: float = 0.0
-    """Between the writer's entries."""
+    peers: list[str]
+    """The other nodes that are alive."""
 
 
 class Exclude(_Message):
@@ -40,37 +39,21 @@ class Exclude(_Message):
     withdrawals: list[Withdrawn]
     absent: bytes
     """`numpy.packbits` of whether each array is absent."""
-    cell: int = 0
-    own: bytes | None = None
-    """The same of whether it is on the cell's ground. None if that is the whole site."""
 
     @classmethod
-    def of(
-        cls, withdrawals: list[Withdrawn], absent: Mask, cell: int = 0, own: Mask | None = None
-    ) -> "Exclude":
+    def of(cls, withdrawals: list[Withdrawn], absent: Mask) -> "Exclude":
         """Return the message. It does not change when the roster gains an array that is present."""
-        return cls(withdrawals, _pack_mask(absent), cell, None if own is None else _pack_mask(own))
+        return cls(withdrawals, np.packbits(absent).tobytes().rstrip(b"\0"))
 
     def absent_mask(self) -> Mask:
         """Return, by array, whether it is absent. Those beyond its end are not."""
-        return unpack_mask(self.absent)
-
-
-def _pack_mask(mask: Mask) -> bytes:
-    return np.packbits(mask).tobytes().rstrip(b"\0")
-
-
-def unpack_mask(packed: bytes) -> Mask:
-    """Return a mask, which stops after its last true element or soon after."""
-    return np.unpackbits(np.frombuffer(packed, np.uint8)).astype(np.bool_)
+        return np.unpackbits(np.frombuffer(self.absent, np.uint8)).astype(np.bool_)
 
 
 class Begin(_Message):
-    """To the core: start from the archive. The reports from `status.archived_id` on will follow.
+    """To the core: start from the archive. The reports from `status.archived_id` on will follow."""
 
-    A core that has begun already forgets all that it was told.
-    """
-
+    node: str
     archive: str
     status: Status
     arrays: list[str]
@@ -82,24 +65,12 @@ class Begin(_Message):
     exclude: Exclude
 
 
-class Rest(_Message):
-    """To the core: forget everything, and wait to begin again."""
-
-
 class Heard(_Message):
     """To the core: the next `REPORT` rows, and the names that are new with them."""
 
     rows: bytes
     arrays: list[str]
     kinds: list[str]
-    awaited: bool = False
-    """Whether their commit waits for a `Decided`, even one with no steps."""
-
-
-class Noted(_Message):
-    """To the leader's core: the next notes from other cells."""
-
-    notes: list[Note]
 
 
 class Lead(_Message):
@@ -112,8 +83,20 @@ class Pulse(_Message):
     """From the core: it is running, and has read the reports below this id."""
 
     next_report_id: int
+    num_parts: int
     ignored: dict[str, int]
-    """By cause, the reports that the locator has turned away since the last pulse."""
+    """By cause, the reports that the locators have turned away since the last pulse."""
+    num_held: int = 0
+    speaking: bool = False
+    """Whether the leader is waiting for its proposals."""
+
+
+class Letter(_Message):
+    """Between the cores of two nodes. The nodes carry it unread."""
+
+    node: str
+    """Its address. It is empty on delivery."""
+    body: bytes
 
 
 class Decided(_Message):
@@ -122,8 +105,6 @@ class Decided(_Message):
     term: int
     steps: list[bytes]
     took_s: float
-    next_report_id: int
-    """It has read the reports below this."""
 
 
 class Prepare(_Message):
@@ -142,7 +123,6 @@ class Calibrate(_Message):
 
     now_s: float
     ties: bytes | None
-    stitch: bytes | None = None
 
 
 class Calibrated(_Message):
@@ -158,11 +138,10 @@ Message = (
     | Status
     | Exclude
     | Begin
-    | Rest
     | Heard
-    | Noted
     | Lead
     | Pulse
+    | Letter
     | Decided
     | Prepare
     | Calibrate

@@ -100,14 +100,10 @@ class _Started:
 
 
 class SiteWorkers:
-    """As many processes as given, or else as a growing site is worth and the machine has cores.
+    """As many processes as given, or else as a growing site is worth and the machine has cores."""
 
-    A cell shares its machine with others, so it has a process only for a long job.
-    """
-
-    def __init__(self, roster: Roster, num_processes: int | None = None, *, in_cell: bool = False) -> None:
-        self.roster, self._given = roster, num_processes or (1 if in_cell else None)
-        self._for_long_jobs = ProcessPool(1) if in_cell else None
+    def __init__(self, roster: Roster, num_processes: int | None = None) -> None:
+        self.roster, self._given = roster, num_processes
         self._num_processes = 1
         self._workers: InProcess | ProcessPool = InProcess()
 
@@ -123,13 +119,12 @@ class SiteWorkers:
 
     def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
         self.host([])
-        return (self._for_long_jobs or self._workers).start(work, argument)
+        return self._workers.start(work, argument)
 
     def close(self) -> None:
         """End the processes."""
-        for workers in (self._workers, self._for_long_jobs):
-            if isinstance(workers, ProcessPool):
-                workers.close()
+        if isinstance(self._workers, ProcessPool):
+            self._workers.close()
 
 
 def _serve(pipe: Connection) -> None:

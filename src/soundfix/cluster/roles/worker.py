@@ -20,8 +20,6 @@ from soundfix.store.blocks import ArchiveDamaged
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
 
-# After a read this large the socket may have been full, and the node gets a moment to write the rest.
-_LITTLE_BYTES, _REFILL_S = 128 * 1024, 0.005
 _READ_BYTES = 1 << 20
 # A child that has left this much unread is stuck.
 _MAX_UNSENT_BYTES = 64 * 2**20
@@ -170,14 +168,11 @@ class Parent:
 
     def receive(self, timeout_s: float | None) -> list[Message]:
         """Return the messages that have come, waiting this long for any; perhaps none."""
-        messages: list[Message] = []
-        # All of them, so that a child that is behind does not act on orders that later ones cancel.
-        while select.select([self._socket], [], [], timeout_s)[0]:
-            if not (data := self._socket.recv(_READ_BYTES)):
-                raise ConnectionError("the node has gone")
-            messages += self._unframer.feed(data)
-            timeout_s = 0.0 if len(data) < _LITTLE_BYTES else _REFILL_S
-        return messages
+        if not select.select([self._socket], [], [], timeout_s)[0]:
+            return []
+        if not (data := self._socket.recv(_READ_BYTES)):
+            raise ConnectionError("the node has gone")
+        return self._unframer.feed(data)
 
 
 def run_child(serve: Callable[[Parent], None]) -> None:

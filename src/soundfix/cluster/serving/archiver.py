@@ -25,11 +25,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.ledger import Ledger
 from soundfix.store.state import Changes
 
-_WRITE_EVERY_S = 0.5
-# Each write packs the open chunk again, so from this many reports a second they are made less often.
-_BUSY_HZ, _BUSY_WRITE_EVERY_S = 1000.0, 1.5
-ARCHIVED_WITHIN_S = _BUSY_WRITE_EVERY_S + _WRITE_EVERY_S
-"""On a sound disk, what has been applied is in the archive after this long."""
+WRITE_EVERY_S = 0.5
 # With only heartbeats to store, a write just moves the position on so that the log can be trimmed.
 _IDLE_WRITE_EVERY_S = 10.0
 _SYNC_EVERY_S = 1.0
@@ -175,17 +171,14 @@ class Archiver:
 
     async def _keep_writing(self) -> NoReturn:
         loop = asyncio.get_running_loop()
-        written_s, every_s = loop.time(), _WRITE_EVERY_S
+        written_s = loop.time()
         while True:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(every_s):
+                async with asyncio.timeout(WRITE_EVERY_S):
                     await self._wanted.wait()
             self._wanted.clear()
             if self._damage:
                 raise self._damage
-            num_reports = self._ledger.state.next_report_id - self.stored.next_report_id
-            busy = num_reports > _BUSY_HZ * (loop.time() - written_s)
-            every_s = _BUSY_WRITE_EVERY_S if busy else _WRITE_EVERY_S
             if self._news_position > self.stored.position or loop.time() > written_s + _IDLE_WRITE_EVERY_S:
                 size = self._unstored_bytes
                 await self._write(self._ledger.take_changes())
@@ -205,7 +198,7 @@ class Archiver:
                 if not self._refusal:
                     _logger.error("cannot write the archive, so reports are refused: %s", error)
                 self._refusal = f"cannot write the archive: {error}"
-                await asyncio.sleep(_WRITE_EVERY_S)
+                await asyncio.sleep(WRITE_EVERY_S)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
         self._ledger.reports.forget(self.stored.next_report_id - _SPARE_REPORTS)
         for tell in self.on_stored:

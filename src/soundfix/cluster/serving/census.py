@@ -25,7 +25,6 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.report import MAX_ARRAYS, Report
 from soundfix.site.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
-from soundfix.store.cells import GROUND_KEY, ROOT, Ground, ground_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import Put, Record
 from soundfix.store.senders import (
@@ -43,19 +42,12 @@ LAPSE_S = 86_400.0
 _LOOK_EVERY_S = 1.0
 _READ_EPOCH_EVERY_S = 10.0  # a large site's takes tens of milliseconds to unpack
 _NOBODY = -1
-# An array that a cell has stopped reading is absent from it after this long.
-_UNREAD_S = 30.0
 
 
 class Census:
     """One node's count, which follows its ledger."""
 
-    def __init__(
-        self, replica: Replica, archive: Archive, clock: Callable[[], float], cell: int = ROOT
-    ) -> None:
-        self.cell = cell
-        self.is_away: Callable[[str], bool] = lambda _: False
-        """For the root: whether a name's home is another cell. All other names are on its ground."""
+    def __init__(self, replica: Replica, archive: Archive, clock: Callable[[], float]) -> None:
         self.withdrawals: list[Withdrawn] = []
         self.on_change: list[Callable[[], None]] = []
         """Told when `withdrawals` or `absent` may have changed."""
@@ -70,7 +62,6 @@ class Census:
         self._epoch, self._epoch_read_s = self._ledger.state.stored_epoch, -math.inf
         self._note_placed(archive.calibration(self._epoch))
         self._read_settings()
-        self.read_ground()
         replica.observers.append(self._observe)
 
     async def run(self) -> NoReturn:
@@ -101,51 +92,7 @@ class Census:
         heard = self._ledger.last_heard
         revoked = _padded(self._revoked, len(self._ledger.roster.senders), False)[heard["sender"]]
         lapsed = revoked | (heard["received_s"] < self._clock() - LAPSE_S)
-        absent = self.retired() | lapsed & ~_padded(self._placed, len(heard), False)
-        # A new cell has yet to be told what to read, and must keep its whole seed until then.
-        if self._ground is not None and (own := self.own()) is not None:
-            absent |= ~own & ~self._read_mask & (heard["received_s"] < self._clock() - _UNREAD_S)
-        return np.asarray(absent)
-
-    def present(self) -> Mask:
-        """Return, by array, whether it is on the cell's ground and not absent."""
-        own = self.own()
-        return ~self.absent() if own is None else own & ~self.absent()
-
-    def read_ground(self) -> None:
-        """Look afresh at which arrays are on the cell's ground."""
-        self._ground: Ground | None = ground_of(self._ledger.settings)
-        ground = self._ground or Ground([], {})
-        self._own_names, self._read_names = set(ground.own), set[str]().union(*ground.read.values())
-        self._own_mask = self._read_mask = np.zeros(0, np.bool_)
-        self._tell()
-
-    def note_away(self, names: Sequence[str]) -> None:
-        """For the root: take these names off its ground, and out of every quota, for a cell has them."""
-        index = self._ledger.roster.arrays.index
-        arrays = np.array([index[name] for name in names if name in index], np.int64)
-        self._placed = _padded(self._placed, len(index), False)
-        self._placed[arrays] = True
-        self._placed_names.update(names)
-        self._own_mask = self._own_mask.copy()
-        self._own_mask[arrays[arrays < len(self._own_mask)]] = False
-        self._tell()
-
-    def own(self) -> Mask | None:
-        """Return, by array, whether it is on the cell's ground; None if that is the whole site."""
-        if self._ground is None and self.cell == ROOT:
-            return None
-        if new := self._ledger.roster.arrays.names[len(self._own_mask) :]:
-            root = self.cell == ROOT
-            own = [not self.is_away(name) if root else name in self._own_names for name in new]
-            self._own_mask = np.append(self._own_mask, own)
-            self._read_mask = np.append(self._read_mask, [name in self._read_names for name in new])
-        return self._own_mask
-
-    def to_place(self) -> Mask:
-        """Return, by array, whether it is on the cell's ground and has no place."""
-        own, unplaced = self.own(), ~_padded(self._placed, len(self._ledger.roster.arrays), False)
-        return unplaced if own is None else own & unplaced
+        return np.asarray(self.retired() | lapsed & ~_padded(self._placed, len(heard), False))
 
     def unplaced(self) -> dict[str, int]:
         """Return how much of each sender's quota is used."""
@@ -216,8 +163,6 @@ class Census:
             if revokes or record.key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
                 self._read_settings()
                 self._tell()
-            elif record.key == GROUND_KEY:
-                self.read_ground()
         elif outcome.reports is not None and self._awaited and self._awaited != self._unknown():
             # After a restore, a withdrawal may be older than its sender's first report.
             self._read_settings()

@@ -5,8 +5,7 @@ Invariant: every line is in `_lines` or in the archive, and `_lines` ends at `cu
 
 import re
 from collections import Counter
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from typing import Protocol
 
 from soundfix.cluster.errors import CursorGone
@@ -17,25 +16,13 @@ from soundfix.model.location import Location, RegionState
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import lines_between, revisions_of
 from soundfix.store.ledger import Outcome
-from soundfix.store.queries import FeedFilter, Line
+from soundfix.store.queries import Line
 from soundfix.store.records import Record
 from soundfix.store.state import Committed
 
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
 _RECENT_LINES, _RECENT_S = 32_768, 12.0
 _CURSOR = re.compile(r"[0-9]{1,19}")
-EVERYTHING = FeedFilter()
-
-
-@dataclass(eq=False, slots=True)
-class Watch:
-    """One client's interest. In a divided site, listeners hear only of lines that some watch may want."""
-
-    wanted: FeedFilter
-    on_gap: Callable[[], None]
-    """Called when lines after the service's cursor could not be had in time, just before it passes them."""
-    covered_from: int = 0
-    """Listeners hear of every wanted line after this cursor."""
 
 
 class Listener(Protocol):
@@ -72,12 +59,9 @@ class FeedTail:
         if not _CURSOR.fullmatch(text):
             raise CursorGone("the cursor is not one that this service gave")
         cursor = int(text) or state.cursor_base
-        gaps = state.gaps
-        if site := state.site:
-            gaps = [gap for gap in gaps if gap[1] <= site.divided_at[0]] + site.gaps
-        if not state.cursor_base <= cursor <= (site or state).cursor:
+        if not state.cursor_base <= cursor <= state.cursor:
             raise CursorGone("the cursor comes from another site")
-        if any(start < cursor < stop for start, stop in gaps):
+        if any(start < cursor < stop for start, stop in state.gaps):
             raise CursorGone("the site was restored from a backup that is older than the cursor")
         return cursor
 

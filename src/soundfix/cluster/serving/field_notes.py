@@ -13,7 +13,7 @@ from soundfix.cluster.errors import Conflict, Unavailable
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
-from soundfix.store.marks import MAX_MARKS, Mark, marks_of, marks_since, next_mark_key
+from soundfix.store.marks import MAX_MARKS, Mark, mark_key, marks_of, marks_since
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY
 from soundfix.store.tie_sets import TieSet, tie_set, tie_set_key, tie_sets, ties_in_force
@@ -47,8 +47,7 @@ class Marks:
                 return marks[-1]
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
-            put = Put(next_mark_key(self._settings, mark.incident), 0, _encode(mark))
-            if (await self._replica.commit(put)).taken:
+            if (await self._replica.commit(Put(mark_key(mark.incident, len(marks)), 0, _encode(mark)))).taken:
                 return mark
 
 

@@ -1,7 +1,7 @@
 """Reports on their way into the log: limits, batching, and two lanes.
 
-A request goes to the leader's writer at once, unless its lane has several records on their way. Those that
-come meanwhile share the next. So a busy site makes larger records and not more of them.
+A request that finds its lane idle goes at once, and those that come meanwhile share the next record. So
+a quiet site waits for nothing, and a busy one makes larger records and not more of them.
 
 Live reports never wait for a backlog. A report that might repeat one from long ago is looked up in the
 archive here, off the event loop, so that applying its record needs only what is in memory.
@@ -16,7 +16,7 @@ from typing import NoReturn
 
 import numpy as np
 
-from soundfix.cluster.errors import Conflict, Overloaded, Unavailable
+from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import SITE_IS_FULL, Census
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
@@ -29,7 +29,6 @@ from soundfix.store.records import draft_reports, pack_reports
 from soundfix.store.senders import Sender
 
 MAX_REQUEST_REPORTS = 10_000
-NOT_ITS_ARRAY = "this token may not report for that array"
 # Tabulating this many holds the event loop for about 2 ms, and their record is far below the log's limit.
 _RECORD_REPORTS = 1000
 # A request with nothing newer than this is a backlog, or comes from clocks that are badly wrong.
@@ -52,7 +51,7 @@ class Pace:
     """Reports are refused while this node's core has this many still to read."""
 
 
-LIVE_PACE = Pace(gap_s=0.0, in_flight=5, max_waiting=20_000, max_core_lag=100_000)
+LIVE_PACE = Pace(gap_s=0.005, in_flight=8, max_waiting=20_000, max_core_lag=100_000)
 _BACKLOG_PACE = Pace(gap_s=0.05, in_flight=1, max_waiting=30_000, max_core_lag=20_000)
 
 
@@ -138,7 +137,7 @@ class Intake:
     ) -> None:
         self._replica = replica
         self._metrics = metrics
-        self._clock = presence.now_s
+        self._clock, self._peers = presence.now_s, presence.peers
         self._census = census
         self._core_lag = core_lag
         self._gate = FloodGate()
@@ -162,7 +161,7 @@ class Intake:
         started_s = time.monotonic()
         # First, so that a token cannot use up the allowance of an array that is not its own.
         others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
-        refused = dict.fromkeys(others, NOT_ITS_ARRAY)
+        refused = dict.fromkeys(others, "this token may not report for that array")
         own = _without(reports, refused)
         flooding = self._gate.flooding(own, started_s)
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
@@ -210,9 +209,7 @@ class Intake:
                 await slots.acquire()
                 sending = tasks.create_task(self._send(lane, await lane.take()))
                 sending.add_done_callback(lambda _: slots.release())
-                # Every replica pays for each record, so few should share one of a busy log's entries.
-                if gap_s := max(lane.pace.gap_s, self._replica.pacing.gap_s / 2):
-                    await asyncio.sleep(gap_s)
+                await asyncio.sleep(lane.pace.gap_s)
         finally:
             _fail(lane.take_now(lane.num_waiting), "this node is stopping")
 
@@ -226,8 +223,6 @@ class Intake:
             for piece, refused in zip(group, admission.refused, strict=True):
                 if not piece.done.done():
                     piece.done.set_result(refused | dict.fromkeys(no_room, SITE_IS_FULL))
-        except Conflict as error:
-            _fail(group, str(error), Conflict)
         except Unavailable as error:
             self._metrics.refusals.labels("unavailable").inc()
             _fail(group, str(error))
@@ -238,11 +233,14 @@ class Intake:
         """Return the new arrays for which the ledger had no room."""
         replica = self._replica
         draft, names = draft_reports([report for piece in group for report in piece.reports])
-        draft["sender"] = [
-            sender
-            for piece in group
-            for sender in [names.senders.add(piece.sender.name)] * len(piece.reports)
-        ]
+        if self._peers.all_know_senders(time.monotonic()):
+            draft["sender"] = [
+                sender
+                for piece in group
+                for sender in [names.senders.add(piece.sender.name)] * len(piece.reports)
+            ]
+        else:
+            num_absent = 0
         numbered, verdicts = replica.ledger.recognise(draft, names)
         checked_id = replica.ledger.state.next_report_id
         new, unsure = verdicts == NEW, np.flatnonzero(verdicts == UNSURE)
@@ -259,10 +257,7 @@ class Intake:
         if new.any():
             record = pack_reports(draft[new], names, self._clock(), checked_id)
             record.num_absent = num_absent
-            record.directory = min(piece.sender.directory for piece in group)
             outcome = await replica.commit(record)
-            if not outcome.taken:
-                raise Conflict("the reports were routed by an old directory")
             assert outcome.reports is not None
             num_stored, refused = len(outcome.reports), outcome.refused_arrays
         self._metrics.reports.labels("stored").inc(num_stored)
@@ -274,7 +269,7 @@ def _without(reports: Sequence[Report], arrays: Collection[str]) -> Sequence[Rep
     return [report for report in reports if report.array not in arrays] if arrays else reports
 
 
-def _fail(group: list[_Piece], message: str, kind: type[Exception] = Unavailable) -> None:
+def _fail(group: list[_Piece], message: str) -> None:
     for piece in group:
         if not piece.done.done():
-            piece.done.set_exception(kind(message))
+            piece.done.set_exception(Unavailable(message))

@@ -30,8 +30,9 @@ class Metrics:
         self.ignored = self._count("ignored_reports", "Reports that live locating passed over", "cause")
         self.lines = self._count("lines", "Lines of the feed", "status")
         self.records = self._count("log_records", "Records applied", "kind", "outcome")
-        self.forwarded = self._count("forwarded_records", "Records of reports sent to the writer", "route")
-        self.entries = self._count("report_entries", "The writer's entries, by whether lines kept up", "kind")
+        self.relayed = self._count(
+            "relayed_records", "Records passed to the node that gathers them", "outcome"
+        )
         self.terms = self._count("terms", "Times that this node took a seat", "seat")
         self.restarts = self._count("worker_restarts", "Times that a child process ended", "worker")
 

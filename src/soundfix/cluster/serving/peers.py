@@ -7,7 +7,6 @@ even on its own machine. Once a node has used that clock it never steps back: it
 
 import statistics
 from collections import deque
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from soundfix.store.records import Beat, SeatName
@@ -68,10 +67,10 @@ class Peers:
         """Return whether another node could take the seat."""
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
-    def able(self, seat: SeatName, names: Sequence[str], now_s: float) -> list[str]:
-        """Return those of these other nodes that could take the seat."""
-        able = {peer.beat.node for peer in self._others(now_s) if seat in peer.beat.able}
-        return [name for name in names if name in able]
+    def all_know_senders(self, now_s: float) -> bool:
+        """Return whether every node heard in the last day would apply all of a `Reports` record."""
+        peers = self._peers.values()
+        return all(peer.beat.knows_senders or now_s - peer.heard_s >= _FORGET_S for peer in peers)
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""

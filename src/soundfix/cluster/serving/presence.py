@@ -7,15 +7,15 @@ import asyncio
 import contextlib
 import logging
 import math
+import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NoReturn
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.cells import ROOT, new_cursor_base
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import LEADER, Beat, Record, SeatName
 
@@ -29,6 +29,8 @@ _LISTEN_S = 0.6
 _LONGEST_LISTEN_S = 15.0
 _ROUND_TRIPS = 16
 _CLOCK_WARNING_S = 1.0
+# A site's cursors start anywhere in this range, so that another site's are recognised.
+_CURSOR_BASES = range(2**48, 2**51)
 
 _logger = logging.getLogger(__name__)
 
@@ -43,15 +45,13 @@ class Presence:
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
         self.able: dict[SeatName, Callable[[], bool]] = {}
         """For each seat, whether this node could work in it now."""
-        self.lineup: Sequence[str] = ()
-        """The nodes in the order in which they should lead, if they have one. Calibrating starts one on."""
         self.holds: dict[SeatName, int] = {}
         self.ready = False
         """What the other nodes are told."""
         self._alone = num_replicas == 1
         self._replica = replica
         self._wall_clock = wall_clock
-        self._cursor_base = new_cursor_base(ROOT)
+        self._cursor_base = secrets.choice(_CURSOR_BASES)
         self._confirmed_s = -math.inf
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
@@ -74,18 +74,6 @@ class Presence:
         """How long a write has lately taken: the upper quartile, which one stall does not move."""
         return sorted(self._round_trips_s)[len(self._round_trips_s) * 3 // 4]
 
-    def may_hold(self, seat: SeatName) -> bool:
-        """Return whether this node is fit for a seat. Reports need a leader even while no core works."""
-        if self.able[seat]():
-            return True
-        return seat == LEADER and self.ready and not self.peers.other_is_able(seat, time.monotonic())
-
-    def preferred(self, seat: SeatName) -> list[str]:
-        """Return the nodes that are able, and come before this one in the lineup for a seat."""
-        order = [*self.lineup] if seat == LEADER else [*self.lineup[1:], *self.lineup[:1]]
-        before = order[: order.index(self.name)] if self.name in order else order
-        return self.peers.able(seat, before, time.monotonic()) if before else []
-
     def hurry(self) -> None:
         """Beat without the usual wait."""
         self._wanted.set()
@@ -98,7 +86,7 @@ class Presence:
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(self._beat())
                 self._round_trips_s.append(time.monotonic() - sent_s)
-                self._replica.forwarder.round_trip_s = self.round_trip_s
+                self._replica.round_trip_s = self.round_trip_s
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
                 self._confirmed_s = sent_s
@@ -114,9 +102,11 @@ class Presence:
 
     def _beat(self) -> Beat:
         able = [seat for seat, is_able in self.able.items() if is_able()]
-        holds = {seat: term for seat, term in self.holds.items() if self.may_hold(seat)}
+        holds = {seat: term for seat, term in self.holds.items() if seat in able}
         clock_s = self.now_s() if self.ready else None
-        return Beat(self.name, self._wall_clock(), clock_s, able, holds, self._cursor_base)
+        return Beat(
+            self.name, self._wall_clock(), clock_s, able, holds, self._cursor_base, knows_senders=True
+        )
 
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):

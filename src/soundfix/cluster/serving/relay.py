@@ -1,6 +1,7 @@
 """Passes bytes to one other node at a time. Nothing is acknowledged or retried here.
 
-Inputs go this way to the leader's writer, and `Forwarder` sees to any that are lost.
+Records go this way to share the leader's entries in the log, which is only a saving: a sender that does not
+see its record come back appends it itself, and a second copy is harmless. `Post` carries letters this way.
 """
 
 import asyncio
@@ -19,29 +20,28 @@ RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 1.0
 _RETRY_S = 1.0
 _MAX_WAITING = 64
-_MAX_MESSAGE_BYTES = 32 * 2**20  # far more than any record
+_MAX_MESSAGE_BYTES = 32 * 2**20  # a core's recent tracks on the largest site
 
 
 class Relay:
     """Both ends, over WebSockets on the nodes' own authenticated port."""
 
-    def __init__(self, settings: Settings, identity: Identity) -> None:
+    def __init__(self, settings: Settings, identity: Identity, path: str = RELAY_PATH) -> None:
         self.deliver: Callable[[bytes], None] | None = None
         """Takes the records that other nodes send."""
-        self._urls = {
-            node.name: f"https://{node.address(node.peer_port)}{RELAY_PATH}" for node in settings.nodes
-        }
+        self.gatherer: Callable[[], str | None] = lambda: None
+        """Gives the node to send them to: the one whose member leads etcd, where they must go in any case."""
+        self._urls = {node.name: f"https://{node.address(node.peer_port)}{path}" for node in settings.nodes}
         self._tls = tls_context(identity, ssl.Purpose.SERVER_AUTH)
         self._target: str | None = None
         self._link: asyncio.Task[None] | None = None
         self._waiting: asyncio.Queue[bytes] | None = None
 
     def send(self, node: str, record: bytes) -> bool:
-        """Return whether the record is on its way. It waits for a link that is not up yet."""
+        """Return whether the record is on its way. A link that is not up yet is opened for the next."""
         if node != self._target and node in self._urls:
             self.drop_link()
-            self._target, self._waiting = node, asyncio.Queue(_MAX_WAITING)
-            self._link = asyncio.create_task(self._carry(self._urls[node], self._waiting))
+            self._target, self._link = node, asyncio.create_task(self._carry(self._urls[node]))
         if node != self._target or self._waiting is None or self._waiting.full():
             return False
         self._waiting.put_nowait(record)
@@ -67,10 +67,11 @@ class Relay:
                 self.deliver(message.data)
         return socket
 
-    async def _carry(self, url: str, waiting: asyncio.Queue[bytes]) -> None:
+    async def _carry(self, url: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CONNECT_TIMEOUT_S)) as session:
                 socket = await session.ws_connect(url, ssl=self._tls)
+                self._waiting = waiting = asyncio.Queue[bytes](_MAX_WAITING)
                 while True:
                     await socket.send_bytes(await waiting.get())
         self._waiting = None

@@ -5,24 +5,32 @@ A write is finished when this node has applied it, which is after it became dura
 
 import asyncio
 import contextlib
+import functools
 import itertools
+import math
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.archiver import Archiver
-from soundfix.cluster.serving.forwarder import Forwarder
+from soundfix.cluster.serving.bundler import Bundler
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.pacing import Pacing
 from soundfix.cluster.serving.relay import Relay
-from soundfix.store.ledger import Ledger, Outcome, is_input
+from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
-from soundfix.store.records import Beat, Record, decode_entry, encode_entry, encode_record
+from soundfix.store.records import Beat, Feed, Record, Reports, decode_entry, encode_record
 
 _TIMEOUT_S = 5.0
 # While catching up, the event loop gets a turn this often.
 _SLICE_S = 0.002
+# The kinds that are frequent enough to be worth sharing an entry. A change of seats relies on no other node.
+_RELAYED = (Reports, Feed, Beat)
+# A relayed record that is not back by then is appended directly, and so are those of the next while.
+_RELAY_PATIENCE_S = 0.1
+_DISTRUST_S = 2.0
+# Patience grows by this many round trips: a slow log must not be given every node's entries.
+_PATIENT_ROUND_TRIPS = 2
 
 
 class Replica:
@@ -30,7 +38,9 @@ class Replica:
 
     def __init__(
         self,
+        name: str,
         log: Log,
+        bundler: Bundler,
         relay: Relay | None,
         ledger: Ledger,
         archiver: Archiver,
@@ -42,14 +52,18 @@ class Replica:
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
-        self.forwarder = Forwarder(ledger.state, self.origin, relay, self._append_unheeded, metrics)
-        self.pacing = Pacing(ledger.state.next_report_id, time.monotonic())
+        self.round_trip_s = 0.0
+        """How long a write has lately taken, as the node's beats find."""
+        self._name = name
+        self._bundler = bundler
+        self._relay = relay
+        self._distrust_s = -math.inf
         self._metrics = metrics
         self._tickets = itertools.count()
         self._writers: dict[int, asyncio.Future[Outcome]] = {}
         self._advanced = asyncio.Event()
-        self._appends: set[asyncio.Task[None]] = set()
-        self.observers.append(self.forwarder.observe)
+        if relay is not None:
+            relay.deliver = bundler.put
 
     async def run(self) -> None:
         """Apply the log until cancelled. Raises `Trimmed` if the archive is too far behind it."""
@@ -67,49 +81,51 @@ class Replica:
 
     def close(self) -> None:
         """Give up the writes that are still on their way."""
-        self.forwarder.close()
-        for append in self._appends:
-            append.cancel()
+        self._bundler.close()
+        if self._relay is not None:
+            self._relay.deliver = None
+            self._relay.drop_link()
 
-    async def commit(self, record: Record, inputs: Sequence[bytes] = ()) -> Outcome:
-        """Return what the record's first copy did. After `Unavailable` it may yet land.
-
-        An input goes through the leader's writer, which alone passes encoded `inputs` for its entry.
-        """
+    async def commit(self, record: Record) -> Outcome:
+        """Return what the record's first copy did. After `Unavailable` it may yet land."""
         record.origin, record.ticket = self.origin, next(self._tickets)
         applied = self._writers[record.ticket] = asyncio.Future[Outcome]()
         data = encode_record(record)
+        append = functools.partial(self._bundler.put, data, functools.partial(_fail, applied))
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                if is_input(record):
-                    with self.forwarder.forwarding(data):
-                        return await applied
-                if isinstance(record, Beat) and self.pacing.gap_s and self.forwarder.pass_on(data):
-                    # It shares the writer's next entry, or else has one of its own after all.
-                    await asyncio.wait([applied], timeout=self.forwarder.patience_s)
-                if not applied.done():
-                    self._start_append([*inputs, data], applied)
+                if isinstance(record, _RELAYED) and self._relay and self._pass_on(self._relay, data):
+                    return await self._until_relayed(self._relay, applied, append)
+                append()
                 return await applied
         except TimeoutError:
             raise Unavailable(f"a write did not come back from the log in {_TIMEOUT_S:.0f} s") from None
         finally:
             del self._writers[record.ticket]
 
-    def _append_unheeded(self, record: Record) -> None:
-        self._start_append([encode_record(record)], None)
+    def _pass_on(self, relay: Relay, data: bytes) -> bool:
+        """Return whether another node will append the record with its own."""
+        gatherer = relay.gatherer() or self._name
+        return gatherer != self._name and time.monotonic() > self._distrust_s and relay.send(gatherer, data)
 
-    def _start_append(self, records: list[bytes], applied: asyncio.Future[Outcome] | None) -> None:
-        append = asyncio.create_task(self._append(encode_entry(records), applied))
-        self._appends.add(append)
-        append.add_done_callback(self._appends.discard)
+    async def _until_relayed(
+        self, relay: Relay, applied: asyncio.Future[Outcome], append: Callable[[], None]
+    ) -> Outcome:
+        fate = "landed"
 
-    async def _append(self, entry: bytes, applied: asyncio.Future[Outcome] | None) -> None:
-        """Whether an entry landed is learnt from following the log, and not from here."""
+        def append_after_all() -> None:
+            nonlocal fate
+            fate, self._distrust_s = "sent_again", time.monotonic() + _DISTRUST_S
+            relay.drop_link()
+            append()
+
+        patience_s = _RELAY_PATIENCE_S + _PATIENT_ROUND_TRIPS * self.round_trip_s
+        overdue = asyncio.get_running_loop().call_later(patience_s, append_after_all)
         try:
-            await self.log.append(entry)
-        except Unavailable as error:
-            if applied is not None and not applied.done():
-                applied.set_exception(error)
+            return await applied
+        finally:
+            overdue.cancel()
+            self._metrics.relayed.labels(fate).inc()
 
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node had when the call began."""
@@ -125,13 +141,18 @@ class Replica:
         records = decode_entry(data)
         if not all(isinstance(record, Beat) for record in records):
             self.archiver.note(position, len(data))
-        for record, outcome in self.ledger.apply_entry(position, records):
+        for record in records:
+            outcome = self.ledger.apply(position, record)
             self._metrics.records.labels(type(record).__name__, "taken" if outcome.taken else "void").inc()
             for observe in self.observers:
                 observe(record, outcome)
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None
             if writer is not None and not writer.done():
                 writer.set_result(outcome)
-        self.pacing.note(self.ledger.state.next_report_id, time.monotonic())
         for tell in self.after_entry:
             tell()
+
+
+def _fail(applied: asyncio.Future[Outcome], error: Unavailable) -> None:
+    if not applied.done():
+        applied.set_exception(error)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -26,11 +26,6 @@ _PATIENT_ROUND_TRIPS = 3
 # An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land.
 _LAST_WORD_S = 0.075
 _RESIGN_TIMEOUT_S = 0.25
-# The head start of a node that comes earlier in a lineup, on top of any for the other seat.
-_LINEUP_DEFERENCE_S = 0.3
-# A seat goes back to such a node once it has been able this long. The time doubles, in case it keeps failing.
-_STEADY_S, _LONGEST_STEADY_S = 2.0, 300.0
-_BUSY_STEADY_S = 15.0  # on a busy log, a core that has begun again is still behind after less
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,7 +66,7 @@ class Tenure:
             await self._newest.wait()
         self._tangled = False
 
-    async def commit(self, record: Feed | CalibrationPart, inputs: Sequence[bytes] = ()) -> None:
+    async def commit(self, record: Feed | CalibrationPart) -> None:
         """Commit the term's next record. If that is not certain to have happened, the term is over.
 
         Calls may overlap. A record that overtakes an earlier one is void, and is sent again after it.
@@ -79,12 +74,12 @@ class Tenure:
         self.sequence += 1
         earlier, own = self._newest, asyncio.Event()
         self._newest, overlaps = own, not earlier.is_set()
-        taken = (await self._replica.commit(record, inputs)).taken
+        taken = (await self._replica.commit(record)).taken
         if overlaps and not taken:
             self._tangled = True
             await earlier.wait()
             # A stray first copy may land just before the second.
-            taken = (await self._replica.commit(record, inputs)).taken or self._has_passed(record)
+            taken = (await self._replica.commit(record)).taken or self._has_passed(record)
         if not taken:
             raise SeatLost("the ledger refused a record")
         own.set()
@@ -113,7 +108,6 @@ class SeatKeeper:
         self._seen = (self._seat.term, self._seat.pulse)
         self._heard_s = time.monotonic()
         self._vacated = asyncio.Event()
-        self._steady_s = _STEADY_S
         replica.observers.append(self._observe)
 
     @property
@@ -143,7 +137,7 @@ class SeatKeeper:
             self._vacated.set()
 
     async def _until_due(self) -> None:
-        presence = self._presence
+        presence, manners = self._presence, _MANNERS[self._name]
         due_since_s = time.monotonic()
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
@@ -154,18 +148,11 @@ class SeatKeeper:
                         await self._vacated.wait()
                 due_since_s = time.monotonic()
             now_s, vacant = time.monotonic(), self._is_vacant() or self._patience_left_s() <= 0
-            if not (vacant and presence.current and presence.may_hold(self._name)):
+            if not (vacant and presence.current and presence.able[self._name]()):
                 due_since_s = now_s
                 continue
-            if now_s - due_since_s >= self._deference_s():
+            if not self._is_better_elsewhere() or now_s - due_since_s > manners.deference_s:
                 return
-
-    def _deference_s(self) -> float:
-        seat, deference_s = self._seat, _MANNERS[self._name].deference_s
-        # A holder that has just failed still seems able.
-        if set(self._presence.preferred(self._name)) - {seat.node}:
-            return deference_s + _LINEUP_DEFERENCE_S
-        return deference_s if self._is_better_elsewhere() else 0.0
 
     def _patience_left_s(self) -> float:
         patience_s = _MANNERS[self._name].patience_s + _PATIENT_ROUND_TRIPS * self._presence.round_trip_s
@@ -183,7 +170,7 @@ class SeatKeeper:
         return self._seat.origin == NOBODY or self._seat.node == self._presence.name
 
     def _is_better_elsewhere(self) -> bool:
-        busy = _MANNERS[self._name].other_seat in self._presence.holds and not self._presence.lineup
+        busy = _MANNERS[self._name].other_seat in self._presence.holds
         return busy and self._presence.peers.other_is_able(self._name, time.monotonic())
 
     async def _serve(self, term: int) -> None:
@@ -204,23 +191,14 @@ class SeatKeeper:
             await self._resign(term)
 
     async def _watch(self, term: int) -> NoReturn:
-        won_s = first_in_line_s = time.monotonic()
-        pacing = self._replica.pacing
+        won_s = time.monotonic()
         while (self._seat.term, self._seat.origin) == (term, self._replica.origin):
             if not self._replica.log.connected:
                 raise SeatLost("it is cut off")
             if failure := self._replica.archiver.failure:
                 raise SeatLost(failure)
-            if self._name == LEADER and not self._presence.may_hold(LEADER):
-                # Its entries of reports are signs of life, so no other node would see a need to take over.
-                raise SeatLost("its core does not answer")
             if time.monotonic() - won_s < _MANNERS[self._name].yielding_s and self._is_better_elsewhere():
                 raise SeatLost("another node has less to do")
-            if not self._presence.preferred(self._name):
-                first_in_line_s = time.monotonic()
-            elif time.monotonic() - first_in_line_s > max(self._steady_s, _BUSY_STEADY_S * pacing.busy):
-                self._steady_s = min(2 * self._steady_s, _LONGEST_STEADY_S)
-                raise SeatLost("the node that is meant to have the seat is able")
             await asyncio.sleep(_LOOK_EVERY_S)
         raise SeatLost(f"term {term} is over")
 

@@ -49,12 +49,14 @@ class SendersDesk(SettingsDesk):
     ) -> Withdrawal:
         """Withdraw a sender's or an array's reports. The leader then puts right what rested on them."""
         await self._replica.barrier()
-        if array is not None and array not in self._replica.ledger.roster.arrays.index:
+        roster, archiver = self._replica.ledger.roster, self._replica.archiver
+        if array is not None and array not in roster.arrays.index:
             raise InputError("no array has reported under that name")
-        if array is None and not (token and await self.has_brought(token)):
+        if array is None and not (token and token in roster.senders.index):
             raise InputError("no stored report was brought by a token with that id")
         if since_s > (now_s := self._presence.now_s()):
             raise InputError("`since` is in the future, so nothing would be withdrawn")
+        await archiver.flush()
         withdrawal = Withdrawal(
             id=secrets.token_hex(_ID_BYTES),
             token=token,
@@ -63,20 +65,12 @@ class SendersDesk(SettingsDesk):
             until=until_s,
             time=round(now_s, 3),
             by=by,
-            first_report=await self.count_before(since_s),
+            first_report=await archiver.search(
+                Archive.first_id_since, since_s, archiver.stored.next_report_id
+            ),
         )
         await self._put(WITHDRAWAL_PREFIX + withdrawal.id, _encode(withdrawal))
         return withdrawal
-
-    async def has_brought(self, sender: str) -> bool:
-        """Return whether any stored report came from a sender."""
-        return sender in self._replica.ledger.roster.senders.index
-
-    async def count_before(self, since_s: float) -> int:
-        """Return how many reports this cell had received before a time."""
-        archiver = self._replica.archiver
-        await archiver.flush()
-        return await archiver.search(Archive.first_id_since, since_s, archiver.stored.next_report_id)
 
     async def cancel_withdrawal(self, withdrawal_id: str) -> bool:
         """Make a withdrawal's reports count again. Return whether there is such a withdrawal."""
@@ -105,6 +99,5 @@ class SendersDesk(SettingsDesk):
     async def retired(self) -> list[str]:
         """Return the arrays that are retired now."""
         await self._replica.barrier()
-        names, own = self._replica.ledger.roster.arrays.names, self.census.own()
-        retired = self.census.retired() if own is None else own & self.census.retired()
-        return sorted(names[array] for array in np.flatnonzero(retired).tolist())
+        names = self._replica.ledger.roster.arrays.names
+        return sorted(names[array] for array in np.flatnonzero(self.census.retired()).tolist())

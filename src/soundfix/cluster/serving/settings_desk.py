@@ -81,12 +81,6 @@ class SettingsDesk:
             raise Unavailable("this node does not lead")
         await self._put(VALUE_PREFIX + name, value, term)
 
-    async def put_setting(self, key: str, value: bytes | None) -> None:
-        """Store or delete a setting, from any node."""
-        await self._replica.barrier()
-        if self._replica.ledger.setting(key).value != value:
-            await self._put(key, value)
-
     async def _add_first_tokens(self, digests: Mapping[str, Role]) -> None:
         """Store those that the site has never had, so that a revoked one stays revoked."""
         for digest, role in digests.items():

@@ -14,7 +14,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import cue_density, detection
 from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.scene import REACH, Scene, find_near
-from soundfix.locate.singers import chorus, is_singers_label
+from soundfix.locate.singers import chorus
 
 # Arrays differ in how often they report one run, as a gamma law of this shape does.
 _RATE_SHAPE = 4.0
@@ -111,8 +111,6 @@ def listen(
 @kernel
 def _chorus_odds(scene: Scene, memory: Memory, run: Record) -> float:
     """Return the log odds that a chorus could have given the run, from perches that happen to line up."""
-    if is_singers_label(scene, memory, run["family"]):
-        return _CHORUS_ODDS * chorus(scene, memory, run)
     surge_hz = 0.0
     for k in range(run["count"]):
         surge_hz += at(memory.heard, run["members"][k])["district_surge_hz"] / run["count"]
@@ -152,7 +150,7 @@ def _ask(
     leeway_m = 2 * math.sqrt(known[0, 0] + known[1, 1] + known[2, 2]) + abs(run["state"][2] - run["ground_m"])
     leeway_m += speed_mps * (abs(run["state_s"] - span_s[0]) + range_m / run["speed_mps"]) / 2
     for place in range(places.stop - 1, places.start - 1, -1):
-        serial = listener["heard"][place % RECENT]["serial"]
+        serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
         if not (is_readable(heard, serial, run["frame"]) and heard["aimed"]):
             continue
@@ -188,7 +186,7 @@ def _storm_hz(memory: Memory, run: Record, listener: Record, places: range, span
     """Return the rate of chance that an array's strays from other directions show, in this very span."""
     count = 0
     for place in places if len(places) > _USUAL_STRAYS else range(0):
-        serial = listener["heard"][place % RECENT]["serial"]
+        serial = listener["heard"][place % RECENT]
         heard = at(memory.heard, serial)
         if is_loose(heard, serial, run["frame"]) and heard["lasting_hz"] < heard["clutter_hz"]:
             count += _points_away(run, heard, 0.0)

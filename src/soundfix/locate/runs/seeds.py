@@ -5,12 +5,10 @@ It is asked about most stray reports, so it is rough and cheap, and errs on the 
 
 import math
 
-from soundfix.locate.ahead import fetch_reports, fetch_rings
 from soundfix.locate.beams import USUAL_HZ
-from soundfix.locate.cache import fetch
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import bearing_odds
-from soundfix.locate.memory import RECENT, WHOLE_LINES, Memory, at, heard_between
+from soundfix.locate.memory import RECENT, Memory, at, heard_between
 from soundfix.locate.runs.listen import chance_hz, is_loose
 from soundfix.locate.runs.workspace import STEPS
 from soundfix.locate.scene import REACH, Scene, find_near
@@ -40,7 +38,7 @@ def span_for(memory: Memory, seed: Record) -> float:
     """Return how far back to look, if at all. Only an array that repeats itself hears a run that is old."""
     listener, span_s, strays = memory.listeners[seed["array"]], BRIEF_S, 0
     for place in heard_between(listener, seed["time_s"] - LONG_S, seed["time_s"]):
-        serial = listener["heard"][place % RECENT]["serial"]
+        serial = listener["heard"][place % RECENT]
         other = at(memory.heard, serial)
         if serial != seed["serial"] and is_loose(other, serial, seed["frame"]):
             chord2 = (other["east"] - seed["east"]) ** 2 + (other["north"] - seed["north"]) ** 2
@@ -63,19 +61,16 @@ def guess_range_m(
     point[1], point[3] = seed["y_m"] + seed["north"] * half_range_m / 2, seed["time_s"]
     num_near = find_near(scene, seed["frame"], point, _NEIGHBOURS, (0.0, REACH * half_range_m), desk["near"])
     rays, count = work["rays"], 0
-    fetch_rings(scene, memory, num_near, desk["now_s"] - span_s)
-    fetch_reports(scene, memory, num_near, desk["now_s"] - span_s)
     for index in range(num_near):
         array = scene.posts[desk["near"][index]]["array"]
         listener = memory.listeners[array]
         for place in heard_between(listener, desk["now_s"] - span_s, math.inf):
-            serial = listener["heard"][place % RECENT]["serial"]
+            serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
             if other["family"] != seed["family"] or array == seed["array"] or count == len(rays):
                 continue
             if is_loose(other, serial, seed["frame"]) and _may_meet(seed, other, _MEETING * half_range_m):
                 rays[count], count = serial, count + 1
-                fetch(other, WHOLE_LINES)
     if count < _LEAST_RAYS:
         return 0.0
     step_m = _FIRST_STEP * half_range_m

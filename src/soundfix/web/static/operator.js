@@ -86,9 +86,7 @@ export class Operator {
     const total = Object.values(this.#status.arrays).reduce((a, b) => a + b);
     const ageS = nowS() - this.#status.now;
     const isStale = this.failure !== null || ageS > STALE_S;
-    const cell = this.failure?.message.match(/^cell \d+/)?.[0];
-    const lacking = cell ?? "a majority of its nodes";
-    const cause = this.failure?.status === 503 ? `cannot reach ${lacking}` : "does not answer";
+    const cause = this.failure?.status === 503 ? "cannot reach a majority of its nodes" : "does not answer";
     say(byId("stale"), isStale && `The site ${cause}. These figures are ${duration(ageS)} old.`);
     byId("epoch").textContent = `epoch ${this.#status.epoch}`;
     fill(byId("figures"), this.#figures(total));

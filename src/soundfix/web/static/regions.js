@@ -9,7 +9,6 @@ const REASONS = {
   detached: ["Part of the map has come loose from the rest in", "Sounds there may come late."],
   doubled: ["A crack in the map made sounds come out double in", "Sounds there may come late."],
   unexplained: ["The map does not fit what the arrays hear in", "Sounds there may come late."],
-  stalled: ["Most of the servers are down for the arrays in", "Sounds there will come late."],
 };
 
 // Releases up to 0.3.0 gave no reason, and had only this one.

@@ -7,9 +7,6 @@ const MAX_LIVE = 3000;
 // Events farther apart than this are never one incident.
 const APART_M = 150;
 
-/** The cursor of an event's first line, as its cell counts. Until a site is divided that is the feed's. */
-const idNumber = (id) => parseInt(id.slice(1), 36);
-
 class Incident {
   summary = null;
   events = new Map();
@@ -38,16 +35,11 @@ class Incident {
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
       summary ?? newer[0],
     ).cursor;
-    const known = summary?.last_event ?? "e0";
-    // An incident's events are all of one cell, whose ids rise. They are too long for exact numbers.
-    const joined = events.filter(({ event }) => (event.length - known.length || event > known) > 0);
-    this.lastEvent = joined.reduce(
-      (last, event) => Math.max(last, event.firstCursor),
-      Number(summary?.last_event_cursor ?? idNumber(known)),
-    );
+    const ids = [summary?.last_event ?? "e0", ...events.map((event) => event.event)];
+    this.lastEvent = ids.reduce((last, id) => Math.max(last, parseInt(id.slice(1), 36)), 0);
   }
 
-  /** Whether no sound has joined since the mark was made. `lastEvent` is the cursor at which the last did. */
+  /** Whether no sound has joined since the mark was made. An event's id is the cursor of its first line. */
   isCoveredBy(mark) {
     return mark.cursor === undefined ? this.lastS <= mark.time : this.lastEvent <= Number(mark.cursor);
   }
@@ -110,9 +102,6 @@ export class Store {
 
   addLine(line) {
     const before = this.incidents.get(this.#incidentOf.get(line.event));
-    const earlier = before?.events.get(line.event) ?? this.unlocated.get(line.event);
-    const cursor = Number(line.cursor);
-    line.firstCursor = earlier?.firstCursor ?? (line.revision === 1 ? cursor : Math.min(cursor, idNumber(line.event)));
     const after = line.status === "located" ? this.#incident(line.incident) : undefined;
     this.unlocated.delete(line.event);
     if (line.status === "delayed") this.unlocated.set(line.event, line);

@@ -1,0 +1,55 @@
+"""Two live locators: the first two nodes both write lines, and the ledger takes whichever come first.
+
+There is no silence to wait for. A core whose lines were dropped has numbered events that do not exist, so it
+reads the feed's end again and goes on from there. A run of batches counts only if no others came between.
+"""
+
+import asyncio
+import contextlib
+import itertools
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.serving.seats import SeatKeeper, SeatLost, Tenure
+from soundfix.store.ledger import Ledger, Outcome
+from soundfix.store.records import LEADER, Beat
+from soundfix.store.state import Seat
+
+RIVALS = ("n1", "n2")
+RUNS = 1000  # a run's term is the cursor that it starts from, times this, plus a count
+
+
+async def race(keeper):
+    presence, replica = keeper._presence, keeper._replica
+
+    def show_who_wins():
+        presence.holds.pop(LEADER, None)
+        if keeper._seat.origin == replica.origin:
+            presence.holds[LEADER] = keeper._seat.term
+
+    replica.after_entry.append(show_who_wins)
+    for run in itertools.count():
+        if not (presence.name in RIVALS and presence.current and presence.able[LEADER]()):
+            await asyncio.sleep(0.025)
+            continue
+        keeper._metrics.terms.labels(LEADER).inc()
+        with contextlib.suppress(SeatLost, Unavailable):
+            await keeper._work(Tenure(replica, replica.ledger.state.cursor * RUNS + run % RUNS))
+
+
+def install():
+    compete, add_steps, apply, names = SeatKeeper.run, Ledger._add_steps, Ledger.apply, {}
+
+    def apply_noting_names(ledger, position, record):
+        if isinstance(record, Beat):
+            names[record.origin] = record.node
+        return apply(ledger, position, record)
+
+    def add_first_come(ledger, feed):
+        if feed.sequence == 0:
+            if feed.term // RUNS != ledger.state.cursor:
+                return Outcome(taken=False)
+            ledger.state.seats[LEADER] = Seat(feed.term, names.get(feed.origin, ""), feed.origin)
+        return add_steps(ledger, feed)
+
+    SeatKeeper.run = lambda keeper: race(keeper) if keeper._name == LEADER else compete(keeper)
+    Ledger._add_steps, Ledger.apply = add_first_come, apply_noting_names

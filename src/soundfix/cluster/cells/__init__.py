@@ -1,1 +1,0 @@
-"""A site of many cells: running them, reaching them, and answering for them as one."""

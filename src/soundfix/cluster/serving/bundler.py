@@ -1,0 +1,88 @@
+"""A node's records on their way into the log, several to an entry.
+
+An entry costs every node and every etcd member about the same however little it holds. So a record waits
+until a short gap has passed since the last entry, and those that come meanwhile join it.
+
+The gap follows the log's speed. It lasts until the lines that one entry causes are likely to be here, so that
+they take the next reports along, and neither waits in etcd behind an entry that has only just left.
+"""
+
+import asyncio
+import math
+import statistics
+import time
+from collections import deque
+from collections.abc import Callable
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.store.log import Log
+from soundfix.store.records import PART_BYTES, Beat, Feed, Record, Reports, encode_entry, kind_of
+
+# The gap in appends' usual times: one for the entry itself, and the rest for locating and the way here.
+_APPENDS_PER_GAP = 2.3
+# A shorter gap costs more CPU than its time is worth, and a longer one uses up an acknowledgement's 25 ms.
+GAP_BOUNDS_S = (0.010, 0.018)
+# How much of the gap each kind of record waits. The other kinds are rare, and go at once.
+_SHARES: dict[type[Record], float] = {Reports: 1.0, Beat: 1.0, Feed: 0.5}
+_APPENDS_TIMED = 15
+
+OnFailure = Callable[[Unavailable], None]
+
+
+class Bundler:
+    """Appends. Whether a record landed is learnt from following the log, and not from here."""
+
+    def __init__(self, log: Log, gap_bounds_s: tuple[float, float]) -> None:
+        self._log = log
+        self._gap_s = gap_bounds_s[0]
+        self._gap_bounds_s = gap_bounds_s
+        self._appends_s = deque[float](maxlen=_APPENDS_TIMED)
+        self._waiting: list[tuple[bytes, OnFailure | None]] = []
+        self._size = 0
+        self._sent_s, self._due_s = -math.inf, math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._appends: set[asyncio.Task[None]] = set()
+
+    def put(self, record: bytes, on_failure: OnFailure | None = None) -> None:
+        """Send an encoded record, now or within its gap."""
+        if self._waiting and self._size + len(record) > PART_BYTES:
+            self._send()
+        self._waiting.append((record, on_failure))
+        self._size += len(record)
+        due_s = self._sent_s + self._gap_s * _SHARES.get(kind_of(record), 0.0)
+        if (wait_s := due_s - time.monotonic()) <= 0:
+            self._send()
+        elif due_s < self._due_s:
+            self._cancel_timer()
+            self._due_s, self._timer = due_s, asyncio.get_running_loop().call_later(wait_s, self._send)
+
+    def close(self) -> None:
+        """Give up whatever is still on its way."""
+        self._cancel_timer()
+        for append in self._appends:
+            append.cancel()
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._due_s, self._timer = math.inf, None
+
+    def _send(self) -> None:
+        self._cancel_timer()
+        append = asyncio.create_task(self._append(self._waiting))
+        self._appends.add(append)
+        append.add_done_callback(self._appends.discard)
+        self._waiting, self._size, self._sent_s = [], 0, time.monotonic()
+
+    async def _append(self, records: list[tuple[bytes, OnFailure | None]]) -> None:
+        began_s = time.monotonic()
+        try:
+            await self._log.append(encode_entry([record for record, _ in records]))
+        except Unavailable as error:
+            for _, on_failure in records:
+                if on_failure is not None:
+                    on_failure(error)
+            return
+        self._appends_s.append(time.monotonic() - began_s)
+        shortest_s, longest_s = self._gap_bounds_s
+        self._gap_s = min(max(_APPENDS_PER_GAP * statistics.median(self._appends_s), shortest_s), longest_s)

@@ -1,0 +1,51 @@
+"""When entries leave, in virtual time."""
+
+import asyncio
+import time
+
+import pytest
+
+from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
+from soundfix.store.records import LEADER, Feed, Reports, Resign, decode_entry, encode_record
+from tests.cluster.simulation import Loop
+
+REPORTS, LINES, RARE = map(encode_record, (Reports(0.0, 0, [], [], b""), Feed(1, 0, []), Resign(LEADER, 1)))
+STEP_S = 0.0005
+
+
+class Rig:
+    """A bundler on a log whose appends take `append_s`."""
+
+    def __init__(self, monkeypatch, append_s):
+        self.now_s, self.append_s, self.entries, self.loop = 0.0, append_s, [], Loop()
+        monkeypatch.setattr(time, "monotonic", lambda: self.now_s)
+        self.bundler = Bundler(self, GAP_BOUNDS_S)
+
+    async def append(self, entry):
+        self.entries.append((self.now_s, [type(record) for record in decode_entry(entry)]))
+        await asyncio.sleep(self.append_s)
+
+    def play(self, records):
+        """Put one record, or none, in each step. Then let everything land."""
+        for record in [*records, *[None] * 200]:
+            if record:
+                self.loop.call_soon(self.bundler.put, record)
+            self.loop.step()
+            self.now_s += STEP_S
+        self.loop.close()
+
+
+@pytest.mark.parametrize(("append_s", "gap_s"), [(0.001, 0.010), (0.006, 0.014), (0.040, 0.018)])
+def test_the_gap_follows_the_logs_speed_within_its_bounds(monkeypatch, append_s, gap_s):
+    rig = Rig(monkeypatch, append_s)
+    rig.play([REPORTS] * 600)
+    assert rig.entries[0] == (0.0, [Reports])
+    assert sum(len(kinds) for _, kinds in rig.entries) == 600
+    assert rig.entries[-1][0] - rig.entries[-2][0] == pytest.approx(gap_s, abs=0.002)
+
+
+@pytest.mark.parametrize(("record", "kind", "left_s"), [(LINES, Feed, 0.005), (RARE, Resign, 0.001)])
+def test_lines_and_rare_records_leave_sooner_and_take_the_reports_along(monkeypatch, record, kind, left_s):
+    rig = Rig(monkeypatch, 0.001)
+    rig.play([REPORTS, REPORTS, record])
+    assert rig.entries[1:] == [(pytest.approx(left_s, abs=0.0006), [Reports, kind])]
