@@ -131,6 +131,8 @@ CLOCK = np.dtype(
         ("offset_sigma_s", "f8"),
         ("drift_sigma", "f8"),
         ("wander", "f8"),  # random walk of the drift, per root second
+        ("first_id", "i8"),  # of a backlog that another row covers too, it takes no report before this one
+        ("rough", "?"),  # it rests on receipts alone, and a clock from sounds will replace it whole
     ],
     align=True,
 )
@@ -177,6 +179,7 @@ UNKNOWN_HEADING_RAD = math.pi
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
 # that is late. It is not ruled out, because site time may be a little ahead of the service's.
 _EARLY_PENALTY = 20.0
+_BACKLOG_S = 12.0  # of a report that is later than this, the receipt says less than the order of delivery
 
 
 @dataclass(frozen=True, slots=True)
@@ -250,7 +253,7 @@ class ClockIndex:
         """Return each report's clock row and site time; NO_ROW and NaN where none covers it.
 
         A clock that has stepped back shows some times twice. Of two rows that cover a report, the one is
-        taken by which its receipt is most plausible.
+        taken by which its receipt is most plausible; in a backlog, the one that `first_id` says.
         """
         return _read_clocks(reports, self.clocks, self.order, self.starts)
 
@@ -272,6 +275,8 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
                 read_s = time_s - clock["offset_s"] - clock["drift"] * since_s
                 delay_s = reports[i]["received_s"] - read_s
                 out_s = max(delay_s, -_EARLY_PENALTY * delay_s)
+                if delay_s > _BACKLOG_S and reports[i]["id"] < clock["first_id"]:
+                    out_s = np.inf
                 if rows[i] == NO_ROW or out_s <= least_s:
                     rows[i], site_time_s[i], least_s = order[k], read_s, out_s
     return rows, site_time_s
