@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import ssl
 import time
+import uuid
 from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -207,6 +208,8 @@ class _Race:
 
     def __init__(self, method: str, path: str, query: Mapping[str, str | float], body: bytes | None) -> None:
         self._method, self._path, self._query, self._body = method, path, query, body
+        self._headers = {} if method == "GET" else {"Idempotency-Key": str(uuid.uuid4())}
+        """With this, all the copies of a change act as one."""
         self.won: asyncio.Future[tuple[str, aiohttp.ClientResponse]] = asyncio.Future()
         self.stirred = asyncio.Event()
         """Set when any node answers or fails."""
@@ -229,7 +232,12 @@ class _Race:
         """Return how long to wait before asking this node again."""
         asked_s = time.monotonic()
         response = await session.request(
-            self._method, url + self._path, params=self._query, data=self._body, allow_redirects=False
+            self._method,
+            url + self._path,
+            params=self._query,
+            data=self._body,
+            headers=self._headers,
+            allow_redirects=False,
         )
         if response.status >= 300:
             self.causes[url] = await _cause(response)

@@ -83,12 +83,16 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
 
 def test_no_sender_is_recorded_while_a_node_of_an_earlier_release_would_miss_it(monkeypatch, tmp_path):
     with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        for tick in range(20):
+            beat = Beat("n4", cluster.wall_s + tick / 4, None, [], {}, 1)
+            cluster.land(encode_entry([encode_record(beat)]), tick / 4)
         cluster.start()
+        cluster.run(5)
         node = cluster.nodes[0]
         for seq, upgraded in enumerate([False, True]):
-            beat = Beat("n4", cluster.wall_s, None, [], {}, 1, knows_senders=upgraded)
+            beat = Beat("n4", cluster.wall_s, None, [], {}, 1, knows_senders=upgraded, knows_guards=upgraded)
             cluster.land(encode_entry([encode_record(beat)]), 0.0)
-            cluster.run(0.1)
+            cluster.run(0.5)
             cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], HONEST))
         reports, _ = cluster.call(node, read_everything(node.service))
     assert [each.get("token") for each in reports] == [None, "honest"]

@@ -169,7 +169,7 @@ def test_a_late_copy_of_a_write_does_not_undo_a_later_one(store):
 
 def test_a_record_of_a_newer_format_stops_the_node():
     with pytest.raises(NewerFormat, match="upgrade"):
-        decode_entry(b"\x02whatever")
+        decode_entry(b"\x03whatever")
 
 
 def test_a_batch_of_any_size_fits_the_log_and_its_checkpoint_counts_only_when_whole(store):

@@ -129,7 +129,7 @@ def test_no_read_of_the_site_is_answered_without_a_majority(shared_node, monkeyp
     monkeypatch.setattr(shared_node.service._replica, "barrier", cut_off)
     reads = [call.path for call in CALLS if call.method == "GET"]
     answered = {path for path in reads if shared_node.ask("GET", path.format(id="e1")).status != 503}
-    assert answered == {"/healthz", "/readyz", "/metrics", "/v1/nodes", "/v1/basemap", "/v1/overlay"}
+    assert answered == {"/healthz", "/readyz", "/metrics", "/v1/nodes"}
 
 
 def test_history_gives_newest_revisions_by_time_kind_and_area_in_pages(node):

@@ -179,7 +179,7 @@ def test_export_refuses_a_name_that_would_belie_the_contents(soundfix, tmp_path,
 def test_a_token_can_be_revoked_by_its_secret(node, soundfix, monkeypatch):
     revoked = []
 
-    async def revoke(token_id):
+    async def revoke(token_id, caller):
         revoked.append(token_id)
         return True
 

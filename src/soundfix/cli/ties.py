@@ -38,7 +38,8 @@ async def ties(
     if undo and (restore := before["undo"]) is None:
         raise click.ClickException("there is no earlier set of ties to go back to")
     if restore is not None:
-        stored = await client.call("PUT", "/v1/ties/restore", seen, msgspec.json.encode({"version": restore}))
+        wish = {"version": restore} if undo else {"version": restore, "undo": False}
+        stored = await client.call("PUT", "/v1/ties/restore", seen, msgspec.json.encode(wish))
     elif clear:
         stored = await client.call("PUT", "/v1/ties", {**seen, "empty": "true"}, _NO_ROWS)
     elif file:

@@ -10,6 +10,7 @@ from soundfix.cli.remote import print_table, with_client
 from soundfix.cli.token import id_of
 from soundfix.client import Client
 from soundfix.formats.times import format_time
+from soundfix.model.report import MAX_TIME_S
 
 
 @click.command()
@@ -42,6 +43,6 @@ async def withdraw(client: Client, sender: str | None, cancel: str | None, **wis
 
 def _row(each: dict[str, Any]) -> list[str]:
     subject = f"array {each['array']}" if "array" in each else f"token {each['token']}"
-    until = format_time(each["until"]) if "until" in each else "no end"
+    until = format_time(each["until"]) if each.get("until", MAX_TIME_S) < MAX_TIME_S else "no end"
     state = "cancelled" if each.get("cancelled") else "done" if each["done"] else "under way"
     return [each["id"], subject, format_time(each["since"]), until, state, each["by"]]

@@ -100,7 +100,7 @@ class Service(SendersDesk):
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
-        self.marks, self.ties = Marks(replica), Ties(replica, presence.now_s)
+        self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
         self._intake = Intake(replica, presence, census, metrics, self._core.lag)
         calibrator = CalibratorRole(
             replica,

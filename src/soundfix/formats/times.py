@@ -45,9 +45,15 @@ def _parse_iso(text: str) -> float:
         ) from None
     if moment.tzinfo is None:
         raise InputError(f"{text!r} has no time zone: add Z for UTC, or an offset such as +01:00")
-    return moment.timestamp()
+    return _within_limits(moment.timestamp())
+
+
+def _within_limits(time_s: float) -> float:
+    """Programs write the years 1 and 9999 for "no start" and "no end"."""
+    return min(max(time_s, -MAX_TIME_S), MAX_TIME_S)
 
 
 def format_time(time_s: float) -> str:
     """Return ISO 8601 in UTC, to the millisecond."""
-    return datetime.fromtimestamp(time_s, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    moment = datetime.fromtimestamp(_within_limits(time_s), UTC)
+    return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")

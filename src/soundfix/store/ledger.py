@@ -4,10 +4,13 @@ Whether a record counts is decided here and nowhere else. Invariants:
 - A report is stored once, and ids are dense. `received_s` never falls as the id rises.
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
+- No guarded record counts after the revocation of the token that it came by.
 """
 
 import copy
 import itertools
+from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 import msgspec
@@ -28,6 +31,8 @@ from soundfix.store.records import (
     CalibrationPart,
     Claim,
     Feed,
+    GuardedPut,
+    GuardedReports,
     Put,
     Record,
     Reports,
@@ -38,7 +43,8 @@ from soundfix.store.records import (
     decode_step,
     unpack_reports,
 )
-from soundfix.store.senders import SENDER_PREFIX, read_all
+from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, SENDER_PREFIX, read_all
+from soundfix.store.settings import GUARDED_KEY, TOKEN_PREFIX, decode_token, token_id_of
 from soundfix.store.state import LAST_HEARD, NOBODY, STORED_MARK, Changes, Committed, Seat, Setting
 
 # Start-up reads at most twice this many reports to recognise repeats again: about 0.1 s.
@@ -56,6 +62,10 @@ class Outcome:
     """Those that were new."""
     refused_arrays: frozenset[str] = frozenset()
     """New arrays for which the roster has no room."""
+    barred: dict[tuple[str, str], str] = field(default_factory=dict)
+    """By sender and array: why its token did not let those reports in."""
+    over_quota: set[tuple[str, str]] = field(default_factory=set)
+    """The senders and new arrays for which a quota had no room."""
     lines: list[Committed] = field(default_factory=list)
     regions: list[RegionState] | None = None
 
@@ -78,6 +88,15 @@ class Ledger:
         self._note_heard(since_marks)
         for name in read_all(self.settings, SENDER_PREFIX, str):
             self.roster.senders.add(name)
+        self._token_keys: dict[str, str] = {}
+        """By id."""
+        for key in self.settings:
+            self._note_key(key)
+
+    @property
+    def guarded(self) -> bool:
+        """Whether guarded records may be written, since any node that cannot judge them has stopped."""
+        return GUARDED_KEY in self.settings
 
     @property
     def last_heard(self) -> Table:
@@ -134,16 +153,29 @@ class Ledger:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
 
+    def barred(self, sender: str, arrays: Collection[str]) -> dict[str, str]:
+        """Return the cause for each of these arrays that a sender's token may not report for."""
+        if (key := self._token_keys.get(sender)) is None:
+            return {}  # A broker has no token.
+        if (token := decode_token(self.settings[key].value)) is None:
+            return dict.fromkeys(arrays, REVOKED)
+        return {} if token.arrays is None else dict.fromkeys(set(arrays) - token.arrays, NOT_ITS_ARRAY)
+
     def _add_reports(self, record: Reports) -> Outcome:
-        table = unpack_reports(record)
-        numbers = self._numbers_of(record.arrays)
-        if _UNKNOWN in numbers:
-            numbers = [self._enrol(name, record.num_absent) for name in record.arrays]
-        table["array"] = np.array(numbers, np.int32)[table["array"]]
-        table["kind"] = np.array([self.roster.add_kind(kind) for kind in record.kinds])[table["kind"]]
+        table, outcome = unpack_reports(record), Outcome()
         senders, start = table["sender"], 0
         for name, count in record.senders:
             senders[start : (start := start + count)] = self._number_sender(name)
+        arrays, kinds = record.arrays, record.kinds
+        if isinstance(record, GuardedReports):
+            table = self._permitted(record, table, outcome)
+            # A name that only refused rows have must not enter the roster.
+            arrays, kinds = _in_use(arrays, table["array"]), _in_use(kinds, table["kind"])
+        numbers = self._numbers_of(arrays)
+        if _UNKNOWN in numbers:
+            numbers = [self._enrol(name, record.num_absent) for name in arrays]
+        table["array"] = np.array(numbers, np.int32)[table["array"]]
+        table["kind"] = np.array([self.roster.add_kind(kind) for kind in kinds], np.int32)[table["kind"]]
         verdicts = self._repeats.note(table)
         new = (verdicts != REPEAT) & (table["array"] != _UNKNOWN)
         if (unsure := verdicts == UNSURE).any():
@@ -158,10 +190,29 @@ class Ledger:
         state.next_report_id += len(table)
         self.reports.add(table.tobytes())
         self._note_heard(table)
-        outcome = Outcome(reports=table)
+        outcome.reports = table
         if _UNKNOWN in numbers:
-            outcome.refused_arrays = frozenset(record.arrays).difference(self.roster.arrays.index)
+            outcome.refused_arrays = frozenset(arrays).difference(self.roster.arrays.index)
         return outcome
+
+    def _permitted(self, record: GuardedReports, table: Table, outcome: Outcome) -> Table:
+        """Return the rows that their senders may bring, and note the others in the outcome."""
+        senders = self.roster.senders
+        rows = list(zip(table["sender"].tolist(), table["array"].tolist(), strict=True))
+        brought = defaultdict(list)
+        for number, array in dict.fromkeys(rows):
+            brought[senders.names[number]].append(record.arrays[array])
+        for sender, arrays in brought.items():
+            barred = self.barred(sender, arrays)
+            outcome.barred |= {(sender, array): cause for array, cause in barred.items()}
+            if sender in record.room:
+                new = [name for name in arrays if name not in self.roster.arrays.index and name not in barred]
+                since = self.last_heard["sender"][record.num_known :]
+                room = record.room[sender] - int(np.count_nonzero(since == senders.index[sender]))
+                outcome.over_quota.update((sender, array) for array in new[max(room, 0) :])
+        if not (refused := outcome.over_quota.union(outcome.barred)):
+            return table
+        return table[[(senders.names[number], record.arrays[array]) not in refused for number, array in rows]]
 
     def _numbers_of(self, arrays: list[str]) -> list[int]:
         return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))
@@ -178,7 +229,7 @@ class Ledger:
         if name not in senders.index:
             # The zeros make the keys' order that of the numbers.
             key = f"{SENDER_PREFIX}{len(senders):010}"
-            self.settings[key] = self._changes.settings[key] = Setting(key, 1, msgspec.msgpack.encode(name))
+            self._store(Setting(key, 1, msgspec.msgpack.encode(name)))
         return senders.add(name)
 
     def _enrol(self, name: str, num_absent: int) -> int:
@@ -263,8 +314,25 @@ class Ledger:
     def _put(self, put: Put) -> bool:
         leader = self.state.seats[LEADER]
         fenced_out = put.term is not None and (leader.origin, leader.term) != (put.origin, put.term)
-        if fenced_out or self.setting(put.key).version != put.version:
+        guards, beside = (put.guards, put.beside) if isinstance(put, GuardedPut) else ({}, {})
+        versions = [(put.key, put.version), *guards.items(), *((key, 0) for key in beside)]
+        if fenced_out or any(self.setting(key).version != version for key, version in versions):
             return False
-        setting = Setting(put.key, put.version + 1, put.value)
-        self.settings[put.key] = self._changes.settings[put.key] = setting
+        self._store(Setting(put.key, put.version + 1, put.value))
+        for key, value in beside.items():
+            self._store(Setting(key, 1, value))
         return True
+
+    def _store(self, setting: Setting) -> None:
+        self.settings[setting.key] = self._changes.settings[setting.key] = setting
+        self._note_key(setting.key)
+
+    def _note_key(self, key: str) -> None:
+        if key.startswith(TOKEN_PREFIX):
+            self._token_keys[token_id_of(key.removeprefix(TOKEN_PREFIX))] = key
+
+
+def _in_use(names: list[str], column: NDArray[np.int32]) -> list[str]:
+    """Return the names that a column refers to, and make it index those."""
+    used, column[:] = np.unique(column, return_inverse=True)
+    return [names[number] for number in used.tolist()]

@@ -1,11 +1,13 @@
 """Rangers' marks. Each is a setting of its own, written once, so none can replace another.
 
-An incident's first mark is under `mark/INCIDENT`, where releases up to 0.3.0 kept its only one. The later
-ones are under `mark/INCIDENT/1` and so on, with no gaps.
+An incident's marks are under `mark/INCIDENT/1` and so on, with no gaps. One more may be under
+`mark/INCIDENT`: the first that release 0.4.0 made, or the only one of a release up to 0.3.0, whose nodes
+replace it.
 """
 
+import bisect
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -39,21 +41,41 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
         return incident.last_event is None or number_of(incident.last_event) <= int(self.cursor)
 
 
-def mark_key(incident: str, number: int) -> str:
-    """Return the setting that holds an incident's mark, counted from 0."""
-    return f"{_PREFIX}{incident}/{number}" if number else _PREFIX + incident
+decode_mark = msgspec.msgpack.Decoder(Mark).decode
+
+
+def _numbered_keys(incident: str) -> Iterator[str]:
+    return (f"{_PREFIX}{incident}/{number}" for number in itertools.count(1))
+
+
+def next_mark_key(settings: Mapping[str, Setting], incident: str, for_release_040: bool) -> str:
+    """Return the setting for an incident's next mark. Release 0.4.0 shows none without the unnumbered one."""
+    if for_release_040 and not keyed_marks(settings, incident):
+        return _PREFIX + incident
+    return next(itertools.filterfalse(settings.__contains__, _numbered_keys(incident)))
+
+
+def keyed_marks(settings: Mapping[str, Setting], incident: str) -> list[tuple[str, Mark]]:
+    """Return an incident's marks, oldest first, each with its setting's key."""
+    keys = itertools.takewhile(settings.__contains__, _numbered_keys(incident))
+    marks = [(key, decode_mark(value)) for key in keys if (value := settings[key].value)]
+    if (unnumbered := settings.get(_PREFIX + incident)) and unnumbered.value:
+        mark = decode_mark(unnumbered.value)
+        # One with a cursor is release 0.4.0's, and came first whatever the clocks said.
+        place = 0 if mark.cursor else bisect.bisect_left([other.time for _, other in marks], mark.time)
+        marks.insert(place, (unnumbered.key, mark))
+    return marks
 
 
 def marks_of(settings: Mapping[str, Setting], incident: str) -> list[Mark]:
     """Return an incident's marks, oldest first."""
-    keys = itertools.takewhile(settings.__contains__, (mark_key(incident, n) for n in itertools.count()))
-    return [msgspec.msgpack.decode(value, type=Mark) for key in keys if (value := settings[key].value)]
+    return [mark for _, mark in keyed_marks(settings, incident)]
 
 
 def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
     """Return the marks made from a time on. Those of each incident are oldest first."""
-    incidents = (key.removeprefix(_PREFIX) for key in settings if key.startswith(_PREFIX))
-    marks = (mark for incident in incidents if "/" not in incident for mark in marks_of(settings, incident))
+    incidents = dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(_PREFIX))
+    marks = (mark for incident in incidents for mark in marks_of(settings, incident))
     return [mark for mark in marks if mark.time >= since_s]
 
 
@@ -62,5 +84,5 @@ def standing_mark(marks: Sequence[Mark], incident: StoredIncident) -> Mark | Non
 
     One with no cursor also covers sounds that were located late, so it stands only until another is made.
     """
-    current = [mark for mark in marks if mark.cursor is not None] or marks
+    current = [mark for mark in marks if mark.cursor is not None or mark is marks[-1]]
     return next((mark for mark in reversed(current) if mark.covers(incident)), None)

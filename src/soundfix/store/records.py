@@ -3,6 +3,10 @@
 Any record may land twice, late, or not at all. Each therefore carries what the ledger needs to void a
 stale copy: reports their own identity, a claim the seat as it was seen, a seat holder's records
 their term and sequence, and a setting the version that it replaces.
+
+Releases up to 0.4.0 cannot judge the guarded kinds. An entry that holds one has format 2, at which such a
+node stops instead of going on with another history. None is written until those nodes are gone, which the
+setting `GUARDED_KEY` records.
 """
 
 import itertools
@@ -15,10 +19,10 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
-from soundfix.model.report import REPORT, Report, Roster, tabulate
+from soundfix.model.report import MAX_KINDS, REPORT, Names, Report, Roster, tabulate
 from soundfix.site.history import Batch
 
-_VERSION = b"\x01"
+_PLAIN_FORMAT, _GUARDED_FORMAT = b"\x01", b"\x02"
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.
 PART_BYTES = 256 * 1024
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
@@ -75,6 +79,8 @@ class Beat(_BeatFields, tag=1, kw_only=True):
 
     knows_senders: bool = False
     """Whether its ledger reads the further fields of `Reports`. None is used until every node's does."""
+    knows_guards: bool = False
+    """Whether it reads the guarded kinds of record."""
 
 
 class _ReportsFields(_Record):
@@ -92,6 +98,14 @@ class Reports(_ReportsFields, tag=2, kw_only=True):
     """Who brought the rows, in runs: a sender's name, and a number of rows."""
     num_absent: int = 0
     """How many of the roster's names do not count toward its limit."""
+
+
+class GuardedReports(Reports, tag=9, kw_only=True):
+    """The ledger leaves out the rows that their sender's token, as it then stands, may not bring."""
+
+    room: dict[str, int] = {}
+    """By sender: how many more names its quota allowed when the roster had `num_known` arrays."""
+    num_known: int = 0
 
 
 class Claim(_Record, tag=3):
@@ -158,7 +172,16 @@ class Put(_Record, tag=7):
     """If given, the write is void unless this is still the leader's term."""
 
 
-Record = Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put
+class GuardedPut(Put, tag=8, kw_only=True):
+    """A `Put` that rests on other settings too, and may add some. It is taken whole or not at all."""
+
+    guards: dict[str, int] = {}
+    """The version that each of these settings must still have."""
+    beside: dict[str, bytes] = {}
+    """Settings that it adds, none of which may exist."""
+
+
+Record = Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put | GuardedPut | GuardedReports
 _KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -185,12 +208,13 @@ def kind_of(record: bytes) -> type[Record]:
 
 def encode_entry(records: Sequence[bytes]) -> bytes:
     """Return encoded records as one entry of the log."""
-    return _VERSION + _encode([msgspec.Raw(record) for record in records])
+    guarded = any(kind_of(record) in (GuardedPut, GuardedReports) for record in records)
+    return (_GUARDED_FORMAT if guarded else _PLAIN_FORMAT) + _encode(list(map(msgspec.Raw, records)))
 
 
 def decode_entry(data: bytes) -> list[Record]:
     """Return an entry's records."""
-    if data[:1] != _VERSION:
+    if data[:1] not in (_PLAIN_FORMAT, _GUARDED_FORMAT):
         raise NewerFormat(f"the log holds an entry of format {data[0]}: upgrade this node")
     return _decode_entry(memoryview(data)[1:])
 
@@ -241,7 +265,7 @@ def _split(batch: Batch) -> Iterator[Step]:
     yield Step(batch.epoch, batch.published_s, entries, batch.regions, checkpoint)
 
 
-def draft_reports(reports: Sequence[Report]) -> tuple[Table, Roster]:
+def draft_reports(reports: Sequence[Report], site_kinds: Sequence[str] = ()) -> tuple[Table, Roster]:
     """Return `REPORT` rows that index a roster of their own, with measurements as they will be stored.
 
     Measurements keep 16 significant bits: 0.001° of a direction. The bits below that are noise, and
@@ -249,6 +273,10 @@ def draft_reports(reports: Sequence[Report]) -> tuple[Table, Roster]:
     """
     names = Roster()
     table = tabulate(reports, names)
+    if len(names.kinds) >= MAX_KINDS and site_kinds:
+        # New labels must not take the room of those that the site already has.
+        names = Roster(kinds=Names(site_kinds))
+        table = tabulate(reports, names)
     for field in _MEASUREMENTS:
         bits = table[field].view(np.uint32)
         bits += 0x80
@@ -256,11 +284,13 @@ def draft_reports(reports: Sequence[Report]) -> tuple[Table, Roster]:
     return table, names
 
 
-def pack_reports(table: Table, names: Roster, received_s: float, checked_id: int) -> Reports:
+def pack_reports(
+    table: Table, names: Roster, received_s: float, checked_id: int, kind: type[Reports] = Reports
+) -> Reports:
     """Return the record for some rows of a draft."""
     rows = table[_ROW_FIELDS].astype(_ROW).tobytes()
     runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
-    return Reports(
+    return kind(
         math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
         checked_id,
         names.arrays.names,

@@ -29,6 +29,9 @@ ArrayName = Annotated[str, Meta(min_length=1, max_length=64)]
 ArrayNames = Annotated[list[ArrayName], Meta(min_length=1, max_length=MAX_NAMED_ARRAYS)]
 Quota = Annotated[int, Meta(ge=0, le=MAX_ARRAYS)]
 
+REVOKED = "the token is unknown or has been revoked"
+NOT_ITS_ARRAY = "this token may not report for that array"
+
 _EUI = re.compile(r"[0-9A-Fa-f]{16}")
 _Value = TypeVar("_Value")
 
@@ -64,6 +67,14 @@ class Retirement(msgspec.Struct, frozen=True):
 
     arrays: list[str]
     time: float
+
+
+def over_quota(max_unplaced: int) -> str:
+    """Return why a sender may not bring another name."""
+    return (
+        f"this token has {max_unplaced} arrays that have no place yet, which is its limit: "
+        "an admin can raise its `max_unplaced`"
+    )
 
 
 def permitted(arrays: Iterable[str]) -> frozenset[str]:

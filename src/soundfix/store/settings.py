@@ -3,6 +3,8 @@
 Each is one setting of the ledger, in MessagePack, under a key from here.
 """
 
+import base64
+import functools
 import hashlib
 import secrets
 from typing import Literal
@@ -17,10 +19,15 @@ Role = Literal["device", "viewer", "admin"]
 TIES_KEY = "ties"
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
+RECEIPT_PREFIX = "receipt/"
+"""What each request that came with an idempotency key has done."""
+GUARDED_KEY = "guarded"
+"""Written once no node of release 0.4.0 or earlier is left. From then on the log has guarded records."""
 
 SECRET_PREFIX = "sf_"
 _SECRET_BYTES = 32
 _TOKEN_ID_DIGITS = 12
+_TOKENS_KEPT = 4096
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -40,9 +47,16 @@ class Token(msgspec.Struct, frozen=True):
         return Sender(self.id, self.arrays, self.max_unplaced)
 
 
-def new_secret() -> str:
-    """Return a fresh token secret."""
-    return SECRET_PREFIX + secrets.token_urlsafe(_SECRET_BYTES)
+@functools.lru_cache(_TOKENS_KEPT)
+def decode_token(value: bytes | None) -> Token | None:
+    """Return what a token's setting holds. It may name thousands of arrays, and each request needs it."""
+    return None if value is None else msgspec.msgpack.decode(value, type=Token)
+
+
+def new_secret(entropy: bytes | None = None) -> str:
+    """Return a token secret, made of these bytes or of fresh ones."""
+    text = base64.urlsafe_b64encode(entropy or secrets.token_bytes(_SECRET_BYTES))
+    return SECRET_PREFIX + text.rstrip(b"=").decode()
 
 
 def hash_token(secret: str) -> str:

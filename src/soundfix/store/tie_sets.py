@@ -1,7 +1,8 @@
 """Every set of ties that a site has had. Each tie is a walk into the forest, so no change loses one.
 
 The set in force is the setting TIES_KEY, whose version is the set's. Each set is also kept under
-`ties/VERSION`, at the latest just before another replaces it.
+`ties/VERSION`, at the latest just before another replaces it. Who made it is under `ties-by/VERSION`, which
+comes in the same record as the change.
 """
 
 from collections.abc import Mapping
@@ -13,6 +14,7 @@ from soundfix.store.settings import TIES_KEY, read_ties
 from soundfix.store.state import Setting
 
 _PREFIX = f"{TIES_KEY}/"
+_AUTHOR_PREFIX = f"{TIES_KEY}-by/"
 
 
 class TieSet(msgspec.Struct, frozen=True):
@@ -32,15 +34,25 @@ def tie_set_key(version: int) -> str:
     return f"{_PREFIX}{version}"
 
 
+def author_setting(ties: TieSet) -> dict[str, bytes]:
+    """Return the setting that holds all of a set but its ties, which would not fit one record twice."""
+    return {f"{_AUTHOR_PREFIX}{ties.version}": msgspec.msgpack.encode(msgspec.structs.replace(ties, ties=[]))}
+
+
 def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
     """Return a set, if it is kept."""
-    if (kept := settings.get(tie_set_key(version))) and kept.value:
-        return msgspec.msgpack.decode(kept.value, type=TieSet)
     in_force = settings.get(TIES_KEY) or Setting(TIES_KEY)
-    if version != in_force.version:
-        return None
-    earlier = [number for number in _kept_versions(settings) if number < version]
-    return TieSet(version, read_ties(in_force.value), undo=max(earlier, default=None))
+    found = _read(settings, tie_set_key(version))
+    if found is None and version == in_force.version:
+        earlier = [number for number in _kept_versions(settings) if number < version]
+        found = TieSet(version, read_ties(in_force.value), undo=max(earlier, default=None))
+    author = _read(settings, f"{_AUTHOR_PREFIX}{version}")
+    return msgspec.structs.replace(author, ties=found.ties) if found and author else found
+
+
+def _read(settings: Mapping[str, Setting], key: str) -> TieSet | None:
+    setting = settings.get(key)
+    return msgspec.msgpack.decode(setting.value, type=TieSet) if setting and setting.value else None
 
 
 def ties_in_force(settings: Mapping[str, Setting]) -> TieSet:

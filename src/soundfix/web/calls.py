@@ -5,6 +5,7 @@ declaration, so no call can be served unguarded or undocumented.
 """
 
 import asyncio
+import contextlib
 import gzip
 import io
 import zlib
@@ -16,14 +17,24 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from soundfix.cluster.errors import RETRY_AFTER_S, Conflict, CursorGone, Overloaded, Unavailable
+from soundfix.cluster.errors import RETRY_AFTER_S, Conflict, CursorGone, Overloaded, Revoked, Unavailable
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
+from soundfix.store.senders import REVOKED
 from soundfix.store.settings import Role, Token
 
 SERVICE = web.AppKey("service", Service)
 TOKEN = web.RequestKey("token", Token)
+CALLER = web.RequestKey("caller", Caller)
+"""Of a viewer's or an admin's request that changes something."""
+_BODY = web.RequestKey("body", bytes)
 
+IDEMPOTENCY_KEY = "Idempotency-Key"
+# A new token's secret follows from its request's key, so a key must be too long to guess.
+_KEY_LENGTHS = range(16, 256)
+# A call that also answers on a node that is cut off waits this long for the others' revocations.
+_CATCH_UP_S = 1.0
 MAX_SMALL_BODY_BYTES = 1 << 20
 # Long enough for the largest body at 1 Mbit/s.
 _BODY_TIMEOUT_S = 90.0
@@ -51,13 +62,37 @@ class Call:
     gives: Any = None
     query: Mapping[str, str] = field(default_factory=dict)
     """The meaning of each query parameter."""
+    when_cut_off: bool = False
+    """Whether it answers also on a node that cannot reach the others, by the tokens that it then knows."""
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
-        """Check the token and the names of the parameters, then answer."""
-        if self.role is not None:
-            await authorise(request, self.role)
-            self._check_query(request)
-        return await self.handler(request)
+        """Check the token and the names of the parameters, then answer.
+
+        This node may have missed a revocation, so it catches up before it trusts a token. Reports need not
+        wait for that, since the ledger judges their token when it stores them.
+        """
+        if self.role is None:
+            return await self.handler(request)
+        await authorise(request, self.role)
+        self._check_query(request)
+        if self.role != "device":
+            if self.method != hdrs.METH_GET:
+                request[_BODY] = await read_body(request)
+                request[CALLER] = _caller(request)
+            await self._catch_up(request.app[SERVICE])
+            check_token(request)
+        response = await self.handler(request)
+        # An answer may be newer than the check. A change was judged with its token, and may have revoked it.
+        if CALLER not in request and not response.prepared:
+            check_token(request)
+        return response
+
+    async def _catch_up(self, service: Service) -> None:
+        if self.when_cut_off:
+            with contextlib.suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(service.barrier(), _CATCH_UP_S)
+        else:
+            await service.catch_up()
 
     def _check_query(self, request: web.Request) -> None:
         """A filter that was passed over would give an answer that looks filtered, and is not."""
@@ -95,12 +130,27 @@ async def authorise(request: web.Request, role: Role) -> None:
     """Refuse the request unless its token has this role. An admin may do everything."""
     token = await request.app[SERVICE].authenticate(bearer(request))
     if token is None:
-        raise _unauthorised("the token is unknown or has been revoked")
+        raise Revoked
     if token.role not in (role, "admin"):
         raise web.HTTPForbidden(
             text=f"this call needs the role {role}, but the token has the role {token.role}"
         )
     request[TOKEN] = token
+
+
+def check_token(request: web.Request) -> None:
+    """Raise `Revoked` if this node has applied the revocation of the request's token."""
+    if request.app[SERVICE].token_of(bearer(request)) is None:
+        raise Revoked
+
+
+def _caller(request: web.Request) -> Caller:
+    if (key := request.headers.get(IDEMPOTENCY_KEY)) is None:
+        return Caller(bearer(request))
+    if len(key) not in _KEY_LENGTHS or not key.isascii():
+        raise InputError(f"`{IDEMPOTENCY_KEY}` must be 16 to 255 ASCII characters, such as a random UUID")
+    line = f"{key}\n{request.method} {request.raw_path}\n".encode(errors="replace")
+    return Caller(bearer(request), line + request[_BODY])
 
 
 def _unauthorised(cause: str) -> web.HTTPException:
@@ -116,6 +166,8 @@ async def read_body(
     request: web.Request, max_bytes: int = MAX_SMALL_BODY_BYTES, held: Callable[[int], None] = lambda _: None
 ) -> bytes:
     """Return the body unzipped, telling `held` the size of each piece."""
+    if _BODY in request:
+        return request[_BODY]
     encoding = request.headers.get(hdrs.CONTENT_ENCODING, "").strip().lower() or "identity"
     if encoding != "identity" and encoding not in _UNZIPPERS:
         raise web.HTTPUnsupportedMediaType(text=f"the body is encoded with {encoding}: use gzip, or nothing")
@@ -192,6 +244,8 @@ async def refusals(
         return await handler(request)
     except InputError as error:
         return _refuse(400, str(error))
+    except Revoked:
+        return _refuse(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
     except Conflict as error:
         return _refuse(409, str(error))
     except CursorGone as error:

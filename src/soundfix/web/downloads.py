@@ -5,7 +5,8 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
-from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.errors import Revoked, Unavailable
+from soundfix.web.calls import check_token
 from soundfix.web.pacing import while_client_reads
 
 
@@ -14,19 +15,22 @@ async def download(
 ) -> web.StreamResponse:
     """Stream the pieces. A failure before the first gets its status.
 
-    A later one breaks the connection, so that a part of a file cannot pass for the whole.
+    A later one breaks the connection, so that a part of a file cannot pass for the whole. So does the
+    token's revocation.
     """
     first = await anext(pieces, b"")
+    check_token(request)
     response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{filename}"'})
     response.content_type, response.charset = media_type, "utf-8"
     try:
         await response.prepare(request)
         await response.write(first)
         async for piece in pieces:
+            check_token(request)
             async with while_client_reads(request.transport):
                 await response.write(piece)
             await asyncio.sleep(0)  # The live feed comes first.
-    except (Unavailable, ConnectionError, TimeoutError):
+    except (Revoked, Unavailable, ConnectionError, TimeoutError):
         if request.transport is not None:
             request.transport.abort()
     return response

@@ -64,7 +64,7 @@ async def readyz(request: web.Request) -> web.Response:
     return reply(Ok())
 
 
-@calls.add("GET /metrics", "viewer", gives="text/plain")
+@calls.add("GET /metrics", "viewer", gives="text/plain", when_cut_off=True)
 async def metrics(request: web.Request) -> web.Response:
     """Get this node's metrics as Prometheus text."""
     service, site = request.app[SERVICE], CollectorRegistry()
@@ -77,7 +77,7 @@ async def metrics(request: web.Request) -> web.Response:
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
 
-@calls.add("GET /v1/nodes", "viewer", gives=Nodes)
+@calls.add("GET /v1/nodes", "viewer", gives=Nodes, when_cut_off=True)
 async def get_nodes(request: web.Request) -> web.Response:
     """Get the nodes' health. It answers also on a node that is cut off."""
     return reply(Nodes(request.app[SERVICE].health()))

@@ -11,7 +11,7 @@ from soundfix.formats.times import parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.store.senders import ArrayName, ArrayNames, Quota, Withdrawal, permitted
 from soundfix.store.settings import Role, Token
-from soundfix.web.calls import SERVICE, TOKEN, Calls, read_json, reply
+from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 
 
 class TokenLimits(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
@@ -112,7 +112,9 @@ async def post_token(request: web.Request) -> web.Response:
     """Issue a token."""
     wish = await read_json(request, NewToken)
     _check_limits(wish.role, wish)
-    token, secret = await request.app[SERVICE].issue_token(wish.role, wish.label, **wish.given())
+    token, secret = await request.app[SERVICE].issue_token(
+        wish.role, wish.label, request[CALLER], **wish.given()
+    )
     return reply(IssuedToken(**_fields(token, {}), token=secret))
 
 
@@ -123,7 +125,7 @@ async def patch_token(request: web.Request) -> web.Response:
     for token in await service.tokens():
         if token.id == request.match_info["id"]:
             _check_limits(token.role, limits)
-            if changed := await service.limit_token(token.id, **limits.given()):
+            if changed := await service.limit_token(token.id, request[CALLER], **limits.given()):
                 return reply(ListedToken(**_fields(changed, await service.unplaced())))
     raise web.HTTPNotFound(text="no token in force has this id")
 
@@ -131,7 +133,7 @@ async def patch_token(request: web.Request) -> web.Response:
 @calls.add("DELETE /v1/tokens/{id}", "admin")
 async def delete_token(request: web.Request) -> web.Response:
     """Revoke a token on every node, and end its streams."""
-    if not await request.app[SERVICE].revoke_token(request.match_info["id"]):
+    if not await request.app[SERVICE].revoke_token(request.match_info["id"], request[CALLER]):
         raise web.HTTPNotFound(text="no token in force has this id")
     return web.Response(status=204)
 
@@ -158,7 +160,8 @@ async def post_withdrawal(request: web.Request) -> web.Response:
     if until_s is not None and since_s >= until_s:
         raise InputError("`since` must be before `until`")
     service, by = request.app[SERVICE], request[TOKEN].label
-    return reply(_listed(await service.withdraw(wish.token, wish.array, since_s, until_s, by), False))
+    withdrawal = await service.withdraw(wish.token, wish.array, since_s, until_s, by, request[CALLER])
+    return reply(_listed(withdrawal, False))
 
 
 @calls.add("GET /v1/withdrawals", "admin", gives=Withdrawals)
@@ -170,7 +173,7 @@ async def get_withdrawals(request: web.Request) -> web.Response:
 @calls.add("DELETE /v1/withdrawals/{id}", "admin")
 async def delete_withdrawal(request: web.Request) -> web.Response:
     """Cancel a withdrawal. Its reports count again, and their sounds are located afresh."""
-    if not await request.app[SERVICE].cancel_withdrawal(request.match_info["id"]):
+    if not await request.app[SERVICE].cancel_withdrawal(request.match_info["id"], request[CALLER]):
         raise web.HTTPNotFound(text="no withdrawal has this id")
     return web.Response(status=204)
 
@@ -190,7 +193,7 @@ def _time_of(name: str, given: float | str, parse: Callable[[str], float]) -> fl
 async def post_retired(request: web.Request) -> web.Response:
     """Retire arrays, so that no region waits for them. One that reports again is back in service."""
     service = request.app[SERVICE]
-    await service.retire((await read_json(request, Retiring)).arrays)
+    await service.retire((await read_json(request, Retiring)).arrays, request[CALLER])
     return reply(Retired(await service.retired()))
 
 

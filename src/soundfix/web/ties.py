@@ -7,7 +7,7 @@ from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.tie_sets import TieSet
 from soundfix.web import params
-from soundfix.web.calls import SERVICE, TOKEN, Calls, read_body, read_json, reply
+from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 
 _IF_VERSION = {"if_version": "Refuse with 409 if the ties are no longer at this version."}
 
@@ -29,6 +29,8 @@ class Restore(msgspec.Struct, forbid_unknown_fields=True):
     """Names an earlier set. For an undo, that is the present set's `undo`."""
 
     version: int
+    undo: bool = True
+    """With false, bringing back that set is a change like any other, which the next undo takes back."""
 
 
 calls = Calls()
@@ -57,7 +59,7 @@ async def put_ties(request: web.Request) -> web.Response:
             "If you mean that, add `?empty=true`, or run `soundfix ties --clear`"
         )
     seen = params.count_of(request, "if_version")
-    return _answer(request, await stored.replace(ties, request[TOKEN].label, seen))
+    return _answer(request, await stored.replace(ties, request[TOKEN].label, seen, request[CALLER]))
 
 
 @calls.add("GET /v1/ties/history", "admin", gives=TieSets)
@@ -70,7 +72,8 @@ async def get_tie_sets(request: web.Request) -> web.Response:
 async def restore_ties(request: web.Request) -> web.Response:
     """Put an earlier set of ties in force again, as a new version."""
     wish, seen = await read_json(request, Restore), params.count_of(request, "if_version")
-    return _answer(request, await request.app[SERVICE].ties.restore(wish.version, request[TOKEN].label, seen))
+    stored, by = request.app[SERVICE].ties, request[TOKEN].label
+    return _answer(request, await stored.restore(wish.version, by, seen, request[CALLER], wish.undo))
 
 
 def _answer(request: web.Request, ties: TieSet) -> web.Response:

@@ -16,14 +16,23 @@ from collections.abc import Callable
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.store.log import Log
-from soundfix.store.records import PART_BYTES, Beat, Feed, Record, Reports, encode_entry, kind_of
+from soundfix.store.records import (
+    PART_BYTES,
+    Beat,
+    Feed,
+    GuardedReports,
+    Record,
+    Reports,
+    encode_entry,
+    kind_of,
+)
 
 # The gap in appends' usual times: one for the entry itself, and the rest for locating and the way here.
 _APPENDS_PER_GAP = 2.3
 # A shorter gap costs more CPU than its time is worth, and a longer one uses up an acknowledgement's 25 ms.
 GAP_BOUNDS_S = (0.010, 0.018)
 # How much of the gap each kind of record waits. The other kinds are rare, and go at once.
-_SHARES: dict[type[Record], float] = {Reports: 1.0, Beat: 1.0, Feed: 0.5}
+_SHARES: dict[type[Record], float] = {Reports: 1.0, GuardedReports: 1.0, Beat: 1.0, Feed: 0.5}
 _APPENDS_TIMED = 15
 
 OnFailure = Callable[[Unavailable], None]

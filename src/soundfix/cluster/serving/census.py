@@ -4,8 +4,8 @@ A name is *absent* if an admin has retired it, or if it came to nothing: it has 
 for a day or was last brought by a token that is now revoked. An absent name is in no region, quota or limit.
 It keeps its number, which its stored reports need, and its next report makes it present again.
 
-Quotas are applied before the log, so the ledger decides nothing by them and stays the same on every node.
-Each node counts its own records that are on their way, but cannot see the others'.
+Quotas are applied before the log. Each node counts its own records that are on their way, but cannot see the
+others'. So a record says how much room its senders had, and the ledger takes off what has come since.
 """
 
 import asyncio
@@ -33,6 +33,7 @@ from soundfix.store.senders import (
     Retirement,
     Sender,
     Withdrawal,
+    over_quota,
     read_all,
 )
 from soundfix.store.settings import TOKEN_PREFIX, token_id_of
@@ -102,14 +103,20 @@ class Census:
     @contextlib.contextmanager
     def admitting(self, requests: Sequence[tuple[Sender, Sequence[Report]]]) -> Iterator["Admission"]:
         """Decide which arrays each request may report for. Room for them is held until the block ends."""
-        admission, held = Admission(len(requests)), list[tuple[str, list[str]]]()
+        admission, held = (
+            Admission(len(requests), len(self._ledger.roster.arrays)),
+            list[tuple[str, list[str]]](),
+        )
         wanted = [{report.array for report in reports} - self._placed_names for _, reports in requests]
         if any(wanted):
             absent = self.absent()
             admission.num_absent, charged = int(absent.sum()), self._charged(absent)
             for (sender, _), names, refused in zip(requests, wanted, admission.refused, strict=True):
                 if new := self._uncharged(sender, names, charged):
-                    held.append((sender.name, self._make_room(sender, new, absent, charged, refused)))
+                    number = self._ledger.roster.senders.index.get(sender.name)
+                    room = sender.max_unplaced - int(np.count_nonzero(charged == number))
+                    admission.room[sender.name] = room
+                    held.append((sender.name, self._make_room(sender, room, new, absent, charged, refused)))
         try:
             yield admission
         finally:
@@ -127,21 +134,22 @@ class Census:
         return sorted(name for name in names if name not in index or charged.item(index[name]) != number)
 
     def _make_room(
-        self, sender: Sender, names: list[str], absent: Mask, charged: np.ndarray, refused: dict[str, str]
+        self,
+        sender: Sender,
+        room: int,
+        names: list[str],
+        absent: Mask,
+        charged: np.ndarray,
+        refused: dict[str, str],
     ) -> list[str]:
         """Return the names that there is room for, and add the others to `refused` with the cause."""
-        roster, coming = self._ledger.roster, self._coming[sender.name]
-        index, number = roster.arrays.index, roster.senders.index.get(sender.name)
-        used = int(np.count_nonzero(charged == number)) + len(self._uncharged(sender, set(coming), charged))
-        room, site_room = sender.max_unplaced - used, MAX_ARRAYS - np.count_nonzero(~absent)
-        over_quota = (
-            f"this token has {sender.max_unplaced} arrays that have no place yet, which is its limit: "
-            "an admin can raise its `max_unplaced`"
-        )
+        index, coming = self._ledger.roster.arrays.index, self._coming[sender.name]
+        room -= len(self._uncharged(sender, set(coming), charged))
+        site_room = MAX_ARRAYS - np.count_nonzero(~absent)
         for name in (name for name in names if name not in coming):
             returns = name not in index or absent.item(index[name])
             if room <= 0:
-                refused[name] = over_quota
+                refused[name] = over_quota(sender.max_unplaced)
             elif returns and site_room <= 0:
                 refused[name] = SITE_IS_FULL
             else:
@@ -204,10 +212,13 @@ SITE_IS_FULL = f"the site already has {MAX_ARRAYS} arrays, which is its limit"
 class Admission:
     """What was decided of some requests."""
 
-    def __init__(self, num_requests: int) -> None:
+    def __init__(self, num_requests: int, num_known: int) -> None:
         self.refused: list[dict[str, str]] = [{} for _ in range(num_requests)]
         """For each request: the cause, by array."""
         self.num_absent = 0
+        self.room: dict[str, int] = {}
+        """What was left of the quota of each sender of new names, when the roster had `num_known` arrays."""
+        self.num_known = num_known
 
 
 def as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:

@@ -1,7 +1,7 @@
 """Writes what people bring back from the forest: rangers' marks, and ties. Nothing is ever overwritten.
 
-Each write names the version that it has seen, and the ledger voids it if another came first. So writers on
-different nodes cannot cross. A request that is repeated, as after a lost answer, takes effect once.
+Each goes through `write`, so writers on different nodes cannot cross, and a request that is repeated, as
+after a lost answer, takes effect once.
 """
 
 import contextlib
@@ -10,13 +10,23 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from soundfix.cluster.errors import Conflict, Unavailable
+from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
-from soundfix.store.marks import MAX_MARKS, Mark, mark_key, marks_of, marks_since
+from soundfix.store.marks import (
+    MAX_MARKS,
+    Mark,
+    decode_mark,
+    keyed_marks,
+    marks_of,
+    marks_since,
+    next_mark_key,
+)
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY
-from soundfix.store.tie_sets import TieSet, tie_set, tie_set_key, tie_sets, ties_in_force
+from soundfix.store.tie_sets import TieSet, author_setting, tie_set, tie_set_key, tie_sets, ties_in_force
 
 _MAX_TIES_BYTES = 900_000  # they must fit one record
 
@@ -26,8 +36,8 @@ _encode = msgspec.msgpack.encode
 class Marks:
     """Every coroutine may raise `Unavailable`."""
 
-    def __init__(self, replica: Replica) -> None:
-        self._replica, self._settings = replica, replica.ledger.settings
+    def __init__(self, replica: Replica, presence: Presence) -> None:
+        self._replica, self._settings, self._presence = replica, replica.ledger.settings, presence
 
     async def of(self, incidents: Sequence[str]) -> list[list[Mark]]:
         """Return the marks of each incident, oldest first."""
@@ -39,16 +49,21 @@ class Marks:
         await self._replica.barrier()
         return marks_since(self._settings, since_s)
 
-    async def add(self, mark: Mark) -> Mark:
-        """Return the mark as it is stored. Each try that fails has lost to a mark that is stored instead."""
-        while True:
-            marks = marks_of(self._settings, mark.incident)
-            if marks and msgspec.structs.replace(marks[-1], time=mark.time) == mark:
-                return marks[-1]
+    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF) -> Mark:
+        """Return the mark as it is stored. One that only repeats the last adds none."""
+
+        def decide() -> Change | str:
+            marks = keyed_marks(self._settings, mark.incident)
+            for key, last in marks[-1:]:
+                if msgspec.structs.replace(last, time=mark.time) == mark:
+                    return key
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
-            if (await self._replica.commit(Put(mark_key(mark.incident, len(marks)), 0, _encode(mark)))).taken:
-                return mark
+            key = next_mark_key(self._settings, mark.incident, self._presence.beside_release_040)
+            return Change(key, _encode(mark))
+
+        receipt = await write(self._replica, caller, decide)
+        return decode_mark(self._settings[receipt.key].value or b"")
 
 
 class Ties:
@@ -67,35 +82,61 @@ class Ties:
         await self._replica.barrier()
         return tie_sets(self._settings)
 
-    async def replace(self, ties: Sequence[Tie], by: str = "", seen: int | None = None) -> TieSet:
+    async def replace(
+        self, ties: Sequence[Tie], by: str = "", seen: int | None = None, caller: Caller = SERVICE_ITSELF
+    ) -> TieSet:
         """Put these ties in force."""
         if len(_encode(ties)) > _MAX_TIES_BYTES:
             raise InputError(f"the ties take over {_MAX_TIES_BYTES} bytes to store: send fewer")
-        return await self._change(list(ties), by, seen, None)
+        return await self._change(list(ties), by, seen, caller, None)
 
-    async def restore(self, version: int, by: str = "", seen: int | None = None) -> TieSet:
-        """Put an earlier set in force again."""
+    async def restore(
+        self,
+        version: int,
+        by: str = "",
+        seen: int | None = None,
+        caller: Caller = SERVICE_ITSELF,
+        undo: bool = True,
+    ) -> TieSet:
+        """Put an earlier set in force again. If it is the present set's `undo`, that may count as an undo."""
         await self._replica.barrier()
         if (earlier := tie_set(self._settings, version)) is None:
             raise InputError(f"there is no set of ties with the version {version}")
-        return await self._change(earlier.ties, by, seen, earlier)
+        return await self._change(earlier.ties, by, seen, caller, earlier if undo else None)
 
-    async def _change(self, ties: list[Tie], by: str, seen: int | None, restored: TieSet | None) -> TieSet:
-        await self._replica.barrier()
-        while (old := ties_in_force(self._settings)).ties != ties:
+    async def _change(
+        self, ties: list[Tie], by: str, seen: int | None, caller: Caller, undone_to: TieSet | None
+    ) -> TieSet:
+        def decide() -> Change | str:
+            if (old := ties_in_force(self._settings)).ties == ties:
+                return TIES_KEY
             if seen not in (None, old.version):
                 raise Conflict(f"the ties have changed since version {seen}: they are at {old.version}")
-            await self._keep(old)
-            if (await self._replica.commit(Put(TIES_KEY, old.version, _encode(ties)))).taken:
-                # After an undo the next one goes further back, instead of undoing the undo.
-                undo = restored.undo if restored and restored.version == old.undo else old.version
-                new = TieSet(old.version + 1, ties, round(self._clock(), 3), by, undo)
-                # The change has been made. If this fails, the next change keeps the set, without its author.
-                with contextlib.suppress(Unavailable):
-                    await self._keep(new)
-                return new
-        return old
+            if tie_set_key(old.version) not in self._settings:
+                raise _NotKept
+            # After an undo the next one goes further back, instead of undoing the undo.
+            undo = undone_to.undo if undone_to and undone_to.version == old.undo else old.version
+            new = TieSet(old.version + 1, ties, round(self._clock(), 3), by, undo)
+            return Change(TIES_KEY, _encode(ties), beside=author_setting(new))
 
-    async def _keep(self, ties: TieSet) -> None:
-        if (key := tie_set_key(ties.version)) not in self._settings:
-            await self._replica.commit(Put(key, 0, _encode(ties)))
+        while True:
+            try:
+                version = (await write(self._replica, caller, decide)).version
+                break
+            except _NotKept:
+                await self._keep_present()
+        stored = tie_set(self._settings, version) or TieSet(version, ties)
+        if not self._replica.ledger.guarded:
+            # A node of release 0.3.0 would replace it without keeping it.
+            with contextlib.suppress(Unavailable):
+                await self._keep_present()
+        return stored
+
+    async def _keep_present(self) -> None:
+        present = ties_in_force(self._settings)
+        if (key := tie_set_key(present.version)) not in self._settings:
+            await self._replica.commit(Put(key, 0, _encode(present)))
+
+
+class _NotKept(Exception):
+    """The set in force must be copied before it is replaced. The two sets would not fit one record."""

@@ -17,7 +17,7 @@ from typing import NoReturn
 import numpy as np
 
 from soundfix.cluster.errors import Overloaded, Unavailable
-from soundfix.cluster.serving.census import SITE_IS_FULL, Census
+from soundfix.cluster.serving.census import SITE_IS_FULL, Admission, Census
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
@@ -25,8 +25,9 @@ from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 from soundfix.site.repeats import NEW, UNSURE
 from soundfix.store.archive import Archive
-from soundfix.store.records import draft_reports, pack_reports
-from soundfix.store.senders import Sender
+from soundfix.store.ledger import Outcome
+from soundfix.store.records import GuardedReports, Reports, draft_reports, pack_reports
+from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 
 MAX_REQUEST_REPORTS = 10_000
 # Tabulating this many holds the event loop for about 2 ms, and their record is far below the log's limit.
@@ -64,8 +65,14 @@ class _Piece:
     queued_s: float
     done: asyncio.Future[dict[str, str]]
     """Gives the cause for each array that was refused."""
+    refused: dict[str, str] = field(default_factory=dict)
     unsure: list[Report] = field(default_factory=list)
     """What the live lane left for the backlog's."""
+
+    def refuse(self, causes: dict[str, str]) -> None:
+        """Leave out the reports of these arrays."""
+        self.refused |= causes
+        self.reports = _without(self.reports, causes)
 
 
 class FloodGate:
@@ -137,7 +144,7 @@ class Intake:
     ) -> None:
         self._replica = replica
         self._metrics = metrics
-        self._clock, self._peers = presence.now_s, presence.peers
+        self._clock, self._presence = presence.now_s, presence
         self._census = census
         self._core_lag = core_lag
         self._gate = FloodGate()
@@ -161,7 +168,7 @@ class Intake:
         started_s = time.monotonic()
         # First, so that a token cannot use up the allowance of an array that is not its own.
         others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
-        refused = dict.fromkeys(others, "this token may not report for that array")
+        refused = dict.fromkeys(others, NOT_ITS_ARRAY)
         own = _without(reports, refused)
         flooding = self._gate.flooding(own, started_s)
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
@@ -216,24 +223,34 @@ class Intake:
     async def _send(self, lane: _Lane, group: list[_Piece]) -> None:
         self._metrics.batching.observe(time.monotonic() - group[0].queued_s)
         try:
+            if not self._replica.ledger.guarded:
+                await self._bar_here(group)
             with self._census.admitting([(piece.sender, piece.reports) for piece in group]) as admission:
                 for piece, refused in zip(group, admission.refused, strict=True):
-                    piece.reports = _without(piece.reports, refused)
-                no_room = await self._commit(group, admission.num_absent, look_up=lane is self._backlog)
-            for piece, refused in zip(group, admission.refused, strict=True):
+                    piece.refuse(refused)
+                outcome = await self._commit(group, admission, look_up=lane is self._backlog)
+            for piece in group:
                 if not piece.done.done():
-                    piece.done.set_result(refused | dict.fromkeys(no_room, SITE_IS_FULL))
+                    piece.done.set_result(piece.refused | _refused_by_ledger(outcome, piece.sender))
         except Unavailable as error:
             self._metrics.refusals.labels("unavailable").inc()
             _fail(group, str(error))
         finally:
             _fail(group, "this node is stopping")
 
-    async def _commit(self, group: list[_Piece], num_absent: int, look_up: bool) -> frozenset[str]:
-        """Return the new arrays for which the ledger had no room."""
-        replica = self._replica
-        draft, names = draft_reports([report for piece in group for report in piece.reports])
-        if self._peers.all_know_senders(time.monotonic()):
+    async def _bar_here(self, group: list[_Piece]) -> None:
+        """Judge the tokens by all that any node knows, since during an upgrade the ledger does not."""
+        await self._replica.barrier()
+        for piece in group:
+            arrays = {report.array for report in piece.reports}
+            piece.refuse(self._replica.ledger.barred(piece.sender.name, arrays))
+
+    async def _commit(self, group: list[_Piece], admission: Admission, look_up: bool) -> Outcome:
+        replica, num_absent = self._replica, admission.num_absent
+        reports = [report for piece in group for report in piece.reports]
+        draft, names = draft_reports(reports, replica.ledger.roster.kinds.names)
+        kind = GuardedReports if replica.ledger.guarded else Reports
+        if replica.ledger.guarded or self._presence.beside_release_040:
             draft["sender"] = [
                 sender
                 for piece in group
@@ -253,16 +270,23 @@ class Intake:
             for piece, report in (owners[row] for row in unsure):
                 piece.unsure.append(report)
             num_settled -= len(unsure)
-        num_stored, refused = 0, frozenset[str]()
+        outcome = Outcome()
         if new.any():
-            record = pack_reports(draft[new], names, self._clock(), checked_id)
+            record = pack_reports(draft[new], names, self._clock(), checked_id, kind)
             record.num_absent = num_absent
+            if isinstance(record, GuardedReports):
+                record.room, record.num_known = admission.room, admission.num_known
             outcome = await replica.commit(record)
-            assert outcome.reports is not None
-            num_stored, refused = len(outcome.reports), outcome.refused_arrays
+        num_stored = 0 if outcome.reports is None else len(outcome.reports)
         self._metrics.reports.labels("stored").inc(num_stored)
         self._metrics.reports.labels("repeated_or_refused").inc(num_settled - num_stored)
-        return refused
+        return outcome
+
+
+def _refused_by_ledger(outcome: Outcome, sender: Sender) -> dict[str, str]:
+    causes = dict.fromkeys(outcome.over_quota, over_quota(sender.max_unplaced)) | outcome.barred
+    own = {array: cause for (name, array), cause in causes.items() if name == sender.name}
+    return dict.fromkeys(outcome.refused_arrays, SITE_IS_FULL) | own
 
 
 def _without(reports: Sequence[Report], arrays: Collection[str]) -> Sequence[Report]:

@@ -13,6 +13,8 @@ from soundfix.store.records import Beat, SeatName
 
 ALIVE_S = 3.0
 _FORGET_S = 24 * 3600.0
+# Longer than a pause or a restart. A node of an earlier release that stays away longer must be upgraded.
+_GONE_S = 20.0
 # A beat's time on its way only lowers the offset that it shows, so the highest of a few is taken.
 _SAMPLES = 4
 # Within this of the median, a machine's own clock is better than what beats can tell.
@@ -71,6 +73,14 @@ class Peers:
         """Return whether every node heard in the last day would apply all of a `Reports` record."""
         peers = self._peers.values()
         return all(peer.beat.knows_senders or now_s - peer.heard_s >= _FORGET_S for peer in peers)
+
+    def all_know_guards(self, now_s: float, listening_since_s: float) -> bool:
+        """Return whether no node is left that would stop at a guarded record."""
+        peers = self._peers.values()
+        heard_s = [peer.heard_s for peer in peers if not peer.beat.knows_guards]
+        if not heard_s and len({self._name, *self._peers}) >= self._num_replicas:
+            return True
+        return now_s - max([listening_since_s, *heard_s]) >= _GONE_S
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""

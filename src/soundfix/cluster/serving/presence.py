@@ -1,4 +1,4 @@
-"""A node's heartbeat, and what follows from it: whether the node is current, and the service's clock.
+"""A node's heartbeat, and what follows from it: whether it is current, the time, and when an upgrade is over.
 
 A node is current while its own beats come back promptly, for it has then applied all that came before.
 """
@@ -17,7 +17,8 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, Record, SeatName
+from soundfix.store.records import LEADER, Beat, GuardedPut, Record, SeatName
+from soundfix.store.settings import GUARDED_KEY
 
 _LEADER_BEAT_S = 0.1
 _BEAT_S = 0.25
@@ -70,6 +71,13 @@ class Presence:
         return prompt and self._replica.log.connected and self.peers.clock_in_use
 
     @property
+    def beside_release_040(self) -> bool:
+        """Whether an upgrade is under way from release 0.4.0, the first to record senders, and no earlier."""
+        ledger = self._replica.ledger
+        has_senders = len(ledger.roster.senders) > 1
+        return not ledger.guarded and has_senders and self.peers.all_know_senders(time.monotonic())
+
+    @property
     def round_trip_s(self) -> float:
         """How long a write has lately taken: the upper quartile, which one stall does not move."""
         return sorted(self._round_trips_s)[len(self._round_trips_s) * 3 // 4]
@@ -90,6 +98,7 @@ class Presence:
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
                 self._confirmed_s = sent_s
+                await self._end_upgrade()
                 self._steer_clock()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(sent_s + self._interval_s() - time.monotonic()):
@@ -104,9 +113,8 @@ class Presence:
         able = [seat for seat, is_able in self.able.items() if is_able()]
         holds = {seat: term for seat, term in self.holds.items() if seat in able}
         clock_s = self.now_s() if self.ready else None
-        return Beat(
-            self.name, self._wall_clock(), clock_s, able, holds, self._cursor_base, knows_senders=True
-        )
+        wall_s, base = self._wall_clock(), self._cursor_base
+        return Beat(self.name, wall_s, clock_s, able, holds, base, knows_senders=True, knows_guards=True)
 
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
@@ -114,6 +122,16 @@ class Presence:
 
     def _fresh(self, now_s: float) -> bool:
         return now_s - self._confirmed_s < _FRESH_S + 2 * self.round_trip_s
+
+    async def _end_upgrade(self) -> None:
+        """Let the log have guarded records, on a site that this node founded or that has no older node."""
+        ledger, now_s, since_s = self._replica.ledger, time.monotonic(), self._listening_since_s
+        if ledger.guarded:
+            return
+        founder = ledger.state.cursor_base == self._cursor_base
+        has_listened = self._alone or now_s - since_s >= _LISTEN_S
+        if founder or (has_listened and self.peers.all_know_guards(now_s, since_s)):
+            await self._replica.commit(GuardedPut(GUARDED_KEY, 0, b"1"))
 
     def _steer_clock(self) -> None:
         now_s, wall_s, state = time.monotonic(), self._wall_clock(), self._replica.ledger.state

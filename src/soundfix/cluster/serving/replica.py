@@ -143,7 +143,8 @@ class Replica:
             self.archiver.note(position, len(data))
         for record in records:
             outcome = self.ledger.apply(position, record)
-            self._metrics.records.labels(type(record).__name__, "taken" if outcome.taken else "void").inc()
+            kind = type(record).__name__.removeprefix("Guarded")
+            self._metrics.records.labels(kind, "taken" if outcome.taken else "void").inc()
             for observe in self.observers:
                 observe(record, outcome)
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None

@@ -1,29 +1,41 @@
 """Reading and writing the ledger's settings: tokens and named values."""
 
 import asyncio
-import functools
 import time
 from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
 
-from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.errors import Conflict, Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
 from soundfix.store.records import LEADER, Put
-from soundfix.store.settings import TOKEN_PREFIX, VALUE_PREFIX, Role, Token, hash_token, new_secret, new_token
+from soundfix.store.settings import (
+    TOKEN_PREFIX,
+    VALUE_PREFIX,
+    Role,
+    Token,
+    decode_token,
+    hash_token,
+    new_secret,
+    new_token,
+)
 
 MAX_VALUE_BYTES = 64 * 1024
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
-_TOKENS_KEPT = 4096
 # A barrier is a write on every replica. Callers with unknown tokens wait to share one this often.
 _STRANGERS_EVERY_S = 0.1
 
 _Value = TypeVar("_Value")
 _encode = msgspec.msgpack.encode
+
+
+class NotFound(Exception):
+    """What a request would change does not exist."""
 
 
 class SettingsDesk:
@@ -33,35 +45,65 @@ class SettingsDesk:
     _presence: Presence
 
     async def authenticate(self, secret: str) -> Token | None:
-        """Return the token, or None if it is unknown or revoked. A known one costs no round trip."""
+        """Return the token as this node knows it, or None if it is unknown or revoked.
+
+        A known one costs no round trip. To be sure that it is still in force, ask again after `catch_up`.
+        """
         key = TOKEN_PREFIX + hash_token(secret)
         if key not in self._replica.ledger.settings:
             await asyncio.sleep(_STRANGERS_EVERY_S - time.monotonic() % _STRANGERS_EVERY_S)
             await self._replica.barrier()
             if key not in self._replica.ledger.settings and not self._presence.ready:
                 raise Unavailable("this node is not ready")
-        return _decode_token(self._replica.ledger.setting(key).value)
+        return self.token_of(secret)
 
-    async def issue_token(self, role: Role, label: str, **limits: object) -> tuple[Token, str]:
-        """Return a new token and its secret, which cannot be had again. The limits are fields of `Token`."""
+    def token_of(self, secret: str) -> Token | None:
+        """Return the token, if it is in force by the records that this node has applied."""
+        return decode_token(self._replica.ledger.setting(TOKEN_PREFIX + hash_token(secret)).value)
+
+    async def catch_up(self) -> None:
+        """Return once this node knows all that any node has answered with, and the service's time."""
+        await self._replica.barrier()
+        if not self._presence.peers.clock_in_use:
+            raise Unavailable("this node is starting, and does not know the time yet")
+
+    async def issue_token(
+        self, role: Role, label: str, caller: Caller = SERVICE_ITSELF, **limits: object
+    ) -> tuple[Token, str]:
+        """Return a new token and its secret, which is not stored. The limits are fields of `Token`."""
         _check_text("label", label)
-        secret = new_secret()
-        token = new_token(hash_token(secret), role, label, self._presence.now_s())
-        token = msgspec.structs.replace(token, **limits)
-        await self._put(TOKEN_PREFIX + hash_token(secret), _encode(token))
+        secret = new_secret(caller.derive("secret"))
+        key = TOKEN_PREFIX + hash_token(secret)
+
+        def decide() -> Change | str:
+            if key in self._replica.ledger.settings:
+                return key
+            token = new_token(hash_token(secret), role, label, self._presence.now_s())
+            return Change(key, _encode(msgspec.structs.replace(token, **limits)))
+
+        await write(self._replica, caller, decide)
+        if (token := self.token_of(secret)) is None:
+            raise Conflict("this request has issued a token, which has since been revoked")
         return token, secret
 
-    async def revoke_token(self, token_id: str) -> bool:
+    async def revoke_token(self, token_id: str, caller: Caller = SERVICE_ITSELF) -> bool:
         """Return whether there was such a token. The last admin token is refused with `InputError`."""
-        await self._replica.barrier()
-        tokens = self._read_all(TOKEN_PREFIX, Token)
-        admins = [token.id for token in tokens.values() if token.role == "admin"]
-        if admins == [token_id]:
-            raise InputError("that is the last admin token: issue another first")
-        digests = [digest for digest, token in tokens.items() if token.id == token_id]
-        for digest in digests:
-            await self._put(TOKEN_PREFIX + digest, None)
-        return bool(digests)
+
+        def decide() -> Change:
+            key, token = self._find_token(token_id)
+            if token.role != "admin":
+                return Change(key, None)
+            tokens = self._read_all(TOKEN_PREFIX, Token).items()
+            admins = tuple(TOKEN_PREFIX + digest for digest, each in tokens if each.role == "admin")
+            if admins == (key,):
+                raise InputError("that is the last admin token: issue another first")
+            return Change(key, None, rests_on=admins)
+
+        try:
+            await write(self._replica, caller, decide)
+        except NotFound:
+            return False
+        return True
 
     async def tokens(self) -> list[Token]:
         """Return the tokens that are in force, oldest first."""
@@ -88,7 +130,7 @@ class SettingsDesk:
                 token = new_token(digest, role, f"first {role} token", self._presence.now_s())
                 await self._replica.commit(Put(TOKEN_PREFIX + digest, 0, _encode(token)))
 
-    async def _put(self, key: str, value: bytes | None, term: int | None = None) -> None:
+    async def _put(self, key: str, value: bytes | None, term: int) -> None:
         for _ in range(_ATTEMPTS):
             version = self._replica.ledger.setting(key).version
             if (await self._replica.commit(Put(key, version, value, term))).taken:
@@ -97,6 +139,13 @@ class SettingsDesk:
                 raise Unavailable("this node no longer leads")
         raise Unavailable("others keep changing the same thing")
 
+    def _find_token(self, token_id: str) -> tuple[str, Token]:
+        """Return a token in force, and its key. Raises `NotFound`."""
+        for digest, token in self._read_all(TOKEN_PREFIX, Token).items():
+            if token.id == token_id:
+                return TOKEN_PREFIX + digest, token
+        raise NotFound
+
     def _read(self, key: str, kind: type[_Value]) -> _Value | None:
         value = self._replica.ledger.setting(key).value
         return None if value is None else msgspec.msgpack.decode(value, type=kind)
@@ -104,12 +153,6 @@ class SettingsDesk:
     def _read_all(self, prefix: str, kind: type[_Value]) -> dict[str, _Value]:
         keys = [key for key in self._replica.ledger.settings if key.startswith(prefix)]
         return {key.removeprefix(prefix): value for key in keys if (value := self._read(key, kind))}
-
-
-@functools.lru_cache(_TOKENS_KEPT)
-def _decode_token(value: bytes | None) -> Token | None:
-    """A gateway's token may name thousands of arrays, and comes with every request."""
-    return None if value is None else msgspec.msgpack.decode(value, type=Token)
 
 
 def _check_text(name: str, text: str) -> None:
