@@ -1,0 +1,292 @@
+"""Revocations are final and repeats act once, whatever a node has missed. In virtual time."""
+
+import json
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
+
+from soundfix.cluster.errors import Revoked, Unavailable
+from soundfix.cluster.serving.writes import Caller
+from soundfix.model.calibration import Calibration
+from soundfix.model.errors import InputError
+from soundfix.model.tie import Tie
+from soundfix.store.marks import Mark
+from soundfix.store.records import Beat, GuardedPut, Put, decode_entry, encode_entry, encode_record
+from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
+from soundfix.store.settings import hash_token
+from soundfix.web.app import CALLS
+from soundfix.web.calls import SERVICE, Call, reply
+from tests.cluster.simulation import Cluster
+from tests.cluster.test_service import stored_reports
+from tests.store.ledgers import START_S, report
+
+MARK = Mark("i1", "confirmed", "carcass found", "Ada", START_S, "5")
+TIES = [Tie("a1", 54.3, -2.4, 8.0)]
+
+
+@pytest.fixture
+def unstarted(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.first_tokens = {hash_token("first"): "admin"}
+        yield cluster
+
+
+@pytest.fixture
+def cluster(unstarted):
+    unstarted.start()
+    return unstarted
+
+
+def land(cluster, record, delay_s=0.0):
+    cluster.land(encode_entry([encode_record(record)]), delay_s)
+
+
+def beside_old_node(cluster, for_s, knows_senders):
+    """Start on a site that a node of an earlier release has founded, and stays on for a while."""
+    for tick in range(4 * for_s):
+        beat = Beat("old", cluster.wall_s + tick / 4, None, [], {}, 1, knows_senders=knows_senders)
+        land(cluster, beat, tick / 4)
+    if knows_senders:
+        land(cluster, Put("sender/0000000001", 0, msgspec.msgpack.encode("gateway")))
+        cluster.start()
+        for node in cluster.nodes:
+            node.stop()
+    cluster.start()
+
+
+def issue(cluster, role, **limits):
+    node = cluster.nodes[0]
+    token, secret = cluster.call(node, node.service.issue_token(role, "", **limits))
+    cluster.run(0.1)
+    return token, secret
+
+
+def together(cluster, *calls):
+    """Return the result or error of each (node, coroutine), all begun in one instant."""
+    tasks = [node.loop.create_task(coroutine) for node, coroutine in calls]
+    cluster.until(lambda: all(task.done() for task in tasks))
+    return [task.exception() or task.result() for task in tasks]
+
+
+def held_up(cluster, node, coroutine, meanwhile):
+    """Return the outcome of a call whose record is delayed on its way to the log."""
+    append, held = node.log.append, []
+
+    async def hold(entry):
+        if any(not isinstance(record, Beat) for record in decode_entry(entry)):
+            held.append(entry)
+        else:
+            await append(entry)
+
+    node.log.append, node.relay.gatherer = hold, lambda: None
+    task = node.loop.create_task(coroutine)
+    cluster.until(lambda: held)
+    meanwhile()
+    node.log.append = append
+    for entry in held:
+        cluster.land(entry, 0.0)
+    cluster.until(task.done)
+    return task.exception() or task.result()
+
+
+def bystander(cluster):
+    """Return a node that writes nothing but beats by itself, and another."""
+    idle = next(node for node in cluster.nodes if not node.service.seats)
+    return idle, next(node for node in cluster.nodes if node is not idle)
+
+
+def serve(node, call, secret):
+    app = web.Application()
+    app[SERVICE] = node.service
+    headers = {"Authorization": f"Bearer {secret}"}
+    return call.serve(make_mocked_request(call.method, call.path, headers, app=app, loop=node.loop))
+
+
+@pytest.mark.parametrize("path", ["/v1/ties", "/v1/nodes", "/v1/basemap", "/v1/feed"])
+def test_a_node_that_has_missed_a_revocation_does_not_answer_its_token(cluster, monkeypatch, path):
+    one, two, _ = cluster.nodes
+    token, secret = issue(cluster, "admin")
+    with monkeypatch.context() as lagging:
+        lagging.setattr(two.log, "poll", lambda: None)
+        cluster.call(one, one.service.revoke_token(token.id))
+        call = next(call for call in CALLS if (call.method, call.path) == ("GET", path))
+        task = two.loop.create_task(serve(two, call, secret))
+        cluster.run(0.3)
+    cluster.until(task.done)
+    assert isinstance(task.exception(), Revoked)
+
+
+CHANGES = {
+    "token": lambda service, caller: service.issue_token("admin", "second", caller),
+    "mark": lambda service, caller: service.marks.add(MARK, caller),
+    "ties": lambda service, caller: service.ties.replace(TIES, "Ada", None, caller),
+    "withdrawal": lambda service, caller: service.withdraw(None, report().array, 0.0, None, "Ada", caller),
+    "retirement": lambda service, caller: service.retire([report().array], caller),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_that_is_on_its_way_does_not_outlive_its_token(cluster, change):
+    node, other = bystander(cluster)
+    token, secret = issue(cluster, "admin")
+    cluster.call(node, node.service.submit([report()]))
+    before = {}
+
+    def revoke():
+        cluster.call(other, other.service.revoke_token(token.id))
+        before.update(other.service._replica.ledger.settings)
+
+    assert isinstance(held_up(cluster, node, CHANGES[change](node.service, Caller(secret)), revoke), Revoked)
+    assert node.service._replica.ledger.settings.items() - before.items() <= {
+        ("ties/0", node.service._replica.ledger.setting("ties/0"))
+    }
+
+
+@pytest.mark.parametrize("cause", [REVOKED, NOT_ITS_ARRAY])
+def test_reports_that_are_on_their_way_are_judged_by_their_token_as_it_then_stands(cluster, cause):
+    node, other = bystander(cluster)
+    token, _ = issue(cluster, "device")
+
+    def change():
+        if cause == REVOKED:
+            cluster.call(other, other.service.revoke_token(token.id))
+        else:
+            cluster.call(other, other.service.limit_token(token.id, arrays=frozenset({"oak"})))
+
+    reports = [report(array="elm", kind="forged"), report(array="oak")]
+    refused = held_up(cluster, node, node.service.submit(reports, token.sender), change)
+    kept = [] if cause == REVOKED else ["oak"]
+    assert refused == dict.fromkeys(range(2 - len(kept)), cause)
+    for each in cluster.nodes:
+        assert [line["array"] for line in stored_reports(cluster, each)] == kept
+        assert each.service.roster.arrays.names == kept and "forged" not in each.service.roster.kinds.index
+
+
+def test_a_burst_to_every_node_does_not_pass_a_quota(cluster):
+    sender = Sender("gateway", max_unplaced=10)
+    bursts = [
+        (node, node.service.submit([report(array=f"{node.name}-{n}") for n in range(8)], sender))
+        for node in cluster.nodes
+    ]
+    causes = [cause for refused in together(cluster, *bursts) for cause in refused.values()]
+    assert len(causes) == 14 and all("max_unplaced" in cause for cause in causes)
+    assert [len(stored_reports(cluster, node)) for node in cluster.nodes] == [10] * 3
+
+
+@pytest.mark.parametrize("each_revokes", ["the other", "itself"])
+def test_two_admins_who_revoke_at_once_leave_one(cluster, each_revokes):
+    one, two, _ = cluster.nodes
+    second, secret = issue(cluster, "admin")
+    ids = [one.service.token_of("first").id, second.id][:: 1 if each_revokes == "itself" else -1]
+    outcomes = together(
+        cluster,
+        (one, one.service.revoke_token(ids[0], Caller("first"))),
+        (two, two.service.revoke_token(ids[1], Caller(secret))),
+    )
+    assert outcomes.count(True) == 1 and any(isinstance(each, Revoked | InputError) for each in outcomes)
+    assert len(cluster.call(one, one.service.tokens())) == 1
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_copies_of_a_request_that_reach_every_node_act_once(cluster, change):
+    one = cluster.nodes[0]
+    cluster.call(one, one.service.submit([report()]))
+    caller, settings = Caller("first", b"one request"), one.service._replica.ledger.settings
+    before = set(settings)
+    outcomes = together(cluster, *((node, CHANGES[change](node.service, caller)) for node in cluster.nodes))
+    assert outcomes == [outcomes[0]] * 3 and not isinstance(outcomes[0], Exception)
+    assert sum(key.split("/")[0] == change for key in settings.keys() - before) == 1 + (change == "ties")
+
+
+def test_a_set_of_ties_has_its_author_though_its_node_dies_at_once(cluster):
+    node, other = bystander(cluster)
+    node.loop.create_task(node.service.ties.replace(TIES, "Ada"))
+    poll = node.log.poll
+
+    def has_landed():
+        records = (record for entry in cluster.records for record in decode_entry(entry))
+        return any(isinstance(record, Put) and record.key == "ties" for record in records)
+
+    node.log.poll = lambda: has_landed() or poll()
+    cluster.until(has_landed)
+    node.kill()
+    cluster.call(other, other.service.ties.replace([], "Ben"))
+    history = cluster.call(other, other.service.ties.history())
+    assert [(each.by, each.undo) for each in history] == [("Ben", 1), ("Ada", 0), (None, None)]
+
+
+def test_a_node_does_not_answer_by_its_own_wrong_clock_while_it_starts(cluster):
+    node, times_s = cluster.nodes[1], []
+
+    async def tell_time(request):
+        return reply(node.service.now_s() - cluster.wall_s)
+
+    node.stop()
+    node.skew_s = 86_400.0
+    node.start()
+    while not times_s:
+        try:
+            answer = cluster.call(node, serve(node, Call("GET", "/time", "viewer", tell_time), "first"))
+            times_s.append(json.loads(answer.body))
+        except Unavailable:
+            cluster.step()
+    assert times_s == [pytest.approx(0, abs=1)]
+
+
+def formats(cluster):
+    return {entry[0] for entry in cluster.records}
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_beside_an_earlier_release_the_log_holds_only_what_it_judges_alike(unstarted, release):
+    cluster = unstarted
+    beside_old_node(cluster, 15, knows_senders=release == "0.4.0")
+    one, two, _ = cluster.nodes
+    token, _ = issue(cluster, "device")
+    cluster.call(one, one.service.submit([report()], token.sender))
+    for change in [*CHANGES.values()] * 2:
+        cluster.call(one, change(one.service, Caller("first", repr(change).encode())))
+    assert [each.label for each in cluster.call(one, one.service.tokens())].count("second") == 1
+    two.paused = True
+    cluster.call(one, one.service.revoke_token(token.id))
+    two.paused = False
+    assert cluster.call(two, two.service.submit([report(seq=99)], token.sender)) == {0: REVOKED}
+    (stored,) = stored_reports(cluster, one)
+    assert stored.get("token") == (token.id if release == "0.4.0" else None)
+    # Release 0.4.0 looks for a first mark there, and 0.3.0 would replace it.
+    assert ("mark/i1" in one.service._replica.ledger.settings) == (release == "0.4.0")
+    assert formats(cluster) == {1}
+
+
+def test_a_node_of_release_030_does_not_replace_a_mark(unstarted):
+    cluster = unstarted
+    beside_old_node(cluster, 5, knows_senders=False)
+    node = cluster.nodes[0]
+    cluster.call(node, node.service.marks.add(MARK))
+    later = Mark("i1", "seen", "on my way", "Ben", START_S + 9)
+    version = node.service._replica.ledger.setting("mark/i1").version
+    land(cluster, Put("mark/i1", version, msgspec.msgpack.encode(later)))
+    cluster.run(0.1)
+    assert cluster.call(node, node.service.marks.of(["i1"])) == [[MARK, later]]
+    assert cluster.call(node, node.service.marks.since(0.0)) == [MARK, later]
+
+
+def test_tokens_are_recorded_soon_after_the_last_old_node_has_gone_for_good(unstarted):
+    cluster = unstarted
+    beside_old_node(cluster, 3, knows_senders=False)
+    node = cluster.nodes[0]
+    cluster.until(lambda: cluster.now_s > 20)
+    assert formats(cluster) == {1}, "it may only have been paused"
+    cluster.run(5)
+    # If it comes back it stops at the first guarded record, so its beats hold nothing back.
+    land(cluster, Beat("old", cluster.wall_s, None, [], {}, 1))
+    cluster.run(0.1)
+    cluster.call(node, node.service.submit([report()], Sender("gateway")))
+    assert [each["token"] for each in stored_reports(cluster, node)] == ["gateway"]
+
+
+def test_an_entry_with_a_guarded_record_has_a_format_that_earlier_releases_refuse():
+    plain, guarded = (encode_record(kind("key", 0, b"")) for kind in (Put, GuardedPut))
+    assert (encode_entry([plain])[0], encode_entry([plain, guarded])[0]) == (1, 2)
