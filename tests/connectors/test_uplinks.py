@@ -1,14 +1,20 @@
 """Uplinks by webhook and by MQTT, into a real node. The envelopes follow each server's own definitions."""
 
+import asyncio
 import base64
+import contextlib
 import getpass
 import hashlib
 import json
 import shutil
 import socket
+import sqlite3
+import struct
 import subprocess
+import threading
 import time
 
+import aiomqtt
 import paho.mqtt.publish
 import pytest
 from msgspec.structs import replace
@@ -16,11 +22,12 @@ from msgspec.structs import replace
 from bench.replicas import tools_path
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.settings import MqttSettings
-from soundfix.connectors import uplinks
+from soundfix.connectors import hold, mqtt
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
+from soundfix.store.uplink_file import UplinkFile
 from tests.connectors.tools import loopback_identity
-from tests.web.scripted import Node, wait_for
+from tests.web.scripted import DEADLINE_S, Node, wait_for
 
 EUI = "0004A30B001C0530"
 TOPIC = "application/7f3c/device/0004a30b001c0530/event/up"
@@ -54,6 +61,14 @@ def stored(node):
 
 def metric(node, name, /, **labels):
     return node.service.registry.get_sample_value(f"soundfix_{name}", labels)
+
+
+async def refuse(*_):
+    raise Unavailable("no majority")
+
+
+def full_disk(*_):
+    raise sqlite3.OperationalError("database or disk is full")
 
 
 @pytest.fixture
@@ -114,17 +129,39 @@ def test_a_payload_that_the_server_has_not_decrypted_is_refused(node):
 
 
 def test_uplinks_outlast_an_outage_of_the_log_up_to_a_limit(node, monkeypatch):
-    async def refuse(*_):
-        raise Unavailable("no majority")
-
     with monkeypatch.context() as patch:
-        patch.setattr(uplinks, "MAX_HELD_REPORTS", 3)
+        patch.setattr(hold, "ROOM_REPORTS", 3)
         patch.setattr(node.service, "submit", refuse)
         answers = [post(node, chirpstack(data)) for data in (frame(1, 2), frame(3), frame(4))]
         assert [answer.status for answer in answers] == [202, 202, 429]
         assert stored(node) == []
     wait_for(lambda: metric(node, "held_reports") == 0)
     assert sorted(each["seq"] for each in stored(node)) == [1, 2, 3]
+
+
+def test_an_uplink_that_neither_the_log_nor_the_disk_has_is_not_answered_as_taken(node, monkeypatch):
+    monkeypatch.setattr(node.service, "submit", refuse)
+    monkeypatch.setattr(UplinkFile, "change", full_disk)
+    answer = post(node, chirpstack(frame(1)))
+    assert (answer.status, "disk is full" in answer.json["error"]) == (503, True)
+
+
+def test_an_uplink_whose_reports_are_refused_is_answered_with_the_cause(node, monkeypatch):
+    monkeypatch.setattr("soundfix.web.radios._PATIENCE_S", DEADLINE_S)
+    token = node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "max_unplaced": 0})).json["token"]
+    answer = node.ask("POST", "/v1/uplinks/chirpstack", chirpstack(frame(1)), token=token)
+    assert (answer.status, "max_unplaced" in answer.json["error"]) == (400, True)
+
+
+def test_a_held_uplink_is_not_stored_if_its_token_is_revoked_meanwhile(node, monkeypatch):
+    issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"})).json
+    with monkeypatch.context() as patch:
+        patch.setattr(node.service, "submit", refuse)
+        answer = node.ask("POST", "/v1/uplinks/chirpstack", chirpstack(frame(1)), token=issued["token"])
+        assert answer.status == 202
+        node.ask("DELETE", f"/v1/tokens/{issued['id']}")
+    wait_for(lambda: metric(node, "held_reports") == 0)
+    assert (stored(node), metric(node, "uplinks_total", outcome="dropped")) == ([], 1)
 
 
 class Broker:
@@ -232,15 +269,13 @@ def test_a_narrowed_topic_stores_nothing_from_another_application(broker, tmp_pa
         assert [each["seq"] for each in stored(node)] == [3]
 
 
-def test_uplinks_that_a_stopped_node_had_not_stored_come_again_from_the_broker(broker, tmp_path, monkeypatch):
-    async def refuse(*_):
-        raise Unavailable("no majority")
-
+def test_uplinks_that_a_stopped_node_had_neither_stored_nor_written_come_again(broker, tmp_path, monkeypatch):
     # More than mosquitto would queue behind its usual window of unacknowledged messages.
     seqs, brokers = range(1200), [broker.settings("chirpstack")]
-    with Node(tmp_path, brokers=brokers) as node:
+    with monkeypatch.context() as patch, Node(tmp_path, brokers=brokers) as node:
         until_connected(node)
-        monkeypatch.setattr(node.service, "submit", refuse)
+        patch.setattr(node.service, "submit", refuse)
+        patch.setattr(UplinkFile, "change", full_disk)
         messages = [(TOPIC, chirpstack(frame(seq)), 1) for seq in seqs]
         paho.mqtt.publish.multiple([(TOPIC, b"bad", 1), *messages], hostname="127.0.0.1", port=broker.port)
         wait_for(lambda: metric(node, "held_reports") == len(seqs))
@@ -251,6 +286,58 @@ def test_uplinks_that_a_stopped_node_had_not_stored_come_again_from_the_broker(b
         broker.publish(chirpstack(frame(len(seqs))), qos=1)
         wait_for(lambda: len(stored(node)) > len(seqs))
         assert metric(node, "uplinks_total", outcome="stored") < len(seqs)
+
+
+def test_more_uplinks_are_held_than_the_broker_may_send_unacknowledged(broker, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+        until_connected(node)
+        monkeypatch.setattr(node.service, "submit", refuse)
+        messages = [(TOPIC, chirpstack(frame(seq)), 1) for seq in range(30)]
+        paho.mqtt.publish.multiple(messages, hostname="127.0.0.1", port=broker.port)
+        wait_for(lambda: metric(node, "held_reports") == 30)
+    with Node(tmp_path) as node:
+        wait_for(lambda: len(stored(node)) == 30)
+
+
+def test_a_subscription_ends_even_if_its_library_swallows_a_cancellation(broker, tmp_path, monkeypatch):
+    subscribing, subscribe = threading.Event(), aiomqtt.Client.subscribe
+
+    async def swallowing(*arguments, **options):
+        with contextlib.suppress(asyncio.CancelledError):
+            subscribing.set()
+            await asyncio.Event().wait()
+        return await subscribe(*arguments, **options)
+
+    monkeypatch.setattr(aiomqtt.Client, "subscribe", swallowing)
+    monkeypatch.setattr(mqtt, "_STOP_S", 2 * DEADLINE_S)
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+        assert subscribing.wait(DEADLINE_S)
+    assert not node._thread.is_alive()
+
+
+def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, monkeypatch):
+    def packet(first_byte, body):
+        return bytes([first_byte, len(body) & 127 | 128, len(body) >> 7]) + body
+
+    # So that nothing but the reset can end the first connection.
+    monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
+    topic = b"v3/forest/devices/oak/up"
+    uplinks = [len(topic).to_bytes(2) + topic + things_stack(frame(seq)).encode() for seq in range(50)]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(DEADLINE_S)
+        port = server.getsockname()[1]
+        settings = MqttSettings(name="raw", server="things-stack", host="127.0.0.1", port=port, tls=False)
+        with Node(tmp_path, brokers=[settings]) as node:
+            with server.accept()[0] as link:
+                link.recv(1024)
+                link.sendall(b"\x20\x02\x00\x00")
+                link.sendall(b"\x90\x03" + link.recv(1024)[2:4] + b"\x00")
+                until_connected(node, "raw")
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                link.sendall(b"".join(packet(0x30, uplink) for uplink in uplinks))
+            server.accept()[0].close()
+            assert metric(node, "mqtt_connected", name="raw") == 0
 
 
 def test_a_broker_with_tls_and_passwords_takes_only_the_right_one(broker, tmp_path, caplog):

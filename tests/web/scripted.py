@@ -22,6 +22,7 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.roles.messages import Calibrated, Decided, Lead, Pulse, Warm
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
+from soundfix.connectors.assembly import Radios
 from soundfix.model.location import Ellipse, Location, RegionState
 from soundfix.site.history import Batch, Revision
 from soundfix.store.epochs import pack_calibration
@@ -98,9 +99,9 @@ class _Child:
 class Node(Author):
     """Use it with `with`, or `async with node.serving()` on a loop of the caller's."""
 
-    def __init__(self, folder, basemap_path=None, log_base=0, **connectors):
+    def __init__(self, folder, basemap_path=None, log_base=0, brokers=(), **connectors):
         super().__init__()
-        self._log_base = log_base
+        self._log_base, self._brokers = log_base, brokers
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def children(self):
@@ -119,7 +120,9 @@ class Node(Author):
             log = SqliteLog(self._folder / EMBEDDED_LOG_FILE, self._log_base)
             stack.push_async_callback(log.close)
             self.service = Service("n1", log, self._folder / ARCHIVE_FILE, options)
-            self.app = create_app(self.service, self._basemap_path, **self._connectors)
+            self.radios = Radios("n1", self._folder, self._brokers)
+            await stack.enter_async_context(self.radios.running())
+            self.app = create_app(self.service, self.radios, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))
             runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=1, handler_cancellation=True)
             await runner.setup()

@@ -1,6 +1,5 @@
 """`soundfix node`: one node of a site."""
 
-import functools
 import os
 import resource
 import socket
@@ -13,7 +12,7 @@ from soundfix.cli.logs import log_to_stderr
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.node import run_node
 from soundfix.cluster.tasks import run_until_signalled
-from soundfix.web.app import create_app
+from soundfix.web.front import WebFront
 
 
 @click.command()
@@ -45,12 +44,6 @@ def node(
     # Each feed client holds a socket, and the usual soft limit is 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    make_app = functools.partial(
-        create_app,
-        basemap_path=settings.http.basemap,
-        brokers=settings.mqtt,
-        tools=settings.alerts,
-        node_urls=[settings.http.url(each.host, each.port) for each in settings.nodes],
-    )
+    front = WebFront(settings, own)
     inherited = None if port_fd is None else socket.socket(fileno=port_fd)
-    run_until_signalled(run_node(settings, replace(own, port=port or own.port), make_app, inherited))
+    run_until_signalled(run_node(settings, replace(own, port=port or own.port), front, inherited))

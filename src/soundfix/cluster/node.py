@@ -1,7 +1,8 @@
 """One node put together: its folder, its log, its service and its HTTP port.
 
 The port is open from the first moment, and answers 503 with a reason until the node has both a service and,
-if it is a replica, its vote. A service that fails is replaced without disturbing the etcd member.
+if it is a replica, its vote. Uplinks are taken all the while. A service that fails is replaced without
+disturbing the etcd member.
 """
 
 import asyncio
@@ -10,10 +11,12 @@ import logging
 import socket
 import sqlite3
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass, replace
+from typing import Protocol
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
@@ -28,6 +31,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.archive_files import check_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
+from soundfix.store.settings import Role
 
 # Feeds never finish by themselves, so a stop waits for open requests only this long.
 _SHUTDOWN_S = 0.5
@@ -38,7 +42,18 @@ _ACCEPTORS = 32
 
 _logger = logging.getLogger(__name__)
 
-MakeApp = Callable[[Service], web.Application]
+
+class Front(Protocol):
+    """What clients and radio servers meet. It outlives the node's services."""
+
+    def running(self) -> contextlib.AbstractAsyncContextManager[None]:
+        """Does, until the block ends, the work that needs no service. The node's folder is locked."""
+
+    def app(self, service: Service) -> web.Application:
+        """Returns the application of a service that has not begun to run."""
+
+    def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
+        """Returns the application for a time with no service. `not_ready` answers whatever needs one."""
 
 
 @dataclass(frozen=True)
@@ -61,7 +76,7 @@ class _Port:
 
 
 async def run_node(
-    settings: Settings, node: NodeSettings, make_app: MakeApp, inherited: socket.socket | None = None
+    settings: Settings, node: NodeSettings, front: Front, inherited: socket.socket | None = None
 ) -> None:
     """Runs until cancelled. Raises InputError for what only an operator can mend.
 
@@ -70,7 +85,7 @@ async def run_node(
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         port = _Port(listener, _client_tls(settings.http))
-        async with head_start() as start_worker:
+        async with front.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
@@ -81,7 +96,7 @@ async def run_node(
             folder = NodeFolder(node.dir, _inspect_archive(settings, node))
             async with open_backing(settings, node, folder) as backing:
                 options = replace(options, relay=backing.relay, post=backing.post)
-                await _Node(node.name, options, folder, backing, port, make_app).run()
+                await _Node(node.name, options, folder, backing, port, front).run()
 
 
 @dataclass(frozen=True)
@@ -91,13 +106,14 @@ class _Node:
     folder: NodeFolder
     backing: Backing
     port: _Port
-    make_app: MakeApp
+    front: Front
 
     async def run(self) -> None:
         failure: Exception | None = None
         while True:
             async with contextlib.AsyncExitStack() as not_ready:
-                await not_ready.enter_async_context(self.port.serving(_not_ready_app(self.backing)))
+                waiting = self.front.waiting_app(self.options.first_tokens, self._answer_not_ready)
+                await not_ready.enter_async_context(self.port.serving(waiting))
                 await self._recover(failure)
                 try:
                     await self._serve(not_ready)
@@ -111,7 +127,7 @@ class _Node:
     async def _serve(self, not_ready: contextlib.AsyncExitStack) -> None:
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
-        app = self.make_app(service)
+        app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             async with running(service.run()):
@@ -119,6 +135,12 @@ class _Node:
                 async with self.port.serving(app):
                     await not_ready.aclose()
                     await asyncio.Event().wait()
+
+    async def _answer_not_ready(self, request: web.Request) -> web.Response:
+        if request.path == "/healthz":
+            return web.json_response({"alive": True})
+        error = {"error": f"not ready: {self.backing.waiting_for}"}
+        return web.json_response(error, status=503, headers={"Retry-After": "1"})
 
     async def _recover(self, failure: Exception | None) -> None:
         if isinstance(failure, Trimmed | ArchiveDamaged):
@@ -141,21 +163,6 @@ def _inspect_archive(settings: Settings, node: NodeSettings) -> int:
         # A full disk must not silence the node: after a power cut the others wait for its answer.
         _logger.warning("cannot open the archive yet: %s", error)
     return 0
-
-
-def _not_ready_app(backing: Backing) -> web.Application:
-    async def answer(request: web.Request) -> web.Response:
-        if request.path == "/healthz":
-            response = web.json_response({"alive": True})
-        else:
-            error = {"error": f"not ready: {backing.waiting_for}"}
-            response = web.json_response(error, status=503, headers={"Retry-After": "1"})
-        response.force_close()
-        return response
-
-    app = web.Application()
-    app.router.add_route("*", "/{path:.*}", answer)
-    return app
 
 
 def _client_tls(http: HttpSettings) -> ssl.SSLContext | None:

@@ -1,9 +1,10 @@
 """One node's connectors, put together from its settings."""
 
-import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
 
-from prometheus_client import Gauge
+from prometheus_client import CollectorRegistry, Gauge
 
 from soundfix.cluster.files.settings import (
     AlertSettings,
@@ -13,12 +14,11 @@ from soundfix.cluster.files.settings import (
     WebhookSettings,
 )
 from soundfix.cluster.service import Service
-from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.alert import Tool
 from soundfix.connectors.cot import CotTool
 from soundfix.connectors.courier import AlertMetrics, Courier
 from soundfix.connectors.earthranger import EarthRangerTool
-from soundfix.connectors.mqtt import Subscription
+from soundfix.connectors.mqtt import Subscription, sender_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
 
@@ -34,32 +34,31 @@ def open_tool(settings: AlertSettings) -> Tool:
             return CotTool(settings)
 
 
-class Connectors:
-    """Make it before the service runs, so that the first term as leader has its couriers."""
+def add_couriers(service: Service, tools: Sequence[AlertSettings]) -> None:
+    """Call it before the service runs, so that its first term as leader has its couriers."""
+    metrics = AlertMetrics(service.registry)
+    for tool in tools:
+        service.while_leading(Courier(service, tool.name, tool.kinds, open_tool(tool), metrics).run)
 
-    def __init__(
-        self, service: Service, brokers: Sequence[MqttSettings], tools: Sequence[AlertSettings]
-    ) -> None:
-        self.uplinks = Uplinks(service)
+
+class Radios:
+    """All that takes uplinks. It outlives the node's services, each of which shows its `registry`."""
+
+    def __init__(self, node: str, folder: Path, brokers: Sequence[MqttSettings]) -> None:
+        self.registry = CollectorRegistry()
+        senders = {sender.name: sender for sender in map(sender_of, brokers)}
+        self.uplinks = Uplinks(folder, senders, self.registry)
         connected = Gauge(
-            "soundfix_mqtt_connected",
-            "Whether a broker is subscribed to",
-            ["name"],
-            registry=service.registry,
+            "soundfix_mqtt_connected", "Whether a broker is subscribed to", ["name"], registry=self.registry
         )
-        self._work = [self.uplinks.run]
-        for broker in brokers:
-            self._work.append(
-                Subscription(broker, service.name, self.uplinks, connected.labels(broker.name)).run
-            )
-        metrics = AlertMetrics(service.registry)
-        for tool in tools:
-            service.while_leading(Courier(service, tool.name, tool.kinds, open_tool(tool), metrics).run)
+        self._subscriptions = [
+            Subscription(broker, node, self.uplinks, connected.labels(broker.name)) for broker in brokers
+        ]
 
+    @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
-        """Take uplinks until resumed: the form of aiohttp's `cleanup_ctx`."""
-        tasks = [asyncio.create_task(keep_running(work)) for work in self._work]
-        yield
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        """Take uplinks until the block ends. The node's folder must be locked."""
+        async with self.uplinks.hold.running(), contextlib.AsyncExitStack() as subscriptions:
+            for subscription in self._subscriptions:
+                await subscriptions.enter_async_context(subscription.running())
+            yield

@@ -1,24 +1,33 @@
 """Subscribes to a LoRaWAN server's uplinks. Every node does, and the log counts each report once.
 
-A message at QoS 1 is acknowledged only once its reports are durable, so the broker sends it again to a node
-that stopped first. Acknowledgements go in the order of the messages, as MQTT demands.
+A message at QoS 1 is acknowledged only once it is in the log or on the node's disk, so the broker sends it
+again to a node that stopped first. Acknowledgements go in the order of the messages, as MQTT demands.
+
+The connection has a thread and an event loop of its own. After a socket's error uvloop reads it only once
+more, and aiomqtt, which reads a message at a time, would never learn that the connection is lost.
 """
 
 import asyncio
+import contextlib
+import functools
 import logging
+import threading
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import Future
 from typing import Any, NoReturn
 
 import aiomqtt
 from cachetools import TTLCache
-from paho.mqtt.client import Client as PahoClient
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from prometheus_client import Gauge
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.files.settings import MqttSettings, RadioServer
-from soundfix.cluster.tasks import running
+from soundfix.cluster.serving.flood_gate import BURST_REPORTS
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, read_secret
+from soundfix.connectors.hold import Held
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.model.errors import InputError
 from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
@@ -30,45 +39,143 @@ _TOPICS: dict[RadioServer, str] = {
 _KEEPALIVE_S = 5
 _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
-# The most that MQTT 5 allows. With a broker's usual 20, an outage of the log would overflow its queue.
+# The most that MQTT 5 allows. With a broker's usual 20, the wait for the disk would overflow its queue.
 _MAX_UNACKNOWLEDGED = 65_535
 _NEVER_EXPIRES = 0xFFFFFFFF
 _FULL_RETRY_S = 0.2
-
-# A message, and what gives the number of its reports once they are durable. None if it has none to store.
-_Owed = tuple[aiomqtt.Message, asyncio.Future[int] | None]
+_CANCEL_EVERY_S = 0.1
+_STOP_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
 
+def sender_of(settings: MqttSettings) -> Sender:
+    """Return a broker, as one who brings reports."""
+    arrays = None if settings.arrays is None else permitted(settings.arrays)
+    return Sender(BROKER_PREFIX + settings.name, arrays, settings.max_unplaced)
+
+
 class Subscription:
-    """One broker, for one node."""
+    """One broker, for one node. It runs on the node's loop."""
 
     def __init__(self, settings: MqttSettings, node: str, uplinks: Uplinks, connected: Gauge) -> None:
+        self._settings, self._sender = settings, sender_of(settings)
+        self._uplinks = uplinks
+        self._connection = _Connection(settings, node, connected)
+        self._messages = asyncio.Queue[tuple[aiomqtt.Message, _Link]]()
+        self._owed = asyncio.Queue[tuple[Held | None, aiomqtt.Message, _Link]]()
+        self._complaints = _Complaints(settings.name)
+
+    @contextlib.asynccontextmanager
+    async def running(self) -> AsyncIterator[None]:
+        """Listen until the block ends, connecting again whenever the broker is lost."""
+        loop, stop = asyncio.get_running_loop(), Future[None]()
+
+        def receive(message: aiomqtt.Message, link: _Link) -> None:
+            loop.call_soon_threadsafe(self._messages.put_nowait, (message, link))
+
+        thread = threading.Thread(target=self._connection.run, args=(receive, stop), daemon=True)
+        thread.start()
+        async with running(keep_running(self._take), self._acknowledge()):
+            try:
+                yield
+            finally:
+                stop.set_result(None)
+                await asyncio.to_thread(thread.join, _STOP_S)
+
+    async def _take(self) -> NoReturn:
+        while True:
+            message, link = await self._messages.get()
+            try:
+                held = await self._hold(message, link)
+            except (InputError, Overloaded) as error:
+                held = None
+                text = f"dropped a message on {str(message.topic)!r}: {error}"
+                self._complaints.make(type(error).__name__, text)
+            if message.qos:
+                self._owed.put_nowait((held, message, link))
+
+    async def _hold(self, message: aiomqtt.Message, link: "_Link") -> Held | None:
+        # A lasting session keeps every earlier subscription, and MQTT cannot list them.
+        if not message.topic.matches(self._connection.topic):
+            return None
+        uplinks = self._uplinks
+        uplink = uplinks.read(self._settings.server, message.payload, self._sender)
+        while uplink is not None:
+            try:
+                return uplinks.take(uplink, self._sender)
+            except Overloaded:
+                # At QoS 1 the broker keeps it, and those behind it. But none should wait for a flood.
+                if not message.qos or uplinks.hold.reports_of(uplink.sender, uplink.array) > BURST_REPORTS:
+                    uplinks.outcomes.labels("dropped").inc()
+                    raise
+            if link.lost:
+                break
+            await asyncio.sleep(_FULL_RETRY_S)
+        return None
+
+    async def _acknowledge(self) -> NoReturn:
+        while True:
+            await self._acknowledge_one(*await self._owed.get())
+
+    async def _acknowledge_one(self, held: Held | None, message: aiomqtt.Message, link: "_Link") -> None:
+        await self._uplinks.hold.until(lambda: held is None or held.safe or link.lost)
+        link.acknowledge(message)
+
+
+class _Link:
+    """One connection, as the node's loop sees it. Once it is lost, the broker sends again what is owed."""
+
+    def __init__(self, client: aiomqtt.Client) -> None:
+        self.lost = False
+        self._loop = asyncio.get_running_loop()
+        # aiomqtt 2 does not pass on the late acknowledgements of the library under it.
+        self._paho = client._client
+        self._paho.manual_ack_set(True)
+
+    def acknowledge(self, message: aiomqtt.Message) -> None:
+        # The loop is closed once the subscription has ended.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(lambda: self.lost or self._paho.ack(message.mid, message.qos))
+
+
+_Receive = Callable[[aiomqtt.Message, _Link], None]
+
+
+class _Connection:
+    """Keeps a subscription open. It runs on a thread of its own."""
+
+    def __init__(self, settings: MqttSettings, node: str, connected: Gauge) -> None:
+        self.topic = settings.topic or _TOPICS[settings.server]
         self._settings = settings
         self._identifier = f"soundfix-{settings.name}-{node}"
-        self._uplinks = uplinks
-        arrays = None if settings.arrays is None else permitted(settings.arrays)
-        self._sender = Sender(BROKER_PREFIX + settings.name, arrays, settings.max_unplaced)
         self._connected = connected
         path = settings.password_file
         self._password = read_secret(path, "mqtt.password_file") if path else None
         self._tls = client_tls(settings) if settings.tls else None
-        self._complaints: TTLCache[str, bool] = TTLCache(16, _COMPLAIN_EVERY_S)
+        self._complaints = _Complaints(settings.name)
 
-    async def run(self) -> NoReturn:
-        """Listen until cancelled, connecting again whenever the broker is lost."""
+    def run(self, receive: _Receive, stop: Future[None]) -> None:
+        with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
+            runner.run(self._run(receive, stop))
+
+    async def _run(self, receive: _Receive, stop: Future[None]) -> None:
+        listening = asyncio.create_task(keep_running(functools.partial(self._keep_listening, receive)))
+        await asyncio.wrap_future(stop)
+        # aiomqtt can swallow a cancellation that comes together with the broker's answer.
+        while listening.cancel():
+            await asyncio.wait([listening], timeout=_CANCEL_EVERY_S)
+
+    async def _keep_listening(self, receive: _Receive) -> NoReturn:
         while True:
-            self._connected.set(False)
             try:
-                await self._listen()
+                await self._listen(receive)
             except aiomqtt.MqttError as error:
-                self._complain(str(error), f"no connection to the broker: {error}")
+                self._complaints.make(str(error), f"no connection to the broker: {error}")
             await asyncio.sleep(_RECONNECT_S)
 
-    async def _listen(self) -> None:
-        settings = self._settings
-        topic = settings.topic or _TOPICS[settings.server]
+    async def _listen(self, receive: _Receive) -> None:
+        settings, topic = self._settings, self.topic
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         lasting = settings.server == "chirpstack"
         client = aiomqtt.Client(
@@ -81,39 +188,33 @@ class Subscription:
             tls_context=self._tls,
             **(_lasting_session() if lasting else {"clean_session": True}),
         )
-        # aiomqtt 2 does not pass on the late acknowledgements of the library under it.
-        paho = client._client
-        paho.manual_ack_set(True)
-        owed = asyncio.Queue[_Owed]()
-        async with client, running(_acknowledge(paho, owed)):
-            (granted,) = await client.subscribe(topic, qos=int(lasting))
-            if granted not in (0, 1):
-                raise aiomqtt.MqttError(f"it refuses the topic {topic}")
-            if lasting and topic != _TOPICS[settings.server]:
-                await client.unsubscribe(_TOPICS[settings.server])
-            _logger.info("%s: subscribed to %s", settings.name, topic)
-            self._complaints.clear()
-            self._connected.set(True)
-            async for message in client.messages:
-                # A lasting session keeps every earlier subscription, and MQTT cannot list them.
-                stored = await self._hold(message) if message.topic.matches(topic) else None
-                if message.qos:
-                    owed.put_nowait((message, stored))
-
-    async def _hold(self, message: aiomqtt.Message) -> asyncio.Future[int] | None:
-        # Those behind a message at QoS 1 can wait with it, since the broker sends only so many.
-        while message.qos and self._uplinks.full:
-            await asyncio.sleep(_FULL_RETRY_S)
+        link = _Link(client)
         try:
-            return self._uplinks.take(self._settings.server, message.payload, self._sender)
-        except (InputError, Overloaded) as error:
-            self._complain(type(error).__name__, f"dropped a message on {str(message.topic)!r}: {error}")
-            return None
+            async with client:
+                (granted,) = await client.subscribe(topic, qos=int(lasting))
+                if granted not in (0, 1):
+                    raise aiomqtt.MqttError(f"it refuses the topic {topic}")
+                if lasting and topic != _TOPICS[settings.server]:
+                    await client.unsubscribe(_TOPICS[settings.server])
+                _logger.info("%s: subscribed to %s", settings.name, topic)
+                self._complaints = _Complaints(settings.name)
+                self._connected.set(True)
+                async for message in client.messages:
+                    receive(message, link)
+        finally:
+            link.lost = True
+            self._connected.set(False)
 
-    def _complain(self, about: str, text: str) -> None:
-        if about not in self._complaints:
-            self._complaints[about] = True
-            _logger.warning("%s: %s", self._settings.name, text)
+
+class _Complaints:
+    def __init__(self, broker: str) -> None:
+        self._broker = broker
+        self._made: TTLCache[str, bool] = TTLCache(16, _COMPLAIN_EVERY_S)
+
+    def make(self, about: str, text: str) -> None:
+        if about not in self._made:
+            self._made[about] = True
+            _logger.warning("%s: %s", self._broker, text)
 
 
 def _lasting_session() -> dict[str, Any]:
@@ -122,11 +223,3 @@ def _lasting_session() -> dict[str, Any]:
     properties.SessionExpiryInterval = _NEVER_EXPIRES
     properties.ReceiveMaximum = _MAX_UNACKNOWLEDGED
     return {"protocol": aiomqtt.ProtocolVersion.V5, "clean_start": False, "properties": properties}
-
-
-async def _acknowledge(paho: PahoClient, owed: asyncio.Queue[_Owed]) -> NoReturn:
-    while True:
-        message, stored = await owed.get()
-        if stored is not None:
-            await asyncio.shield(stored)
-        paho.ack(message.mid, message.qos)

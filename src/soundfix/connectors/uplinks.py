@@ -1,204 +1,158 @@
-"""Uplinks from LoRaWAN servers: reading their envelopes, and holding the reports until the log has them.
+"""Uplinks from LoRaWAN servers, on their way into the log.
 
-Those servers never resend, so the resending is done here. What is held is only in this node's memory:
-a report is durable from the moment that `Uplinks.take`'s future is done, and not before.
+Those servers never resend, so the resending is done here. `Uplinks` lives as long as the node's process, and
+stores through whichever service the node has. Each sender has queues of its own, so none waits for another.
 """
 
 import asyncio
+import contextlib
+import functools
 import logging
-from collections import defaultdict, deque
-from collections.abc import Callable
-from typing import Annotated, Any, NamedTuple, NoReturn
+from collections import deque
+from collections.abc import AsyncIterator, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
 
-import msgspec
-from msgspec import Meta
-from prometheus_client import Counter, Gauge
+from prometheus_client import CollectorRegistry, Counter, Gauge
 
-from soundfix.cluster.errors import Overloaded, Unavailable
+from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
-from soundfix.formats.frames import PORT, decode_frame
+from soundfix.cluster.serving.flood_gate import Flooding
+from soundfix.cluster.tasks import keep_running
+from soundfix.connectors.envelopes import read_uplink
+from soundfix.connectors.hold import Held, Hold
+from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import InputError
-from soundfix.model.report import Report
-from soundfix.store.senders import Sender
+from soundfix.store.senders import BROKER_PREFIX, Sender
+from soundfix.store.uplink_file import Uplink
 
-MAX_UPLINK_BYTES = 256 << 10
-# About 100 MB, and many hours of what LoRaWAN can carry.
-MAX_HELD_REPORTS = 200_000
 _BATCH_UPLINKS = 250  # of at most 36 reports each, so within one request's limit
 _RETRY_S = 0.2
+_REVOKED = "the token is unknown or has been revoked"
 
 _logger = logging.getLogger(__name__)
 
-_Name = Annotated[str, Meta(min_length=1, max_length=64)]
-_Frame = Annotated[bytes, Meta(max_length=256)]
 
+class _Queue(NamedTuple):
+    """Names one of a sender's queues: that of its first tries, of its retries, or of one array's flood."""
 
-class _Uplink(NamedTuple):
-    device: str
-    port: int
-    frame: bytes
-    encrypted: bool
-    """A server that does not decrypt a payload names its key instead. Its bytes would pass for a frame."""
-
-
-class _Held(NamedTuple):
-    sender: Sender
-    reports: list[Report]
-    stored: asyncio.Future[int]
-
-
-class _ChirpStackDevice(msgspec.Struct, rename="camel"):
-    dev_eui: _Name
-
-
-class _ChirpStackEvent(msgspec.Struct, rename="camel"):
-    device_info: _ChirpStackDevice
-    f_port: int = 0
-    data: _Frame = b""
-    join_server_context: dict[str, Any] | None = None
-
-
-class _ThingsDevice(msgspec.Struct):
-    device_id: _Name | None = None
-    dev_eui: _Name | None = None
-
-
-class _ThingsUplink(msgspec.Struct):
-    f_port: int = 0
-    frm_payload: _Frame = b""
-    app_s_key: dict[str, Any] | None = None
-
-
-class _ThingsMessage(msgspec.Struct):
-    end_device_ids: _ThingsDevice
-    uplink_message: _ThingsUplink = msgspec.field(default_factory=_ThingsUplink)
-
-
-def _open_chirpstack(body: bytes) -> _Uplink:
-    event = msgspec.json.decode(body, type=_ChirpStackEvent)
-    return _Uplink(event.device_info.dev_eui, event.f_port, event.data, bool(event.join_server_context))
-
-
-def _open_things_stack(body: bytes) -> _Uplink:
-    message = msgspec.json.decode(body, type=_ThingsMessage)
-    device, uplink = message.end_device_ids, message.uplink_message
-    if not (name := device.dev_eui or device.device_id):
-        raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
-    return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key))
-
-
-_OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
-    "chirpstack": _open_chirpstack,
-    "things-stack": _open_things_stack,
-}
-
-
-def read_uplink(server: RadioServer, body: bytes) -> list[Report]:
-    """Return a message's reports: none if it is not an uplink on our port. Radio metadata is never read."""
-    if len(body) > MAX_UPLINK_BYTES:
-        raise InputError(f"the message is larger than {MAX_UPLINK_BYTES} bytes")
-    try:
-        uplink = _OPENERS[server](body)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"this is not the JSON that {server} sends: {error}") from None
-    if uplink.port != PORT:
-        return []
-    if uplink.encrypted:
-        raise InputError(f"the payload is still encrypted: {server} must have the AppSKey, and use it")
-    # One server writes an EUI in capitals and the other does not.
-    return decode_frame(uplink.device.lower()[:64], uplink.frame)
+    sender: str
+    limits: Sender | None = None
+    """For a first try. A retry looks the sender up again, since an admin may have changed it meanwhile."""
+    flooding: str | None = None
 
 
 class Uplinks:
-    """One node's way from uplinks to the log, whether they came by webhook or by MQTT."""
+    """One node's way from uplinks to the log. `brokers` are the senders that are no tokens, by name."""
 
-    def __init__(self, service: Service) -> None:
-        self._service = service
-        self._held: deque[_Held] = deque()
-        self._num_held = 0
-        self._causes_told: set[str] = set()
-        self._filled = asyncio.Event()
-        registry = service.registry
-        self._outcomes = Counter(
-            "soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry
+    def __init__(self, folder: Path, brokers: Mapping[str, Sender], registry: CollectorRegistry) -> None:
+        self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]))
+        self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
+        self._brokers = brokers
+        self._service: Service | None = None
+        self._queues: dict[_Queue, deque[Held]] = {}
+        self._workers: dict[_Queue, asyncio.Task[None]] = {}
+        self._causes_told: set[tuple[str, str]] = set()
+        held = Gauge(
+            "soundfix_held_reports", "Uplinks' reports that the log does not have", registry=registry
         )
-        held = Gauge("soundfix_held_reports", "Uplinks' reports that are not durable yet", registry=registry)
-        held.set_function(lambda: self._num_held)
+        held.set_function(lambda: self.hold.num_reports)
 
-    @property
-    def full(self) -> bool:
-        """Whether `take` would refuse any more reports."""
-        return self._num_held >= MAX_HELD_REPORTS
-
-    def take(self, server: RadioServer, body: bytes, sender: Sender) -> asyncio.Future[int]:
-        """Hold a message. The future, which must not be cancelled, gives how many reports became durable.
-
-        Raises `InputError`, and `Overloaded` when no more can be held.
-        """
+    def read(self, server: RadioServer, body: bytes, sender: Sender) -> Uplink | None:
+        """Return a message's uplink, or None if it is to be ignored. Raises `InputError`."""
         try:
-            reports = read_uplink(server, body)
-            if reports and sender.arrays is not None and reports[0].array not in sender.arrays:
-                raise InputError(
-                    f"{reports[0].array!r} is not among the `arrays` that this sender may report for"
-                )
+            found = read_uplink(server, body)
+            if found and sender.arrays is not None and found[0] not in sender.arrays:
+                raise InputError(f"{found[0]!r} is not among the `arrays` that this sender may report for")
         except InputError:
-            self._outcomes.labels("bad").inc()
+            self.outcomes.labels("bad").inc()
             raise
-        stored = asyncio.Future[int]()
-        if not reports:
-            self._outcomes.labels("ignored").inc()
-            stored.set_result(0)
-        elif self.full:
-            self._outcomes.labels("dropped").inc()
-            raise Overloaded("this node can hold no more uplinks until the log takes some")
-        else:
-            self._held.append(_Held(sender, reports, stored))
-            self._num_held += len(reports)
-            self._filled.set()
-        return stored
+        if found is None:
+            self.outcomes.labels("ignored").inc()
+        return found and Uplink(sender.name, *found)
 
-    async def run(self) -> NoReturn:
-        """Store what is held, until cancelled."""
+    def take(self, uplink: Uplink, sender: Sender) -> Held:
+        """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
+        held = self.hold.take(uplink)
+        if held.copies == 1:
+            ready = self._service is not None and self._service.ready
+            self._put(_Queue(sender.name, sender if ready else None), [held])
+        return held
+
+    @contextlib.asynccontextmanager
+    async def storing(self, service: Service) -> AsyncIterator[None]:
+        """Store through this service until the block ends."""
+        self._service = service
+        for queue in self._queues:
+            self._start(queue)
         try:
-            while True:
-                while self._held:
-                    await self._store_some()
-                self._filled.clear()
-                await self._filled.wait()
+            yield
         finally:
-            if self._num_held:
-                _logger.warning("stopping with %d reports from radios that are not durable", self._num_held)
+            self._service = None
+            for worker in self._workers.values():
+                worker.cancel()
+            await asyncio.gather(*self._workers.values(), return_exceptions=True)
+            self._workers.clear()
+            for queue in [queue for queue in self._queues if queue.limits]:
+                self._put(_Queue(queue.sender), self._queues.pop(queue))
 
-    async def _store_some(self) -> None:
-        # Newest first: after an outage, what is happening now must not wait for the backlog.
-        batch = [self._held.pop() for _ in range(min(len(self._held), _BATCH_UPLINKS))][::-1]
-        by_sender = defaultdict(list)
+    def _put(self, queue: _Queue, uplinks: Sequence[Held]) -> None:
+        self._queues.setdefault(queue, deque()).extend(uplinks)
+        self._start(queue)
+
+    def _start(self, queue: _Queue) -> None:
+        if self._service is not None and queue not in self._workers:
+            work = functools.partial(self._drain, self._service, queue)
+            self._workers[queue] = asyncio.create_task(keep_running(work))
+
+    async def _drain(self, service: Service, queue: _Queue) -> None:
+        waiting = self._queues[queue]
+        while waiting:
+            # Newest first: after an outage, what has just happened must not wait for the rest.
+            batch = [waiting.pop() for _ in range(min(len(waiting), _BATCH_UPLINKS))][::-1]
+            flooding: frozenset[str] = frozenset()
+            try:
+                flooding = await self._store(service, queue, batch)
+            except (Unavailable, Overloaded):
+                if not queue.limits:
+                    await asyncio.sleep(_RETRY_S)
+            finally:
+                for held in batch:
+                    if not held.settled:
+                        array = held.uplink.array if held.uplink.array in flooding else queue.flooding
+                        self._put(_Queue(queue.sender, flooding=array), [held])
+            if flooding and queue.flooding:
+                await asyncio.sleep(RETRY_AFTER_S)
+        del self._queues[queue], self._workers[queue]
+
+    async def _store(self, service: Service, queue: _Queue, batch: list[Held]) -> frozenset[str]:
+        """Settle the uplinks, except those of the arrays that are returned as flooding."""
+        if not service.ready:
+            raise Unavailable
+        refused: Mapping[str, str] = {held.uplink.array: _REVOKED for held in batch}
+        flooding: frozenset[str] = frozenset()
+        if sender := queue.limits or await self._look_up(service, queue.sender):
+            reports = [each for held in batch for each in decode_frame(held.uplink.array, held.uplink.frame)]
+            try:
+                causes = await service.submit(reports, sender)
+                refused = {reports[index].array: cause for index, cause in causes.items()}
+            except Flooding as error:
+                refused, flooding = error.refused, error.arrays
         for held in batch:
-            by_sender[held.sender].append(held)
-        outcomes = await asyncio.gather(*map(self._store, by_sender.values()), return_exceptions=True)
-        for outcome in filter(None, outcomes):
-            raise outcome
+            if held.uplink.array not in flooding:
+                self._settle(held, refused.get(held.uplink.array))
+        return flooding
 
-    async def _store(self, batch: list[_Held]) -> None:
-        """Store uplinks of one sender, or hold them again."""
-        try:
-            reports = [report for held in batch for report in held.reports]
-            refused = await self._service.submit(reports, batch[0].sender)
-        except Exception as error:
-            self._held.extendleft(reversed(batch))
-            if not isinstance(error, Unavailable | Overloaded):
-                raise
-            await asyncio.sleep(_RETRY_S)
-            return
-        first = 0
-        for _, reports, stored in batch:
-            # A frame is one array's, and an array is refused whole.
-            self._outcomes.labels("dropped" if first in refused else "stored").inc()
-            stored.set_result(0 if first in refused else len(reports))
-            first += len(reports)
-        self._num_held -= first
-        for cause in set(refused.values()) - self._causes_told:
+    async def _look_up(self, service: Service, name: str) -> Sender | None:
+        if name.startswith(BROKER_PREFIX):
+            return self._brokers.get(name, Sender(name))
+        return next((token.sender for token in await service.tokens() if token.id == name), None)
+
+    def _settle(self, held: Held, refusal: str | None) -> None:
+        self.hold.settle(held, refusal)
+        self.outcomes.labels("dropped" if refusal else "stored").inc(held.copies)
+        if refusal and (held.uplink.sender, refusal) not in self._causes_told:
             # A radio server tells nobody of a refusal.
-            self._causes_told.add(cause)
-            _logger.warning("dropped uplinks from %s: %s", batch[0].sender.name, cause)
+            self._causes_told.add((held.uplink.sender, refusal))
+            _logger.warning("dropped uplinks from %s: %s", held.uplink.sender, refusal)

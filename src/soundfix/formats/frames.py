@@ -27,10 +27,16 @@ _AZIMUTH_STEPS, _ELEVATION_STEPS, _RELIABILITY_STEPS = 512, 128, 7
 _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermometer
 
 
-def decode_frame(array: str, frame: bytes) -> list[Report]:
-    """Return the reports of one frame. Every frame of a possible length is valid."""
+def count_reports(frame: bytes) -> int:
+    """Return how many reports a frame has, or raise `InputError`. Any frame of a possible length is valid."""
     if len(frame) < HEADER_BYTES + RECORD_BYTES or (len(frame) - HEADER_BYTES) % RECORD_BYTES:
         raise InputError(f"a frame has 11, 18, 25... bytes, but this has {len(frame)}")
+    return (len(frame) - HEADER_BYTES) // RECORD_BYTES
+
+
+def decode_frame(array: str, frame: bytes) -> list[Report]:
+    """Return the reports of one frame."""
+    count_reports(frame)
     boot, high_time = _unpack(frame[:HEADER_BYTES], _HEADER_BITS)
     starts = range(HEADER_BYTES, len(frame), RECORD_BYTES)
     return [_decode_record(array, boot, high_time, frame[at : at + RECORD_BYTES]) for at in starts]

@@ -1,17 +1,18 @@
-"""One node's HTTP application: the API, the map page, and the connectors that live as long as they do."""
+"""One node's HTTP application: the API and the map page, with the connectors joined to their service."""
 
 import functools
 import logging
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.typedefs import Middleware
 
-from soundfix.cluster.files.settings import AlertSettings, MqttSettings
+from soundfix.cluster.files.settings import AlertSettings
 from soundfix.cluster.service import Service
-from soundfix.connectors.assembly import Connectors
+from soundfix.connectors.assembly import Radios, add_couriers
 from soundfix.web import admin, basemap, condition, feed, health, history, ingest, radios, senders, ties
 from soundfix.web.calls import SERVICE, refusals, reply
 from soundfix.web.openapi import openapi
@@ -36,24 +37,30 @@ _CONTENT_SECURITY_POLICY = (
 )
 
 
+def bare_app(*outer: Middleware) -> web.Application:
+    """Return an application with no calls yet, which reads bodies and words refusals as every call needs."""
+    logging.getLogger("aiohttp.server").addFilter(_is_not_bad_http)
+    # aiohttp's own unzipping takes a body that is cut short for a whole one.
+    return web.Application(middlewares=[*outer, refusals], handler_args={"auto_decompress": False})
+
+
 def create_app(
     service: Service,
+    receivers: Radios,
     basemap_path: Path | None = None,
-    brokers: Sequence[MqttSettings] = (),
     tools: Sequence[AlertSettings] = (),
     node_urls: Sequence[str] = (),
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
-    # aiohttp's own unzipping takes a body that is cut short for a whole one.
-    app = web.Application(middlewares=[refusals], handler_args={"auto_decompress": False})
-    logging.getLogger("aiohttp.server").addFilter(_is_not_bad_http)
+    app = bare_app()
     app[SERVICE] = service
     app[ingest.BODIES] = ingest.Bodies(service.registry)
     app[admin.SHELF] = admin.Shelf()
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
-    connectors = Connectors(service, brokers, tools)
-    app[radios.UPLINKS] = connectors.uplinks
+    app[radios.UPLINKS] = receivers.uplinks
+    service.registry.register(receivers.registry)
+    add_couriers(service, tools)
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
     add_siblings(app, node_urls, [call.path for call in CALLS])
@@ -62,10 +69,15 @@ def create_app(
     app.router.add_static("/static", _STATIC)
     app.cleanup_ctx.append(feed.run_hub)
     app.cleanup_ctx.append(condition.keep_sampling)
-    app.cleanup_ctx.append(lambda _: connectors.running())
+    app.cleanup_ctx.append(_store_uplinks)
     app.on_shutdown.append(feed.end_streams)
     app.on_response_prepare.append(_add_headers)
     return app
+
+
+async def _store_uplinks(app: web.Application) -> AsyncIterator[None]:
+    async with app[radios.UPLINKS].storing(app[SERVICE]):
+        yield
 
 
 def _is_not_bad_http(record: logging.LogRecord) -> bool:

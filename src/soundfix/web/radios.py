@@ -1,12 +1,17 @@
-"""The webhooks of LoRaWAN servers. 200 means durable; 202 only that this node holds it and keeps trying."""
+"""The webhooks of LoRaWAN servers. 200 means in the log; 202 on this node's disk, while it keeps trying."""
 
 import asyncio
+import contextlib
 
 import msgspec
 from aiohttp import web
 
+from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
-from soundfix.connectors.uplinks import MAX_UPLINK_BYTES, Uplinks
+from soundfix.connectors.envelopes import MAX_UPLINK_BYTES
+from soundfix.connectors.uplinks import Uplinks
+from soundfix.formats.frames import count_reports
+from soundfix.model.errors import InputError
 from soundfix.web.calls import TOKEN, Calls, read_body, reply
 
 # ChirpStack posts to its list of nodes in turn, so a node that cannot store must not keep it long.
@@ -17,7 +22,7 @@ calls = Calls()
 
 
 class UplinkReceipt(msgspec.Struct):
-    """`accepted` counts the reports that are durable, repeats too. `held` means that they are not yet."""
+    """`accepted` counts the reports that the log has, repeats too. `held` means that only this node has."""
 
     accepted: int
     held: bool
@@ -43,9 +48,23 @@ async def post_things_stack(request: web.Request) -> web.Response:
 
 
 async def _take(request: web.Request, server: RadioServer) -> web.Response:
-    body = await read_body(request, MAX_UPLINK_BYTES)
-    stored = request.app[UPLINKS].take(server, body, request[TOKEN].sender)
-    await asyncio.wait([stored], timeout=_PATIENCE_S)
-    return (
-        reply(UplinkReceipt(stored.result(), False)) if stored.done() else reply(UplinkReceipt(0, True), 202)
-    )
+    uplinks, sender = request.app[UPLINKS], request[TOKEN].sender
+    uplink = uplinks.read(server, await read_body(request, MAX_UPLINK_BYTES), sender)
+    if uplink is None:
+        return reply(UplinkReceipt(0, False))
+    try:
+        held, hold = uplinks.take(uplink, sender), uplinks.hold
+    except Overloaded:
+        uplinks.outcomes.labels("dropped").inc()
+        raise
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_PATIENCE_S):
+            await hold.until(lambda: held.settled)
+    await hold.until(lambda: held.safe or hold.failure)
+    if held.refusal:
+        raise InputError(held.refusal)
+    if not held.safe:
+        raise Unavailable(hold.failure)
+    if not held.settled:
+        return reply(UplinkReceipt(0, True), 202)
+    return reply(UplinkReceipt(count_reports(uplink.frame), False))

@@ -1,0 +1,87 @@
+"""The JSON in which each LoRaWAN server sends an uplink. Radio metadata is never read."""
+
+from collections.abc import Callable
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from soundfix.cluster.files.settings import RadioServer
+from soundfix.formats.frames import PORT, count_reports
+from soundfix.model.errors import InputError
+
+MAX_UPLINK_BYTES = 256 << 10
+
+_Name = Annotated[str, Meta(min_length=1, max_length=64)]
+_Frame = Annotated[bytes, Meta(max_length=256)]
+
+
+class _Uplink(NamedTuple):
+    device: str
+    port: int
+    frame: bytes
+    encrypted: bool
+    """A server that does not decrypt a payload names its key instead. Its bytes would pass for a frame."""
+
+
+class _ChirpStackDevice(msgspec.Struct, rename="camel"):
+    dev_eui: _Name
+
+
+class _ChirpStackEvent(msgspec.Struct, rename="camel"):
+    device_info: _ChirpStackDevice
+    f_port: int = 0
+    data: _Frame = b""
+    join_server_context: dict[str, Any] | None = None
+
+
+class _ThingsDevice(msgspec.Struct):
+    device_id: _Name | None = None
+    dev_eui: _Name | None = None
+
+
+class _ThingsUplink(msgspec.Struct):
+    f_port: int = 0
+    frm_payload: _Frame = b""
+    app_s_key: dict[str, Any] | None = None
+
+
+class _ThingsMessage(msgspec.Struct):
+    end_device_ids: _ThingsDevice
+    uplink_message: _ThingsUplink = msgspec.field(default_factory=_ThingsUplink)
+
+
+def _open_chirpstack(body: bytes) -> _Uplink:
+    event = msgspec.json.decode(body, type=_ChirpStackEvent)
+    return _Uplink(event.device_info.dev_eui, event.f_port, event.data, bool(event.join_server_context))
+
+
+def _open_things_stack(body: bytes) -> _Uplink:
+    message = msgspec.json.decode(body, type=_ThingsMessage)
+    device, uplink = message.end_device_ids, message.uplink_message
+    if not (name := device.dev_eui or device.device_id):
+        raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
+    return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key))
+
+
+_OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
+    "chirpstack": _open_chirpstack,
+    "things-stack": _open_things_stack,
+}
+
+
+def read_uplink(server: RadioServer, body: bytes) -> tuple[str, bytes] | None:
+    """Return a message's array and its valid frame, or None if it is not an uplink on our port."""
+    if len(body) > MAX_UPLINK_BYTES:
+        raise InputError(f"the message is larger than {MAX_UPLINK_BYTES} bytes")
+    try:
+        uplink = _OPENERS[server](body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"this is not the JSON that {server} sends: {error}") from None
+    if uplink.port != PORT:
+        return None
+    if uplink.encrypted:
+        raise InputError(f"the payload is still encrypted: {server} must have the AppSKey, and use it")
+    count_reports(uplink.frame)
+    # One server writes an EUI in capitals and the other does not.
+    return uplink.device.lower()[:64], uplink.frame

@@ -1,0 +1,196 @@
+"""The uplinks that a node has taken and the log does not have yet, in memory and on the node's disk.
+
+Nothing leaves the hold but by `settle`, so room is shared out on entry: an uplink is taken while its array's
+reports, its sender's and everybody's add up to less than `3 * ROOM_REPORTS`. Nothing is then refused below
+`ROOM_REPORTS` in all, and an array or a sender that floods is refused while others still have room.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import sqlite3
+from collections import Counter
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.files.origin import set_aside
+from soundfix.cluster.tasks import keep_running, running
+from soundfix.formats.frames import count_reports
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.uplink_file import Uplink, UplinkFile
+
+HOLD_FILE = "uplinks.sqlite"
+ROOM_REPORTS = 200_000
+"""Many hours of what LoRaWAN can carry."""
+# The log usually has an uplink sooner than this, and it then costs the disk nothing.
+_WRITE_AFTER_S = 0.1
+_WRITE_UPLINKS = 10_000
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True, eq=False)
+class Held:
+    """An uplink, and how far it has got."""
+
+    uplink: Uplink
+    copies: int = 1
+    """How many times it has come while it was held."""
+    safe: bool = False
+    """It is settled, or on the disk. Only then may the radio server be told that it is taken."""
+    settled: bool = False
+    """The log has its reports, unless there is a `refusal`."""
+    refusal: str | None = None
+
+
+class Hold:
+    """Use it inside `running`. `on_held` is told once of each uplink that is found on the disk."""
+
+    def __init__(self, folder: Path, on_held: Callable[[Held], None]) -> None:
+        self.num_reports = 0
+        self.failure: str | None = None
+        """Why the disk takes nothing, while that is so."""
+        self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
+        self._on_held = on_held
+        self._held: dict[Uplink, Held] = {}
+        self._by_sender = Counter[str]()
+        self._by_array = Counter[tuple[str, str]]()
+        # What the file still lacks, and what it may have that is settled. Both are oldest first.
+        self._unwritten: dict[Uplink, Held] = {}
+        self._unremoved: dict[Uplink, None] = {}
+        self._disk = ThreadPoolExecutor(1, "hold")
+        self._progress = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def running(self) -> AsyncIterator[None]:
+        """Read the file, and keep it in step until the block ends."""
+        try:
+            await self._write(0)
+            async with running(keep_running(self._keep_writing)):
+                yield
+        finally:
+            await self._write(len(self._unwritten))
+            if self._unwritten:
+                _logger.warning("stopping with %d uplinks that are not on the disk", len(self._unwritten))
+            await asyncio.wrap_future(self._disk.submit(self._file.close))
+            self._disk.shutdown()
+
+    def reports_of(self, sender: str, array: str) -> int:
+        """Return how many of one array's reports are held for a sender."""
+        return self._by_array[sender, array]
+
+    def take(self, uplink: Uplink) -> Held:
+        """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
+        if held := self._held.get(uplink):
+            held.copies += 1
+            return held
+        of_array, of_sender = self.reports_of(uplink.sender, uplink.array), self._by_sender[uplink.sender]
+        if of_array + of_sender + self.num_reports >= 3 * ROOM_REPORTS:
+            raise Overloaded(
+                f"this node holds {of_sender} reports from this sender, {of_array} of them from this array, "
+                "and has no room for more until the log takes some"
+            )
+        self._unwritten[uplink] = held = self._add(uplink)
+        return held
+
+    def settle(self, held: Held, refusal: str | None) -> None:
+        """Let go of an uplink whose reports the log has, or has refused for good."""
+        del self._held[held.uplink]
+        self._count(held.uplink, -1)
+        if self._unwritten.pop(held.uplink, None) is None or not self._file_is_read:
+            self._unremoved[held.uplink] = None
+        held.safe, held.settled, held.refusal = True, True, refusal
+        self._tell()
+
+    async def until(self, condition: Callable[[], object]) -> None:
+        """Return once something is true of a `Held`, or of `failure`."""
+        while not condition():
+            await self._progress.wait()
+
+    def _tell(self) -> None:
+        self._progress.set()
+        self._progress = asyncio.Event()
+
+    def _add(self, uplink: Uplink) -> Held:
+        self._held[uplink] = held = Held(uplink)
+        self._count(uplink, 1)
+        return held
+
+    def _count(self, uplink: Uplink, sign: int) -> None:
+        change, key = sign * count_reports(uplink.frame), (uplink.sender, uplink.array)
+        self.num_reports += change
+        self._by_sender[uplink.sender] += change
+        self._by_array[key] += change
+        if not self._by_array[key]:
+            del self._by_array[key]
+
+    async def _keep_writing(self) -> NoReturn:
+        while True:
+            waiting = list(itertools.islice(self._unwritten.values(), _WRITE_UPLINKS))
+            await asyncio.sleep(_WRITE_AFTER_S)
+            await self._write(sum(not held.settled for held in waiting))
+
+    async def _write(self, num_uplinks: int) -> None:
+        """Write the oldest unwritten uplinks, and remove the settled ones."""
+        try:
+            if not self._file_is_read:
+                await self._read()
+            if num_uplinks or self._unremoved:
+                await self._change(num_uplinks)
+            self.failure = None
+        except (ArchiveDamaged, sqlite3.Error, OSError) as error:
+            if isinstance(error, ArchiveDamaged):
+                self._file_is_read = False
+            if not self.failure:
+                _logger.error(
+                    "cannot write %s, so uplinks are held only in memory: %s", self._file.path, error
+                )
+            self.failure = f"this node cannot write uplinks to its disk: {error}"
+        self._tell()
+
+    async def _change(self, num_uplinks: int) -> None:
+        added = dict(itertools.islice(self._unwritten.items(), num_uplinks))
+        removed, self._unremoved = self._unremoved, {}
+        for uplink in added:
+            del self._unwritten[uplink]
+        try:
+            await asyncio.wrap_future(self._disk.submit(self._file.change, removed, added))
+        except BaseException:
+            self._unremoved = removed | self._unremoved
+            unsettled = {uplink: held for uplink, held in added.items() if not held.settled}
+            self._unwritten = unsettled | self._unwritten
+            raise
+        for held in added.values():
+            held.safe = True
+
+    async def _read(self) -> None:
+        found, damage = await asyncio.wrap_future(self._disk.submit(_salvage, self._file))
+        for uplink in found:
+            if uplink not in self._held and uplink not in self._unremoved:
+                self._on_held(held := self._add(uplink))
+                held.safe = True
+        if damage:
+            _logger.error("setting %s aside, having read %d uplinks: %s", self._file.path, len(found), damage)
+            self._unwritten = dict(self._held)
+            await asyncio.wrap_future(self._disk.submit(_set_aside, self._file))
+        self._file_is_read = True
+
+
+def _salvage(file: UplinkFile) -> tuple[list[Uplink], ArchiveDamaged | None]:
+    found: list[Uplink] = []
+    try:
+        for uplink in file.read():
+            found.append(uplink)
+    except ArchiveDamaged as damage:
+        return found, damage
+    return found, None
+
+
+def _set_aside(file: UplinkFile) -> None:
+    file.close()
+    set_aside(file.path.parent, file.path.name)

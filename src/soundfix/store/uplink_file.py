@@ -1,0 +1,88 @@
+"""The file of the uplinks that a node has taken and the log does not have yet. Every call blocks.
+
+It is no part of the site's history: a catch-up, a restore and a backup all leave it alone.
+"""
+
+import sqlite3
+import zlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from soundfix.store.archive import connect, naming_damage
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.disk import sync_path
+
+_SCHEMA = """
+PRAGMA auto_vacuum = FULL;
+PRAGMA journal_mode = WAL;
+PRAGMA journal_size_limit = 4194304;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS uplinks (block BLOB NOT NULL UNIQUE);
+"""
+_CHECKSUM_BYTES = 4
+
+
+class Uplink(NamedTuple):
+    """One frame, and who brought it: a token's id, or `mqtt/NAME`."""
+
+    sender: str
+    array: str
+    frame: bytes
+
+
+class UplinkFile:
+    """A call raises `ArchiveDamaged` for damage, and `sqlite3.Error` or `OSError` if the disk refuses."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._db: sqlite3.Connection | None = None
+
+    def read(self) -> Iterator[Uplink]:
+        """Yield the uplinks, oldest first. Damage is raised after all those that can still be read."""
+        num_damaged = 0
+        with naming_damage():
+            db = self._connection()
+            for (block,) in db.execute("SELECT CAST(block AS BLOB) FROM uplinks ORDER BY rowid"):
+                if block and block == _with_checksum(block[_CHECKSUM_BYTES:]):
+                    yield msgspec.msgpack.decode(block[_CHECKSUM_BYTES:], type=Uplink)
+                else:
+                    num_damaged += 1
+            (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
+        if num_damaged or verdict != "ok":
+            raise ArchiveDamaged(f"{num_damaged} uplinks fail their checksums" if num_damaged else verdict)
+
+    def change(self, removed: Iterable[Uplink], added: Iterable[Uplink]) -> None:
+        """Remove some and then add others, all safe from a power cut on return."""
+        with naming_damage(), self._connection() as db:
+            db.execute("BEGIN IMMEDIATE")
+            db.executemany("DELETE FROM uplinks WHERE block = ?", map(_row, removed))
+            db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", map(_row, added))
+
+    def close(self) -> None:
+        """Release the file, until the next call."""
+        if self._db is not None:
+            self._db.close()
+            self._db = None
+
+    def _connection(self) -> sqlite3.Connection:
+        if self._db is None:
+            self.path.touch(0o600)
+            try:
+                self._db = connect(self.path)
+                self._db.executescript(_SCHEMA)
+                sync_path(self.path.parent)
+            except BaseException:
+                self.close()
+                raise
+        return self._db
+
+
+def _row(uplink: Uplink) -> tuple[bytes]:
+    return (_with_checksum(msgspec.msgpack.encode(uplink)),)
+
+
+def _with_checksum(data: bytes) -> bytes:
+    return zlib.crc32(data).to_bytes(_CHECKSUM_BYTES) + data

@@ -1,0 +1,79 @@
+"""What clients and radio servers meet on a node, from the start of its process to the end.
+
+While the node has no service it still takes uplinks, from the tokens that its own archive knows. Those may be
+out of date, so each token is judged again before its uplinks are stored.
+"""
+
+import contextlib
+import sqlite3
+from collections.abc import Mapping
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.service import Service
+from soundfix.connectors.assembly import Radios
+from soundfix.store.archive import Archive
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_token
+from soundfix.store.state import Setting
+from soundfix.web import radios
+from soundfix.web.app import bare_app, create_app
+from soundfix.web.calls import TOKEN, Call, bearer
+
+
+class WebFront:
+    """A node's `Front`. Raises `InputError` if a broker's files are wrong."""
+
+    def __init__(self, settings: Settings, node: NodeSettings) -> None:
+        self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
+        self._radios = Radios(node.name, node.dir, settings.mqtt)
+        self._archived: Mapping[str, Setting] = {}
+
+    def running(self) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._radios.running()
+
+    def app(self, service: Service) -> web.Application:
+        settings = self._settings
+        urls = [settings.http.url(each.host, each.port) for each in settings.nodes]
+        return create_app(service, self._radios, settings.http.basemap, settings.alerts, urls)
+
+    def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
+        with (
+            contextlib.suppress(sqlite3.Error, ArchiveDamaged),
+            contextlib.closing(Archive(self._archive)) as archive,
+        ):
+            self._archived = archive.settings()
+
+        def guarded(call: Call) -> Handler:
+            async def serve(request: web.Request) -> web.StreamResponse:
+                token = self._token(hash_token(bearer(request)), first_tokens)
+                if token is None or token.role not in (call.role, "admin"):
+                    return await not_ready(request)
+                request[TOKEN] = token
+                return await call.handler(request)
+
+            return serve
+
+        app = bare_app(_closing)
+        app[radios.UPLINKS] = self._radios.uplinks
+        for call in radios.calls:
+            app.router.add_route(call.method, call.path, guarded(call))
+        app.router.add_route("*", "/{path:.*}", not_ready)
+        return app
+
+    def _token(self, digest: str, first_tokens: Mapping[str, Role]) -> Token | None:
+        if setting := self._archived.get(TOKEN_PREFIX + digest):
+            return msgspec.msgpack.decode(setting.value, type=Token) if setting.value else None
+        return new_token(digest, first_tokens[digest], "", 0.0) if digest in first_tokens else None
+
+
+@web.middleware
+async def _closing(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Keep no connection open, so that a client's next request can meet the service."""
+    response = await handler(request)
+    response.force_close()
+    return response

@@ -1,0 +1,199 @@
+"""What a node does with the uplinks that the log does not have yet: room, the disk, and retries."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import sqlite3
+
+import pytest
+from prometheus_client import CollectorRegistry
+
+from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.serving.flood_gate import Flooding
+from soundfix.connectors import hold
+from soundfix.connectors.hold import HOLD_FILE
+from soundfix.connectors.uplinks import Uplinks
+from soundfix.store.senders import Sender
+from soundfix.store.settings import Token
+from soundfix.store.uplink_file import Uplink, UplinkFile
+from tests.connectors.test_uplinks import frame
+from tests.web.scripted import DEADLINE_S
+
+GATEWAY = Sender("gateway")
+TOKENS = [Token("gateway", "device", "", 0.0)]
+
+
+class Service:
+    """Stores the reports of the sender's own arrays, unless they are flooding."""
+
+    def __init__(self, ready=True, flooding=(), tokens=TOKENS):
+        self.ready, self.flooding, self._tokens = ready, frozenset(flooding), tokens
+        self.stored = []
+
+    async def tokens(self):
+        return self._tokens
+
+    async def submit(self, reports, sender):
+        await asyncio.sleep(0)
+        foreign = {each.array for each in reports if sender.arrays and each.array not in sender.arrays}
+        self.stored += [
+            (each.array, each.seq) for each in reports if each.array not in self.flooding | foreign
+        ]
+        if flooding := self.flooding & {each.array for each in reports}:
+            raise Flooding(flooding, {})
+        return {index: "not its array" for index, each in enumerate(reports) if each.array in foreign}
+
+
+@contextlib.asynccontextmanager
+async def node(folder):
+    uplinks = Uplinks(folder, {}, CollectorRegistry())
+    async with asyncio.timeout(DEADLINE_S), uplinks.hold.running():
+        yield uplinks
+
+
+def take(uplinks, array, seq, sender=GATEWAY):
+    return uplinks.take(Uplink(sender.name, array, frame(seq)), sender)
+
+
+async def drain(uplinks, service):
+    async with uplinks.storing(service):
+        await uplinks.hold.until(lambda: not uplinks.hold.num_reports)
+    return sorted(service.stored)
+
+
+def stored_after_a_start(folder, **service):
+    async def main():
+        async with node(folder) as uplinks:
+            return await drain(uplinks, Service(**service))
+
+    return asyncio.run(main())
+
+
+def hold_and_stop(folder, uplinks_to_take):
+    async def main():
+        async with node(folder) as uplinks:
+            for array, seq in uplinks_to_take:
+                take(uplinks, array, seq)
+
+    asyncio.run(main())
+
+
+def test_an_uplink_is_safe_only_once_the_disk_has_it_and_is_stored_once(tmp_path):
+    (running := tmp_path / "running").mkdir()
+
+    async def main():
+        async with node(running) as uplinks:
+            held = take(uplinks, "oak", 1)
+            assert not held.safe
+            await uplinks.hold.until(lambda: held.safe)
+            shutil.copytree(running, tmp_path / "killed")
+
+    asyncio.run(main())
+    assert stored_after_a_start(tmp_path / "killed") == [("oak", 1)]
+    assert stored_after_a_start(tmp_path / "killed") == []
+
+
+def test_uplinks_outlive_a_service_that_ends_while_it_stores_them(tmp_path):
+    async def main():
+        stuck, entered = Service(), asyncio.Event()
+        stuck.submit = lambda *_: entered.set() or asyncio.Event().wait()
+        async with node(tmp_path) as uplinks:
+            async with uplinks.storing(stuck):
+                take(uplinks, "oak", 1)
+                await entered.wait()
+                take(uplinks, "oak", 2)
+            take(uplinks, "oak", 3)
+            return await drain(uplinks, Service())
+
+    assert asyncio.run(main()) == [("oak", 1), ("oak", 2), ("oak", 3)]
+
+
+def test_an_uplink_that_comes_again_while_it_is_held_takes_no_more_room(tmp_path):
+    hold_and_stop(tmp_path, [("oak", 1)])
+
+    async def main():
+        async with node(tmp_path) as uplinks:
+            assert take(uplinks, "oak", 1) is take(uplinks, "oak", 1)
+            assert uplinks.hold.num_reports == 1
+            return await drain(uplinks, Service())
+
+    assert asyncio.run(main()) == [("oak", 1)]
+
+
+def test_neither_an_array_nor_a_sender_can_take_all_the_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(hold, "ROOM_REPORTS", 60)
+
+    def fill(uplinks, arrays, sender):
+        before = uplinks.hold.num_reports
+        with pytest.raises(Overloaded, match="no room"):
+            for seq, array in enumerate(arrays):
+                take(uplinks, array, seq, sender)
+        return uplinks.hold.num_reports - before
+
+    async def main():
+        async with node(tmp_path) as uplinks:
+            assert fill(uplinks, itertools.repeat("flood"), GATEWAY) == 60
+            assert fill(uplinks, map(str, itertools.count()), GATEWAY) == 30
+            assert fill(uplinks, map(str, itertools.count()), Sender("another")) == 45
+
+    asyncio.run(main())
+
+
+def test_a_flooding_array_waits_alone_and_the_others_are_not_sent_again(tmp_path):
+    async def main():
+        service = Service(ready=False, flooding=["flood"])
+        async with node(tmp_path) as uplinks, uplinks.storing(service):
+            calm = [take(uplinks, "calm", 0)]
+            for seq in range(600):
+                take(uplinks, "flood", seq)
+            service.ready = True
+            calm.append(take(uplinks, "calm", 1))
+            await uplinks.hold.until(lambda: all(held.settled for held in calm))
+            assert uplinks.hold.num_reports == 600
+            service.flooding = frozenset()
+            await uplinks.hold.until(lambda: not uplinks.hold.num_reports)
+        return [array for array, _ in service.stored]
+
+    assert asyncio.run(main()) == ["calm"] * 2 + ["flood"] * 600
+
+
+@pytest.mark.parametrize(
+    ("tokens", "stored"),
+    [([], []), ([Token("gateway", "device", "", 0.0, frozenset(["oak"]))], [("oak", 1)])],
+    ids=["revoked", "limited"],
+)
+def test_a_held_uplink_is_judged_by_its_token_as_that_is_when_it_is_stored(tmp_path, tokens, stored):
+    hold_and_stop(tmp_path, [("oak", 1), ("ash", 2)])
+    assert stored_after_a_start(tmp_path, tokens=tokens) == stored
+
+
+def test_an_uplink_that_met_a_full_disk_is_written_once_there_is_room(tmp_path, monkeypatch):
+    def full(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    async def main():
+        async with node(tmp_path) as uplinks:
+            with monkeypatch.context() as patch:
+                patch.setattr(UplinkFile, "change", full)
+                held = take(uplinks, "oak", 1)
+                await uplinks.hold.until(lambda: uplinks.hold.failure)
+                assert not held.safe
+            await uplinks.hold.until(lambda: held.safe and not uplinks.hold.failure)
+
+    asyncio.run(main())
+    assert stored_after_a_start(tmp_path) == [("oak", 1)]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "left"),
+    [(b"oak", b"oaf", [("ash", 2)]), (b"SQLite", b"\0" * 6, [])],
+    ids=["row", "header"],
+)
+def test_a_damaged_file_gives_what_is_sound_and_is_replaced(tmp_path, old, new, left):
+    hold_and_stop(tmp_path, [("oak", 1), ("ash", 2)])
+    path = tmp_path / HOLD_FILE
+    path.write_bytes(path.read_bytes().replace(old, new))
+    hold_and_stop(tmp_path, [("elm", 3)])
+    assert stored_after_a_start(tmp_path) == [*left, ("elm", 3)]
+    assert list((tmp_path / "set-aside").rglob(HOLD_FILE))
