@@ -7,6 +7,20 @@ from typing import BinaryIO
 
 from soundfix.model.errors import InputError
 
+_START_BYTES = 16
+
+
+def as_utf8(data: bytes) -> bytes:
+    """Return lines of JSON as UTF-8. Stray zero bytes at the start of UTF-8 spoil only their own line."""
+    encoding = json.detect_encoding(data)
+    start = data[:_START_BYTES].decode(encoding, "replace")
+    if encoding.startswith("utf-8") or not start.isascii() or "\0" in start:
+        return data
+    try:
+        return data.decode(encoding).encode()
+    except UnicodeError as error:
+        raise InputError(f"the text is cut short or damaged: {error}") from None
+
 
 def utf8_lines(file: BinaryIO) -> Iterator[bytes]:
     """Yield a file's lines as UTF-8. Bytes that are not UTF-8 pass through, and spoil only their own line."""

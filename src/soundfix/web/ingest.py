@@ -9,6 +9,7 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry, Counter
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.formats.text import as_utf8
 from soundfix.model.report import Rejection, Report, parse_reports
 from soundfix.web.calls import SERVICE, TOKEN, Calls, read_body, reply, too_large
 
@@ -62,7 +63,7 @@ async def post_reports(request: web.Request) -> web.Response:
     """Store reports, one JSON object a line. A bad line is refused alone."""
     bodies = request.app[BODIES]
     with bodies.holding() as hold:
-        body = await read_body(request, MAX_BODY_BYTES, hold)
+        body = as_utf8(await read_body(request, MAX_BODY_BYTES, hold))
         if max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2)) >= MAX_BODY_LINES:
             raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
         reports, numbers, rejected = await _parse(body.splitlines())
