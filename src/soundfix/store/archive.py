@@ -24,6 +24,7 @@ from soundfix.model.tables import recast
 from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, unpack_calibration, unpack_tables
+from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
@@ -184,10 +185,8 @@ class Archive:
 
     def holds(self, reports: Table) -> Mask:
         """Return which of these reports are stored."""
-        buckets = np.unique(reports["array_time_s"] // BUCKET_S).astype(np.int64).tolist()
-        sql = "SELECT DISTINCT chunk FROM report_times WHERE bucket IN (SELECT value FROM json_each(?))"
         found = np.zeros(len(reports), np.bool_)
-        for (chunk,) in self.select(sql, as_json(buckets)):
+        for chunk in chunks_that_may_hold(self.select, reports, BUCKET_S):
             found |= among(reports, self.report_chunk(chunk))
         return found
 

@@ -26,8 +26,9 @@ from soundfix.store.archive import (
     unpack_reports_block,
 )
 from soundfix.store.archive_events import to_microseconds
-from soundfix.store.blocks import join, pack_table, seal, unseal
+from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
 from soundfix.store.disk import sync_path
+from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.records import Entry
 from soundfix.store.state import Changes, Committed, State
 
@@ -65,6 +66,8 @@ ON CONFLICT (id) DO UPDATE SET revisions = revisions || excluded.revisions,
 _INDEX_TIMES = "INSERT OR IGNORE INTO report_times SELECT value, ? FROM json_each(?)"
 # The write-ahead file is cut back to this after a long read has made it grow.
 _WAL_LIMIT_BYTES = 16 * 2**20
+# Each write indexes this many more chunks than it fills, until the index has all that an older release wrote.
+_OLD_CHUNKS_A_WRITE = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -183,6 +186,17 @@ class ArchiveWriter:
             times_s = [reports[name][chunks == chunk] for name in ("array_time_s", "received_s")]
             buckets = np.unique(np.concatenate(times_s) // BUCKET_S).astype(np.int64)
             self._db.execute(_INDEX_TIMES, [chunk, as_json(buckets.tolist())])
+        self._index_finished(len(reports) // CHUNK_REPORTS + _OLD_CHUNKS_A_WRITE)
+
+    def _index_finished(self, most_chunks: int) -> None:
+        first = num_indexed(self._db)
+        sql = "SELECT block FROM reports WHERE first = ? AND count = ?"
+        # Damage to old history must not stop new reports. It is dealt with when somebody reads it.
+        with contextlib.suppress(ArchiveDamaged):
+            for chunk in range(first, first + most_chunks):
+                if not (row := self._db.execute(sql, [chunk * CHUNK_REPORTS, CHUNK_REPORTS]).fetchone()):
+                    break
+                index_chunk(self._db, chunk, unpack_reports_block(row[0]))
 
     def _extend(self, series: _Series, first: int, items: Table | list[Entry]) -> None:
         start = 0
