@@ -11,18 +11,19 @@ import logging
 import socket
 import sqlite3
 import ssl
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Protocol
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from soundfix.cluster.connections import Port as _Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
-from soundfix.cluster.ports import BACKLOG, listen
+from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.service import Service, ServiceOptions
@@ -33,12 +34,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
 from soundfix.store.settings import Role
 
-# Feeds never finish by themselves, so a stop waits for open requests only this long.
-_SHUTDOWN_S = 0.5
 _RESTART_S = 1.0
-# libuv accepts one connection on a handle in each turn of the loop, and a busy node's turns are long.
-# With this many handles on the port, all the clients of a failed node get in within a few turns.
-_ACCEPTORS = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -54,25 +50,6 @@ class Front(Protocol):
 
     def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
         """Returns the application for a time with no service. `not_ready` answers whatever needs one."""
-
-
-@dataclass(frozen=True)
-class _Port:
-    """A listening socket that outlives the applications on it, so that no client is refused in between."""
-
-    listener: socket.socket
-    tls: ssl.SSLContext | None
-
-    @contextlib.asynccontextmanager
-    async def serving(self, app: web.Application) -> AsyncIterator[None]:
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
-        await runner.setup()
-        try:
-            for _ in range(_ACCEPTORS):
-                await web.SockSite(runner, self.listener.dup(), ssl_context=self.tls, backlog=BACKLOG).start()
-            yield
-        finally:
-            await runner.cleanup()
 
 
 async def run_node(

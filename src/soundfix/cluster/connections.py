@@ -1,0 +1,127 @@
+"""A node's HTTP port, and the bounds on its connections.
+
+A connection needs no token, and takes one of the files that the archive and the log also need. So one that
+sends no request is closed, and past a limit the one that has been idle longest makes room for a new one.
+"""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import ssl
+import time
+from collections import OrderedDict
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+FIRST_REQUEST_S = 30.0
+"""Long enough for a TLS handshake and a request's head on the worst link."""
+MAX_IDLE = 8192
+"""More than all the feed clients of a failed node, which come over at once."""
+# Kept for all that is not a client, at least: this share of the process's limit, and this many.
+_OWN_FILES_SHARE, _OWN_FILES = 8, 256
+# Feeds never finish by themselves, so a stop waits for open requests only this long.
+_SHUTDOWN_S = 0.5
+# A busy node's turns of the loop are long, so it accepts this many in each.
+_ACCEPTS_PER_TURN = 32
+_LOOK_EVERY_S = 1.0
+
+
+def max_connections() -> int:
+    """Return how many clients' connections this process has files for."""
+    most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return most_files - max(most_files // _OWN_FILES_SHARE, min(_OWN_FILES, most_files // 2))
+
+
+class Port:
+    """A listening socket that outlives the applications on it, so that no client is refused in between."""
+
+    def __init__(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+        self._listener, self._tls = listener, tls
+        self._max_open = max_connections()
+        self._open: dict[int, socket.socket] = {}
+        """By file descriptor, as are the next two. One that has closed stays until the next sweep."""
+        self._idle = OrderedDict[int, None]()
+        """Those with no request in hand, the longest idle first."""
+        self._accepted_s: dict[int, float] = {}
+        """Of those that have sent no request yet."""
+
+    @contextlib.asynccontextmanager
+    async def serving(self, app: web.Application) -> AsyncIterator[None]:
+        """Give new connections to this application until the block ends."""
+        app.middlewares.insert(0, self._note_request)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
+        await runner.setup()
+        assert runner.server is not None
+        loop, tasks = asyncio.get_running_loop(), {asyncio.create_task(self._keep_sweeping())}
+        try:
+            with self._listener.dup() as listener:
+                listener.setblocking(False)
+                loop.add_reader(listener.fileno(), self._accept, listener, runner.server, tasks)
+                try:
+                    yield
+                finally:
+                    loop.remove_reader(listener.fileno())
+                    await asyncio.sleep(0)  # Each new task takes its socket over, and so will close it.
+        finally:
+            for task in tasks:
+                task.cancel()
+            await runner.cleanup()
+
+    def _accept(self, listener: socket.socket, server: web.Server, tasks: set[asyncio.Task[None]]) -> None:
+        if len(self._open) >= self._max_open:
+            self._sweep()
+        for _ in range(_ACCEPTS_PER_TURN):
+            try:
+                link, _ = listener.accept()
+            except OSError:
+                return
+            self._forget(number := link.fileno())
+            if len(self._open) >= self._max_open or len(self._idle) >= MAX_IDLE:
+                if not self._idle:
+                    link.close()
+                    continue
+                self._hang_up(next(iter(self._idle)))
+            self._open[number], self._idle[number], self._accepted_s[number] = link, None, time.monotonic()
+            tasks.add(task := asyncio.create_task(self._connect(link, server)))
+            task.add_done_callback(tasks.discard)
+
+    async def _connect(self, link: socket.socket, server: web.Server) -> None:
+        with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
+            await asyncio.get_running_loop().connect_accepted_socket(server, link, ssl=self._tls)
+
+    @web.middleware
+    async def _note_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        own = request.get_extra_info("socket")
+        link = self._open.get(number := -1 if own is None else own.fileno())
+        self._idle.pop(number, None)
+        self._accepted_s.pop(number, None)
+        try:
+            return await handler(request)
+        finally:
+            if link is not None and self._open.get(number) is link:
+                self._idle[number] = None
+
+    async def _keep_sweeping(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            self._sweep()
+
+    def _sweep(self) -> None:
+        for number in [number for number, link in self._open.items() if link.fileno() != number]:
+            self._forget(number)
+        before_s = time.monotonic() - FIRST_REQUEST_S
+        for number in [number for number, accepted_s in self._accepted_s.items() if accepted_s < before_s]:
+            self._hang_up(number)
+
+    def _hang_up(self, number: int) -> None:
+        """The event loop owns the socket, and closes it on seeing its end, also during a TLS handshake."""
+        with contextlib.suppress(OSError):
+            self._open[number].shutdown(socket.SHUT_RDWR)
+        self._forget(number)
+
+    def _forget(self, number: int) -> None:
+        for table in (self._open, self._idle, self._accepted_s):
+            table.pop(number, None)
