@@ -1,18 +1,23 @@
 """`soundfix export`: history as a file."""
 
+import contextlib
 import shutil
+import stat
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 import click
 
 from soundfix.cli.remote import filter_options, with_client
 from soundfix.client import Client
+from soundfix.store.disk import OWNER_ONLY, replacing
 
 _FORMATS = ("geojson", "gpx", "csv")
 _FORMAT_BY_SUFFIX = {f".{name}": name for name in _FORMATS} | {".json": "geojson", "": "csv"}
 _STANDARD_OUTPUT = Path("-")
-_OWNER_ONLY = 0o600
+_ANYBODY = 0o666  # less the umask
 
 
 @click.command()
@@ -46,19 +51,20 @@ async def export(client: Client, what: str, out: Path, form: str | None, **query
     elif given := [name for name in unusable if query[name]] + (["format"] if form else []):
         raise click.UsageError(f"--{given[0]} does not apply to {what}")
     # A download that is cut short leaves no file that could pass for the whole.
-    with tempfile.TemporaryFile() as whole:
+    with _whole_or_nothing(out, shows_arrays) as file:
         async for piece in client.download(f"/v1/{what}", query):
-            whole.write(piece)
-        whole.seek(0)
-        if shows_arrays and out != _STANDARD_OUTPUT:
-            _make_private(out)
-        with click.open_file(str(out), "wb") as file:
-            shutil.copyfileobj(whole, file)
+            file.write(piece)
 
 
-def _make_private(path: Path) -> None:
-    """A new file is private from the start, since a reader that had opened it would keep its access."""
-    if path.is_file():
-        path.chmod(_OWNER_ONLY)
-    elif not path.exists():
-        path.touch(_OWNER_ONLY)
+@contextlib.contextmanager
+def _whole_or_nothing(out: Path, is_private: bool) -> Iterator[IO[bytes]]:
+    if out == _STANDARD_OUTPUT or (out.exists() and not out.is_file()):
+        with tempfile.TemporaryFile() as whole:
+            yield whole
+            whole.seek(0)
+            with click.open_file(str(out), "wb") as stream:
+                shutil.copyfileobj(whole, stream)
+    else:
+        usual = stat.S_IMODE(out.stat().st_mode) if out.exists() else _ANYBODY
+        with replacing(out.resolve(), OWNER_ONLY if is_private else usual) as file:
+            yield file

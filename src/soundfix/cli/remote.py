@@ -10,6 +10,7 @@ from typing import Any
 
 import click
 import msgspec
+from click.core import ParameterSource
 
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
@@ -109,11 +110,19 @@ def print_table(header: list[str], rows: list[list[Any]]) -> None:
 
 
 def _find(folder: Path | None, urls: list[str], token: str | None, role: Role) -> tuple[list[str], str]:
+    source_of = click.get_current_context().get_parameter_source
+    given = {name for name in ("folder", "urls", "token") if source_of(name) is ParameterSource.COMMANDLINE}
+    if "folder" in given and "urls" not in given and urls:
+        # An option outranks the variables, whose token goes with their URLs.
+        urls, token = [], token if "token" in given else None
     if not (urls and token):
         if folder is None:
             raise click.UsageError("say where the service is: give --dir, or --url and --token")
         cluster = _read_cluster_file(folder)
-        urls, token = urls or [node.url for node in cluster.nodes], token or cluster.tokens.get(role)
+        own = [node.url for node in cluster.nodes]
+        if "folder" not in given and (others := [url for url in urls if url.rstrip("/") not in own]):
+            raise click.UsageError(f"{others[0]} is not a node of {folder}: give its token, or --dir")
+        urls, token = urls or own, token or cluster.tokens.get(role)
     if not token:
         raise click.UsageError(f"this needs a token with the role {role}")
     if not (token.isascii() and token.isprintable()):

@@ -1,6 +1,7 @@
 """The files that `replay` writes, each JSON Lines."""
 
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -9,6 +10,7 @@ from soundfix.site.calibration_lines import calibration_lines
 from soundfix.site.history import Batch
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted
+from soundfix.store.disk import create
 
 # A large site's epochs are thinned to about this many lines a second, but never below one a minute.
 _CALIBRATION_LINES_HZ = 400
@@ -22,9 +24,11 @@ class ResultFolder:
 
     def __init__(self, folder: Path, recording: Recording) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        (folder / "rejected.jsonl").write_bytes(_encode_lines(recording.rejected))
-        names = ("locations", "calibration", "regions", "steps")
-        self._files = {name: (folder / f"{name}.jsonl").open("wb") for name in names}
+        self._files: dict[str, BinaryIO] = {"regions": (folder / "regions.jsonl").open("wb")}
+        # These show where the arrays are. So do locations, since each names the reports behind it.
+        for name in ("locations", "calibration", "steps", "rejected"):
+            self._files[name] = create(folder / f"{name}.jsonl")
+        self._files["rejected"].write(_encode_lines(recording.rejected))
         self._roster = recording.roster
         self._newest = (0, 0.0, Calibration())
         self._written_epoch, self._written_s = 0, 0.0
