@@ -34,7 +34,7 @@ import uvloop
 
 from bench.crowd import follow_crowd
 from bench.live import AREA_M, Cluster
-from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin
+from soundfix.cluster.files.origin import declare_origin, incoming_archive
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
@@ -79,11 +79,12 @@ def store_calibration(node_dir, world, shift_s):
                 table[field] += shift_s
     block = pack_calibration(dataclasses.replace(calibration, **tables), None)
     state = State(position=1, cursor_base=2**48, cursor=2**48, stored_epoch=1)
-    create_archive(node_dir / ARCHIVE_FILE)
-    with contextlib.closing(ArchiveWriter(node_dir / ARCHIVE_FILE)) as writer:
-        names = world.roster.arrays.names, world.roster.kinds.names
-        writer.write(Changes(state, *names, calibrations=[(1, True, block)]))
-    declare_origin(node_dir, state.position)
+    with incoming_archive(node_dir) as path:
+        create_archive(path)
+        with contextlib.closing(ArchiveWriter(path)) as writer:
+            names = world.roster.arrays.names, world.roster.kinds.names
+            writer.write(Changes(state, *names, calibrations=[(1, True, block)]))
+        declare_origin(node_dir, state.position)
 
 
 def make_requests(world, shift_s, gather_s):

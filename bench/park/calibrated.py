@@ -4,7 +4,7 @@ import contextlib
 import pickle
 from dataclasses import replace
 
-from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin
+from soundfix.cluster.files.origin import declare_origin, incoming_archive
 from soundfix.simulator.stage import DEFAULT_START_UNIX_S
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
@@ -25,11 +25,13 @@ def store(node_dir, scenario, seed, start_s, cache):
     calibration, roster = pickle.loads(cache.read_bytes())
     block = pack_calibration(shifted(calibration, start_s - DEFAULT_START_UNIX_S), None)
     state = State(position=1, cursor_base=2**48, cursor=2**48, stored_epoch=1)
-    node_dir.mkdir(parents=True, exist_ok=True)
-    create_archive(node_dir / ARCHIVE_FILE)
-    with contextlib.closing(ArchiveWriter(node_dir / ARCHIVE_FILE)) as writer:
-        writer.write(Changes(state, roster.arrays.names, roster.kinds.names, calibrations=[(1, True, block)]))
-    declare_origin(node_dir, state.position)
+    with incoming_archive(node_dir) as path:
+        create_archive(path)
+        with contextlib.closing(ArchiveWriter(path)) as writer:
+            writer.write(
+                Changes(state, roster.arrays.names, roster.kinds.names, calibrations=[(1, True, block)])
+            )
+        declare_origin(node_dir, state.position)
 
 
 def shifted(calibration, shift_s):

@@ -1,6 +1,13 @@
 import pytest
 
+from soundfix.cluster.ports import Ports
 from tests.cluster.sites import Site
+
+
+@pytest.fixture
+def ports():
+    with Ports() as claimed:
+        yield claimed
 
 
 @pytest.fixture

@@ -1,28 +1,33 @@
-"""What a restored site does and says: whom it alerts, and whom it lets in."""
+"""What a backup holds, and what a restored site does and says: whom it alerts, and whom it lets in."""
 
 import base64
+import contextlib
 import json
 import shutil
 import stat
 
 import pytest
-from click.testing import CliRunner
 
-from soundfix.cli.main import main
 from soundfix.cluster import backups
+from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.store.archive_files import RESTORED_POSITION, export_archive
+from soundfix.cluster.flushing import answer_flushes
+from soundfix.cluster.serving import archiver
+from soundfix.cluster.tasks import running
+from soundfix.store.archive_files import RESTORED_POSITION, export_archive, read_state
+from tests.cluster.folders import (
+    add_reports,
+    leave_in_log,
+    make_site,
+    refusal,
+    reports_for,
+    soundfix,
+)
 from tests.connectors.tools import KEY, Receiver
 from tests.web.scripted import Node, wait_for
 from tests.web.test_senders import bring, issue, stored
 
 SECRET = f"whsec_{base64.b64encode(KEY).decode()}"
-
-
-def soundfix(*arguments):
-    result = CliRunner().invoke(main, list(map(str, arguments)))
-    assert result.exit_code == 0, result.output
-    return result.output
 
 
 def init(folder):
@@ -37,9 +42,8 @@ def tool():
 
 
 @pytest.fixture
-def old(tmp_path, tool, monkeypatch):
+def old(tmp_path, tool):
     """A site that alerts one tool, whose secret is kept outside its folder."""
-    monkeypatch.setattr(backups, "WRITE_EVERY_S", 0.0)
     init(folder := tmp_path / "old")
     (folder / "n1").mkdir()
     (tmp_path / "room.secret").write_text(SECRET)
@@ -61,9 +65,17 @@ def old(tmp_path, tool, monkeypatch):
     return folder
 
 
+class LockingNode(Node):
+    @contextlib.asynccontextmanager
+    async def serving(self):
+        with locked(self._folder):
+            async with super().serving(), running(answer_flushes(self._folder, self.service.until_archived)):
+                yield
+
+
 def node_of(folder, restored=False):
     tools = load_settings(folder / SETTINGS_FILE).alerts
-    return Node(folder / "n1", log_base=RESTORED_POSITION if restored else 0, tools=tools)
+    return LockingNode(folder / "n1", log_base=RESTORED_POSITION if restored else 0, tools=tools)
 
 
 @pytest.mark.parametrize("settings_come", ["before", "after"])
@@ -90,11 +102,15 @@ def test_a_site_restored_on_a_new_machine_alerts_the_same_tool(tmp_path, old, to
         wait_for(lambda: len(tool.by_id) == 1)
 
 
-def test_a_tool_that_was_removed_since_the_backup_stays_removed_and_the_restore_says_so(tmp_path, old):
+@pytest.mark.parametrize("keys", ["the same", "new"])
+def test_a_tool_that_was_removed_since_the_backup_stays_removed_and_the_restore_says_so(tmp_path, old, keys):
     with node_of(old):
         pass
     soundfix("backup", backup := tmp_path / "backup", "--dir", old)
     (old / SETTINGS_FILE).write_text(text := (old / SETTINGS_FILE).read_text().rpartition("[[alerts]]")[0])
+    if keys == "new":
+        shutil.rmtree(old / "keys")
+        soundfix("init", old)
     said = soundfix("restore", backup, "--dir", old, "--replace")
     assert "alerts `room`, but" in said and "ALERT NOBODY" in said
     assert (old / SETTINGS_FILE).read_text() == text
@@ -132,3 +148,60 @@ def test_a_restore_keeps_what_an_admin_took_away_or_names_the_tokens_that_return
         if history == "survives":
             assert bring(node, narrowed, ["oak", "elm"]).keys() == {"oak"}
             assert [each.get("withdrawn") for each in stored(node)] == [True, None]
+
+
+def test_a_backup_waits_for_the_archive_to_catch_up(tmp_path, old, monkeypatch):
+    monkeypatch.setattr(archiver, "WRITE_EVERY_S", 600.0)
+    with node_of(old) as node:
+        bring(node, issue(node), ["oak", "elm"])
+        assert "2 reports" in soundfix("backup", tmp_path / "backup", "--dir", old)
+
+
+def test_a_node_that_runs_but_cannot_catch_up_is_not_backed_up_unasked(tmp_path, old, monkeypatch):
+    monkeypatch.setattr(backups, "_FLUSH_TIMEOUT_S", 0.1)
+    add_reports(old / "n1", 2)
+    with locked(old / "n1"):
+        assert "no node here is ready" in refusal("backup", tmp_path / "backup", "--dir", old)
+        assert "2 reports" in soundfix("backup", tmp_path / "backup", "--dir", old, "--incomplete")
+    assert not list((old / "n1").glob("flush*"))
+
+
+def test_a_backup_of_a_killed_node_has_what_is_only_in_its_log(tmp_path, old):
+    add_reports(old / "n1", 2)
+    leave_in_log(old / "n1", lambda store: reports_for(store, 3))
+    soundfix("backup", tmp_path / "backup", "--dir", old)
+    assert read_state(tmp_path / "backup").next_report_id == 5
+
+
+def test_a_backup_of_one_stopped_replica_is_refused(tmp_path, ports):
+    make_site(site := tmp_path / "site", ports, 3)
+    add_reports(site / "n1", 2)
+    assert "may have gone on" in refusal("backup", tmp_path / "backup", "--dir", site)
+
+
+def test_a_backup_never_takes_a_history_that_was_replaced(tmp_path, ports):
+    make_site(site := tmp_path / "site", ports, 3)
+    add_reports(site / "n3", 2)
+    soundfix("backup", tmp_path / "first", "--dir", site, "--incomplete")
+    add_reports(site / "n3", 5)
+    soundfix("restore", tmp_path / "first", "--dir", site, "--replace", "--name", "n1")
+    assert "without that node" in refusal("backup", tmp_path / "second", "--dir", site, "--name", "n3")
+    assert "2 reports" in soundfix("backup", tmp_path / "second", "--dir", site)
+
+
+def test_a_rebuilt_machine_gets_the_files_that_its_settings_name(tmp_path, old):
+    text = (old / SETTINGS_FILE).read_text().replace('# certificate = "h', 'certificate = "h')
+    (old / SETTINGS_FILE).write_text(
+        text.replace('# key = "h', 'key = "h').replace("# basemap =", "basemap =")
+    )
+    files = {path: path.name for path in (old / "https.pem", old / "https.key", tmp_path / "room.secret")}
+    for path, content in files.items():
+        path.write_text(content)
+    add_reports(old / "n1", 1)
+    soundfix("backup", tmp_path / "backup", "--dir", old)
+    soundfix("init", old)
+    assert (old / "machines/n1/https.key").read_text() == "https.key"
+    for path in files:
+        path.unlink()
+    assert "basemap.geojson is MISSING" in soundfix("restore", tmp_path / "backup", "--dir", old, "--replace")
+    assert {path: path.read_text() for path in files} == files

@@ -6,27 +6,25 @@ import contextlib
 import aiohttp
 import pytest
 
-from soundfix.cluster.backups import restore
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_origin
 from soundfix.cluster.files.settings import LOOPBACK, NodeSettings, Settings
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum import channel
-from soundfix.cluster.recovery import begin_from_archive
+from soundfix.cluster.restoring import begin_from_archive
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive, export_archive, read_state
+from soundfix.store.archive_files import check_archive, read_state
 from soundfix.store.archive_writer import create_archive
-from soundfix.store.records import Put, encode_entry, encode_record
-from soundfix.store.settings import TOKEN_PREFIX
+from soundfix.store.records import encode_entry, encode_record
 from soundfix.store.sqlite_log import SqliteLog
 from tests.cluster.logs import within_deadline
 from tests.store.ledgers import Store, report
 
 
 def recover(folder):
-    return asyncio.run(begin_from_archive(NodeSettings(name="n1", dir=folder)))
+    return begin_from_archive(Settings(nodes=[NodeSettings(name="n1", dir=folder)]), "n1")
 
 
 def test_a_recovered_site_gives_no_cursor_epoch_or_revision_again(tmp_path):
@@ -94,19 +92,3 @@ def test_a_slow_copy_of_an_archive_is_waited_for_and_a_dead_one_is_not(tmp_path,
         with contextlib.nullcontext() if sender == "slow" else pytest.raises(aiohttp.ClientError):
             asyncio.run(within_deadline(fetch(node)))
             assert (tmp_path / "received").read_bytes() == content
-
-
-def test_a_restore_does_not_revive_a_token_that_the_site_has_revoked_since(tmp_path):
-    with contextlib.closing(Store(tmp_path / "n1" / ARCHIVE_FILE)) as store:
-        for name in ("stolen", "sound"):
-            store.apply(Put(TOKEN_PREFIX + name, 0, b"token"))
-        store.flush()
-        export_archive(store.path, tmp_path / "backup")
-        store.apply(Put(TOKEN_PREFIX + "stolen", 1, None))
-        store.flush()
-    restore(tmp_path / "backup", tmp_path, None, replace=True)
-    with contextlib.closing(Store(store.path)) as store:
-        assert [store.ledger.setting(TOKEN_PREFIX + name).value for name in ("stolen", "sound")] == [
-            None,
-            b"token",
-        ]

@@ -5,9 +5,9 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.quorum.etcd_wal import RaftEnd
-from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, decide, majority
+from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, choose_origin, decide, is_twin, majority
 
 EMPTY = Holding(Origin(), archived=0)
 LEARNER = Holding(Origin(), archived=1, learner=True)
@@ -67,3 +67,32 @@ def test_a_cluster_is_founded_only_where_there_never_was_one():
 def test_a_new_generation_overrules_the_disks_of_the_old():
     restored = Holding(Origin(5, 40), archived=40)
     assert decide("n1", {"n1": restored, "n2": kept(ENDS[2]), "n3": kept(ENDS[2])}) is Start.FOUND
+
+
+LIVE, TRIAL = kept(ENDS[0]), Holding(Origin(7, 1), archived=50)
+ORDERED, UNASKED = (
+    Holding(Origin(7, 1), 1, untried=Untried(replaces, "monday")) for replaces in (True, False)
+)
+
+
+@pytest.mark.parametrize(
+    ("disks", "chosen"),
+    [
+        ([ORDERED, LIVE, LIVE], ORDERED),
+        ([UNASKED, EMPTY, EMPTY], UNASKED),
+        ([UNASKED, LIVE, EMPTY], LIVE),
+        ([TRIAL, LIVE, LIVE], LIVE),
+        ([TRIAL, TRIAL, LIVE], TRIAL),
+        ([TRIAL, LIVE, EMPTY], None),
+        ([replace(TRIAL, archived=0), LIVE, LIVE], LIVE),
+    ],
+)
+def test_a_history_gives_way_only_to_an_operators_word_or_to_a_majority(disks, chosen):
+    origin = choose_origin(dict(zip("abc", disks, strict=True)))
+    assert origin == chosen.origin if chosen else isinstance(origin, Wait)
+
+
+def test_only_a_restore_of_the_same_backup_gives_way_to_a_later_one():
+    later = replace(UNASKED, origin=Origin(8, 1))
+    disks = {"a": UNASKED, "b": later, "c": replace(UNASKED, untried=Untried(False, "tuesday"))}
+    assert [name for name, each in disks.items() if is_twin(each, disks, choose_origin(disks))] == ["a"]

@@ -2,6 +2,7 @@
 
 Each archive holds one node's data folder: 24 simulated arrays, calibrated and tied, killed just after it had
 acknowledged a report from the array `last`. Beside it is what that node had answered, and its tokens.
+That of 0.4.0 also holds the backup which that release made just before the last report.
 """
 
 import itertools
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster.folders import soundfix
 from tests.cluster.sites import LOOPBACK_ONLY, eventually
 
 
@@ -30,11 +32,13 @@ def as_shown_to(role, line):
     if not (reports := json.loads(line.removeprefix("data: ")).get("reports")):
         return line
     names = ',"reports":' + json.dumps(reports, separators=(",", ":"))
-    return line.replace(names, f',"heard_by":{len(reports)}' + (names if role == "admin" else ""))
+    count = f',"heard_by":{len(reports)}'
+    return line.replace(count, "").replace(names, count + (names if role == "admin" else ""))
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0's backup"])
 def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release):
+    release, is_backup, _ = release.partition("'s backup")
     site.up()
     site.kill(site.nodes[0])
     site.launcher.terminate()
@@ -43,11 +47,14 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     with tarfile.open(Path(__file__).with_name(f"site-{release}.tar.xz")) as stored:
         stored.extractall(site.folder, filter="data")
     given = json.loads((site.folder / "given.json").read_text())
+    if is_backup:
+        shutil.rmtree(site.nodes[0]["dir"])
+        soundfix("restore", site.folder / "backup.soundfix", "--dir", site.folder, "--keep-tokens")
     site.up()
     (node,), site.tokens = site.nodes, given["tokens"]
 
     reports = parsed(site.call(node, "/v1/reports", "admin"))
-    assert reports.pop()["array"] == "last"
+    assert is_backup or reports.pop()["array"] == "last"
     assert_kept(parsed(given["answers"].pop("/v1/reports")), reports)
     for path, answer in given["answers"].items():
         assert_kept(parsed(answer), parsed(site.call(node, path, "admin")))

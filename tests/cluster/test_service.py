@@ -13,9 +13,9 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from soundfix.cluster import backups
+from soundfix.cluster import restoring
+from soundfix.cluster.connections import Port
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
-from soundfix.cluster.node import _Port
 from soundfix.cluster.ports import listen
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.model.calibration import Calibration
@@ -256,11 +256,11 @@ def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_c
     export_archive(store.path, backup := tmp_path / "backup")
     store.close()
     with pytest.raises(InputError, match="--replace"):
-        backups.restore(backup, tmp_path / "old", None, replace=False)
+        restoring.restore(backup, tmp_path / "old", None, replace=False)
     with pytest.raises(InputError, match="not a sound backup"):
-        backups.restore(Path(__file__), tmp_path, None, replace=False)
+        restoring.restore(Path(__file__), tmp_path, None, replace=False)
     assert not (tmp_path / "n1").exists()
-    jumped = backups.restore(backup, tmp_path, None, replace=False).state
+    jumped = restoring.restore(backup, tmp_path, None, replace=False).state
     with new_cluster(num_nodes=1, base=RESTORED_POSITION) as cluster:
         cluster.start()
         (node,) = cluster.nodes
@@ -382,7 +382,7 @@ def test_all_the_clients_of_a_failed_node_get_in_within_a_few_turns_of_the_loop(
     async def test():
         app, turns = web.Application(), itertools.count()
         with listen("127.0.0.1", 0) as listener, contextlib.ExitStack() as clients:
-            async with _Port(listener, None).serving(app):
+            async with Port(listener, None).serving(app):
                 for _ in range(70):
                     clients.enter_context(socket.create_connection(listener.getsockname()))
                 while select.select([listener], [], [], 0)[0]:

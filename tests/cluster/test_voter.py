@@ -334,6 +334,13 @@ def test_losing_most_disks_needs_the_operator_and_begins_a_new_log(check):
         declare_origin(cluster.folder("n1"), archived)
         await cluster.start("n1", archived=archived)
         await cluster.start("n2", "n3")
+        # Nothing may be acknowledged while one disk has the only archive.
+        opening = asyncio.create_task(cluster.voting("n1"))
+        await until_waiting(cluster, "n1", "have a copy of the archive")
+        await cluster.voting("n2")
+        assert not opening.done()
+        cluster.backings["n2"]._folder.note_refill(archived)
+        await opening
         *_, log = await cluster.voting(*cluster.names)
         assert min(await write(cluster, "n2", b"after")) > archived
         assert (await read(log, archived, archived + 1))[archived + 1].startswith(b"after")

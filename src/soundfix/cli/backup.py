@@ -17,11 +17,12 @@ from soundfix.cluster.backups import back_up
     help="The site's folder: the one with soundfix.toml.",
 )
 @click.option("--name", help="The node to copy. By default the one on this machine that is furthest on.")
-def backup(file: Path, site_dir: Path, name: str | None) -> None:
+@click.option("--incomplete", is_flag=True, help="Copy the node even if the site may have acknowledged more.")
+def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool) -> None:
     """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
 
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
     for the rangers' tools and the brokers.
     """
-    state = back_up(site_dir, name, file)
+    state = back_up(site_dir, name, file, incomplete)
     click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")

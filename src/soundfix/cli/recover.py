@@ -7,6 +7,7 @@ import click
 
 from soundfix.cluster import recovery
 from soundfix.cluster.files.settings import load_settings
+from soundfix.cluster.restoring import begin_from_archive
 
 
 @click.command()
@@ -32,7 +33,7 @@ def recover(path: Path, without: tuple[str, ...], from_archive: str | None, remo
         raise click.UsageError("give one of --without, --from-archive and --remove")
     settings = load_settings(path)
     if from_archive:
-        position = asyncio.run(recovery.begin_from_archive(settings.node(from_archive)))
+        position = begin_from_archive(settings, from_archive)
         click.echo(f"The site will go on from position {position}. Start every node.")
     elif remove:
         asyncio.run(recovery.remove_replica(settings, remove))

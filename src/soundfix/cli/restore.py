@@ -6,10 +6,12 @@ import click
 
 from soundfix.cli.remote import print_table
 from soundfix.cli.token import id_of
-from soundfix.cluster import backups
+from soundfix.cluster import restoring
 from soundfix.cluster.files.carried import RESTORED_FOLDER
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time
+from soundfix.store.settings import Token
 
 
 @click.command()
@@ -21,35 +23,45 @@ from soundfix.formats.times import format_time
     type=click.Path(file_okay=False, path_type=Path),
     help="The site's folder. It may be new.",
 )
-@click.option("--name", help="The node to restore to, which must be on this machine. By default the first.")
+@click.option("--name", help="The replica to restore to. By default the first that is on this machine.")
 @click.option("--replace", is_flag=True, help="Set aside the history that the site has now.")
 @click.option(
     "--revoke", metavar="ID", multiple=True, help="A token that is not to come back; repeat for more."
 )
-def restore(file: Path, site_dir: Path, name: str | None, replace: bool, revoke: tuple[str, ...]) -> None:
+@click.option(
+    "--keep-tokens", is_flag=True, help="Bring back viewer and admin tokens that may have been revoked since."
+)
+def restore(
+    file: Path, site_dir: Path, name: str | None, replace: bool, revoke: tuple[str, ...], keep_tokens: bool
+) -> None:
     """Make the backup in FILE a site's history. Stop every node first, and start them all afterwards.
 
     The site may have any number of nodes, whatever the backup's had. Epochs, revisions and cursors jump
     past any that clients may have seen. A new site gets the backup's alerts, brokers and other settings.
-    Tokens are as they were at the backup, less those that a surviving archive shows to be revoked.
+    Device tokens go on working. A viewer or admin token does only if an archive of the site survives on this
+    machine, to show that it has not been revoked.
     """
-    restored = backups.restore(file, site_dir, name, replace, list(map(id_of, revoke)))
+    restored = restoring.restore(file, site_dir, name, replace, list(map(id_of, revoke)), keep_tokens)
     click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored)
-    _tell_of_tokens(restored)
+    _tell_of_tokens(site_dir, restored)
     click.echo("\nStart every node.")
 
 
-def _tell_of_settings(site_dir: Path, restored: backups.Restored) -> None:
+def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
     carried, path = restored.carried, site_dir / SETTINGS_FILE
     settings = load_settings(path) if path.exists() else None
     names = {each: carried.names(each) if carried else [] for each in ("alerts", "mqtt")}
     if carried is None:
         click.echo("This backup has no settings: releases up to 0.3.0 saved none.")
-    if restored.added:
-        click.echo(f"From the backup, {path} gets {', '.join(restored.added)}.")
+    if restored.put_back.added:
+        click.echo(f"From the backup, {path} gets {', '.join(restored.put_back.added)}.")
         if settings and len({node.host for node in settings.nodes}) > 1:
             click.echo(f"Copy that file, and the folder {RESTORED_FOLDER} beside it, to every other machine.")
+    for file in restored.put_back.written:
+        click.echo(f"{file} was missing, and is back from the backup.")
+    for file in restored.put_back.missing:
+        click.echo(f"{file} is MISSING, and the node will not start without it.")
     for connector, saved in names.items() if settings else ():
         names[connector] = [each.name for each in getattr(settings, connector)]
         for missing in (name for name in saved if name not in names[connector]):
@@ -64,10 +76,24 @@ def _tell_of_settings(site_dir: Path, restored: backups.Restored) -> None:
         click.echo(f"The site will ALERT NOBODY until {path} has [[alerts]].")
 
 
-def _tell_of_tokens(restored: backups.Restored) -> None:
+def _tell_of_tokens(site_dir: Path, restored: restoring.Restored) -> None:
     if restored.tokens:
-        known_s = max(restored.known_until_s, *(token.issued for token in restored.tokens))
-        click.echo(f"\nThese tokens work again, EVEN ANY THAT WAS REVOKED after {format_time(known_s)}:")
-        rows = [[each.id, each.role, format_time(each.issued), each.label] for each in restored.tokens]
-        print_table(["ID", "ROLE", "ISSUED", "LABEL"], rows)
-        click.echo("To keep one out, run this again with --replace and --revoke ID.")
+        click.echo("\nThese tokens work:")
+        _print_tokens(restored.tokens)
+    if restored.withheld:
+        click.echo("\nThese DO NOT WORK, since nothing here shows that they are still in force:")
+        _print_tokens(restored.withheld)
+        click.echo("Issue new ones. If none was revoked, run this again with --replace --keep-tokens.")
+    issued_s = [token.issued for token in (*restored.tokens, *restored.withheld)]
+    known = format_time(max([restored.known_until_s, *issued_s]))
+    click.echo(f"\nMake again any revocation, token's limit, withdrawal or retirement from after {known}.")
+    for role, secret in restored.new_secrets.items():
+        where = (
+            f"in {site_dir / CLUSTER_FILE}" if restored.secrets_are_saved else f"shown only once: {secret}"
+        )
+        click.echo(f"The new {role} token is {where}")
+
+
+def _print_tokens(tokens: list[Token]) -> None:
+    rows = [[each.id, each.role, format_time(each.issued), each.label] for each in tokens]
+    print_table(["ID", "ROLE", "ISSUED", "LABEL"], rows)

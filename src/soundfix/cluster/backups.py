@@ -1,167 +1,99 @@
-"""Backing a site up from one node's archive, and restoring it to one. The other nodes then copy that one."""
+"""Backing a site up from one node's archive. A backup has all that was acknowledged before it, or is refused.
+
+A running node shows that by passing the log's barrier. For a stopped site the proof is its log: a single
+node's own, or the furthest of a majority of the replicas'.
+"""
 
 import contextlib
-import sqlite3
-import time
-from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
-
-from soundfix.cluster.files.carried import Carried, collect, put_back
-from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.origin import ARCHIVE_FILE, declare_origin, set_aside, where_set_aside
-from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.serving.archiver import WRITE_EVERY_S
+from soundfix.cluster.files.carried import collect
+from soundfix.cluster.files.folder import InUse, locked
+from soundfix.cluster.files.origin import ARCHIVE_FILE, load_origin, load_untried
+from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings
+from soundfix.cluster.files.site_folder import FIRST_NODE
+from soundfix.cluster.flushing import first_to_flush
+from soundfix.cluster.quorum.rejoin import majority
+from soundfix.cluster.stopped import UNREADABLE, local_folders, rest_of_log, voters_among
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import (
-    check_archive,
-    export_archive,
-    import_archive,
-    read_enclosure,
-    read_state,
-    restore_archive,
-)
+from soundfix.store.archive_files import export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.settings import TOKEN_PREFIX, Token, token_id_of
-from soundfix.store.state import Setting, State
+from soundfix.store.log import Entry
+from soundfix.store.state import State
 
-_FIRST_NODE = "n1"
-_RESTORED_FILE = "restored.sqlite"
-
-
-@dataclass(frozen=True, slots=True)
-class Restored:
-    """What a restore has made of a site."""
-
-    state: State
-    settings: Mapping[str, Setting]
-    known_until_s: float
-    """A token that was revoked after this may be in force again."""
-    carried: Carried | None
-    """None if the backup has no settings."""
-    added: list[str]
-    """What the site's settings have gained."""
-
-    @property
-    def tokens(self) -> list[Token]:
-        """Those that are in force, oldest first."""
-        return sorted(read_all(self.settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
+# Long enough for a node to start, or to outlast a disk's stall or an election.
+_FLUSH_TIMEOUT_S = 20.0
 
 
-def back_up(site_dir: Path, name: str | None, destination: Path) -> State:
-    """Copy the named node's archive, or the furthest here, with the settings. The site may be running."""
-    archives = [path for folder in _node_folders(site_dir, name) if (path := folder / ARCHIVE_FILE).exists()]
-    if not archives:
-        raise InputError(f"no node of {site_dir} has an archive on this machine")
+def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bool = False) -> State:
+    """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
+
+    With `incomplete`, it is copied even if the site may have acknowledged more.
+    """
     if destination.exists():
         raise InputError(f"{destination} exists already: a backup never replaces a file")
-    # What was acknowledged before the command began is then in the archive.
-    time.sleep(2 * WRITE_EVERY_S)
-    carried = collect(site_dir) if (site_dir / SETTINGS_FILE).exists() else None
+    settings = load_settings(site_dir / SETTINGS_FILE) if (site_dir / SETTINGS_FILE).exists() else None
+    folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
+    named = settings.node(name).dir if settings and name else None
+    with contextlib.ExitStack() as locks:
+        stopped = []
+        for each in folders:
+            with contextlib.suppress(InUse):
+                locks.enter_context(locked(each))
+                stopped.append(each)
+        wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
+        if not wanted:
+            raise InputError(f"{name or 'no node'} of {site_dir} has {'no' if name else 'an'} archive here")
+        rest: Sequence[Entry] = ()
+        if running := [each for each in wanted if not any(map(each.samefile, stopped))]:
+            locks.close()
+            flushed = first_to_flush(running, _FLUSH_TIMEOUT_S)
+            doubt = None if flushed else "no node here is ready"
+            folder = flushed or _furthest(wanted)
+        else:
+            folder = _furthest(wanted)
+            rest, doubt = _rest_of_stopped(settings, folder, stopped)
+    if doubt and not incomplete:
+        raise InputError(
+            f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
+            "Back up a node that is running and ready, or give --incomplete to copy it as it is"
+        )
+    carried = collect(site_dir) if settings else None
     try:
-        furthest = max(archives, key=lambda path: read_state(path).position)
-        export_archive(furthest, destination, whole=True, enclosure=carried)
+        export_archive(folder / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
     except ArchiveDamaged as error:
-        raise InputError(f"an archive is damaged ({error}): name another node") from error
+        raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
     return read_state(destination)
 
 
-def restore(
-    backup: Path, site_dir: Path, name: str | None, replace: bool, revoke: Collection[str] = ()
-) -> Restored:
-    """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
+def _furthest(folders: Sequence[Path]) -> Path:
+    """Positions count only within a generation. An archive that cannot be read comes last in its own."""
 
-    `revoke` has the ids of tokens that are not to come back.
-    """
-    folders = _node_folders(site_dir, name)
-    if not replace and any((folder / ARCHIVE_FILE).exists() for folder in folders):
-        raise InputError(f"{site_dir} has a history already: give --replace to set it aside")
-    folder = next((folder for folder in folders if folder.exists()), folders[0])
+    def position(folder: Path) -> int:
+        with contextlib.suppress(*UNREADABLE):
+            return read_state(folder / ARCHIVE_FILE).position
+        return -1
+
+    return max(folders, key=lambda folder: (load_origin(folder), position(folder)))
+
+
+def _rest_of_stopped(
+    settings: Settings | None, folder: Path, stopped: Sequence[Path]
+) -> tuple[list[Entry], str | None]:
+    """Return what the archive lacks of the logs here, and why there may be more."""
+    voters = voters_among(stopped, folder)
     try:
-        check_archive(backup, whole=True)
-        carried, (saved, settings) = read_enclosure(backup, Carried), _read(backup)
-    except ArchiveDamaged as error:
-        raise InputError(f"{backup} is not a sound backup: {error}") from error
-    revocations = list(_revocations(settings, revoke))
-    with locked(site_dir), locked(folder):
-        kept: dict[str, Setting] = {}
-        known_until_s = _last_active_s(saved)
-        for later, later_settings in _surviving_archives(folders):
-            same_site = later.cursor_base == saved.cursor_base
-            # One that has been restored since may have missed revocations itself.
-            if same_site and later.gaps == saved.gaps:
-                known_until_s = max(known_until_s, _last_active_s(later))
-            for setting in later_settings.values():
-                if _outlasts_restore(setting, settings, same_site):
-                    kept[setting.key] = max(setting, kept.get(setting.key, setting), key=_precedence)
-        kept |= {setting.key: setting for setting in revocations}
-        settings |= {key: _fitted(setting, saved) for key, setting in kept.items()}
-        state = restore_archive(backup, folder / _RESTORED_FILE, time.time(), [settings[key] for key in kept])
-        added = put_back(site_dir, carried) if carried else []
-        # In this order a crash leaves no archive, rather than one that does not fit the log beside it.
-        set_aside(folder, ARCHIVE_FILE)
-        declare_origin(folder, state.position)
-        import_archive(folder / _RESTORED_FILE, folder / ARCHIVE_FILE)
-    return Restored(state, settings, known_until_s, carried, added)
-
-
-def _read(path: Path) -> tuple[State, dict[str, Setting]]:
-    with contextlib.closing(Archive(path)) as archive:
-        return archive.state(), archive.settings()
-
-
-def _last_active_s(state: State) -> float:
-    return max(state.published_s, state.received_s)
-
-
-def _surviving_archives(folders: list[Path]) -> Iterator[tuple[State, dict[str, Setting]]]:
-    """Yield what can still be read of these nodes' archives, and of those that they have set aside."""
-    for folder in folders:
-        for path in (folder / ARCHIVE_FILE, where_set_aside(folder, ARCHIVE_FILE)):
-            with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
-                yield _read(path)
-
-
-def _outlasts_restore(setting: Setting, saved: Mapping[str, Setting], same_site: bool) -> bool:
-    """Whether an admin has taken away, since the backup, something that a restore must not give back."""
-    is_token, then = setting.key.startswith(TOKEN_PREFIX), saved.get(setting.key)
-    if is_token and setting.value is None:
-        return True
-    if not same_site or (then and _precedence(then) >= _precedence(setting)):
-        return False
-    return (is_token and then is not None) or setting.key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX))
-
-
-def _precedence(setting: Setting) -> tuple[bool, int]:
-    return setting.value is None, setting.version
-
-
-def _fitted(setting: Setting, saved: State) -> Setting:
-    """The reports after the backup are lost, and others will get their ids."""
-    if not (setting.key.startswith(WITHDRAWAL_PREFIX) and setting.value):
-        return setting
-    withdrawal = msgspec.msgpack.decode(setting.value, type=Withdrawal)
-    first_report = min(withdrawal.first_report, saved.next_report_id)
-    value = msgspec.msgpack.encode(msgspec.structs.replace(withdrawal, first_report=first_report))
-    return Setting(setting.key, setting.version, value)
-
-
-def _revocations(settings: Mapping[str, Setting], token_ids: Collection[str]) -> Iterator[Setting]:
-    keys = {
-        token_id_of(key.removeprefix(TOKEN_PREFIX)): key for key in settings if key.startswith(TOKEN_PREFIX)
-    }
-    for token_id in token_ids:
-        if token_id not in keys:
-            raise InputError(f"the backup has no token with the id {token_id}")
-        yield Setting(keys[token_id], settings[keys[token_id]].version + 1)
-
-
-def _node_folders(site_dir: Path, name: str | None) -> list[Path]:
-    if not (site_dir / SETTINGS_FILE).exists():
-        return [site_dir / (name or _FIRST_NODE)]
-    settings = load_settings(site_dir / SETTINGS_FILE)
-    return [node.dir for node in ([settings.node(name)] if name else settings.replicas)]
+        rest = rest_of_log(folder, voters)
+    except UNREADABLE as error:
+        return [], f"its log cannot be applied ({error})"
+    if settings is None or settings.embedded:
+        return rest, None
+    if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
+        return rest, "the site has been restored or recovered without that node"
+    # Nothing has been acknowledged since a restore that no majority has run with.
+    untried = load_untried(folder, read_state(folder / ARCHIVE_FILE).position)
+    is_new = untried is not None and untried.outranked_by is None
+    if is_new or len(voters) >= majority(len(settings.replicas)):
+        return rest, None
+    return rest, "the node is stopped, and the others may have gone on"

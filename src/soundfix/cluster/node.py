@@ -18,11 +18,12 @@ from typing import Protocol
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from soundfix.cluster.connections import Port as _Port
+from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
+from soundfix.cluster.flushing import answer_flushes
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start
@@ -61,7 +62,7 @@ async def run_node(
     """
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
-        port = _Port(listener, _client_tls(settings.http))
+        port = Port(listener, _client_tls(settings.http))
         async with front.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
@@ -82,7 +83,7 @@ class _Node:
     options: ServiceOptions
     folder: NodeFolder
     backing: Backing
-    port: _Port
+    port: Port
     front: Front
 
     async def run(self) -> None:
@@ -107,7 +108,7 @@ class _Node:
         app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
-            async with running(service.run()):
+            async with running(service.run(), answer_flushes(self.folder.path, service.until_archived)):
                 await self.backing.until_voting()
                 async with self.port.serving(app):
                     await not_ready.aclose()

@@ -223,34 +223,34 @@ class Service(SendersDesk):
 
     async def events(self, query: Query) -> Page[Line]:
         """Return the newest revisions of the matching events."""
-        await self._until_archived()
+        await self.until_archived()
         return await self._archiver.search(find_events, query, self.regions)
 
     async def incident(self, incident: str) -> StoredIncident | None:
         """Return an incident as it stands, or None if it has no events."""
-        await self._until_archived()
+        await self.until_archived()
         if not is_id(incident, "i"):
             return None
         return await self._archiver.read(read_incident, number_of(incident))
 
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""
-        await self._until_archived()
+        await self.until_archived()
         return await self._archiver.search(find_incidents, query, self.regions)
 
     async def incident_ids(self, query: Query, after_cursor: int) -> list[str]:
         """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""
-        await self._until_archived()
+        await self.until_archived()
         return await self._archiver.search(list_incidents, query, after_cursor)
 
     async def restated_since(self, epoch: int) -> tuple[int, bool]:
         """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
-        await self._until_archived()
+        await self.until_archived()
         return await self._archiver.read(moved_since, epoch)
 
     async def reports(self, since_s: float | None, until_s: float | None) -> AsyncIterator[bytes]:
         """Yield chunks of JSON Lines: the reports with since_s <= received < until_s."""
-        await self._until_archived()
+        await self.until_archived()
         search, first_id, stop_id = self._archiver.search, 0, self._archiver.stored.next_report_id
         if since_s is not None:
             first_id = await search(Archive.first_id_since, since_s, stop_id)
@@ -262,13 +262,14 @@ class Service(SendersDesk):
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
         """Return an epoch, by default the one in force; None if there is no such epoch."""
-        await self._until_archived()
+        await self.until_archived()
         in_force = self._archiver.stored.epoch
         if epoch is not None and not 0 <= epoch <= in_force:
             return None
         return await self._archiver.read(Archive.epoch, in_force if epoch is None else epoch, slow=True)
 
-    async def _until_archived(self) -> None:
+    async def until_archived(self) -> None:
+        """Return once this node's archive has everything that any node may have answered with."""
         await self.barrier()
         await self._archiver.flush()
 

@@ -3,14 +3,19 @@
 import contextlib
 import math
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
+
+import msgspec
 
 from soundfix.store.archive import CHUNK_LINES, CHUNK_REPORTS, Archive, connect, naming_damage
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
 from soundfix.store.epochs import pack_calibration
+from soundfix.store.ledger import Ledger
+from soundfix.store.log import Entry
+from soundfix.store.records import decode_entry
 from soundfix.store.state import Changes, Setting, State
 
 RESTORED_POSITION = 1
@@ -21,12 +26,16 @@ RESTORED_POSITION = 1
 _SMALL_BYTES = 128 * 2**20
 _BLOCK_TABLES = ("reports", "lines", "epochs", "marks")
 
-# A restore must jump past whatever the site did after the backup, also under an earlier restore of
-# the same backup. So the jump grows with the backup's age, faster than any site can count.
+# Clients may have seen counters that no archive here holds. So a new log begins above a level that rises with
+# the site's age faster than any site can count, and that is the same whichever backup it begins from.
 _CURSORS_PER_S = 1_000_000
 _EPOCHS_PER_S = 10
 _REVISIONS_PER_S = 10
-_MIN_AGE_S = 3600.0  # allows for a clock that is behind
+# It also passes what each archive at hand could have reached by now. Sites count at under this share of those
+# rates, and a small one keeps a history that has jumped close to the level.
+_SHARE_IN_USE = 0.2
+_MIN_AGE_S = 3600.0  # allows for a clock that is a little behind
+_UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 
 _Value = TypeVar("_Value")
 
@@ -63,22 +72,34 @@ def _check_everything(archive: Archive, state: State) -> None:
             raise ArchiveDamaged(f"some {table} are missing")
 
 
-def export_archive(path: Path, copy_path: Path, *, whole: bool = False, enclosure: object = None) -> int:
+def export_archive(
+    path: Path,
+    copy_path: Path,
+    *,
+    whole: bool = False,
+    enclosure: object = None,
+    rest: Sequence[Entry] = (),
+) -> int:
     """Write a checked copy of the archive at one moment, and return its position. The node may be running.
 
-    An enclosure goes with the copy, for `read_enclosure`, and is no part of an archive restored from it.
+    `rest` is the end of its log. An enclosure goes with the copy, for `read_enclosure`, and is no part of an
+    archive restored from it.
     """
-    draft = _copy(path, copy_path)
-    try:
+    with _copying(path, copy_path, rest) as draft:
         if enclosure is not None:
             with contextlib.closing(connect(draft)) as db:
-                db.execute("DROP TABLE IF EXISTS enclosure")
                 db.execute("CREATE TABLE enclosure AS SELECT ? AS block", [seal(enclosure)])
-        position = check_archive(draft, whole=whole)
-        install(draft, copy_path)
-    finally:
-        remove_archive(draft)
-    return position
+        return check_archive(draft, whole=whole)
+
+
+def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
+    """Return an archive's ledger once it has applied those of these entries that it lacks."""
+    ledger = Ledger(archive)
+    for position, entry in rest:
+        if position > ledger.state.position:
+            for record in decode_entry(entry):
+                ledger.apply(position, record)
+    return ledger
 
 
 def read_enclosure(path: Path, kind: type[_Value]) -> _Value | None:
@@ -97,65 +118,94 @@ def import_archive(copy_path: Path, path: Path) -> int:
     return position
 
 
-def restore_archive(backup: Path, path: Path, now_s: float, kept: Iterable[Setting] = ()) -> State:
-    """Make a stopped node's archive from a checked backup, to start a new log. Return its state.
+def restore_archive(
+    source: Path,
+    path: Path,
+    now_s: float,
+    kept: Iterable[Setting] = (),
+    *,
+    position: int = RESTORED_POSITION,
+    rest: Sequence[Entry] = (),
+    others: Iterable[State] = (),
+) -> State:
+    """Make a checked archive that stands at this position of a new log, and return its state.
 
-    Cursors, epochs and revisions jump past any that clients may have seen since the backup. The `kept`
-    settings replace the backup's.
+    Cursors, epochs and revisions jump past any that clients may have seen, of the source's history or of the
+    `others`. The `kept` settings replace the source's, and `rest` is the end of its log.
     """
-    draft = _copy(backup, path)
-    with contextlib.closing(connect(draft)) as db:
-        # It holds secrets, and an archive is copied from node to node.
-        db.executescript("PRAGMA secure_delete = ON; DROP TABLE IF EXISTS enclosure;")
-    state = jump_archive(draft, RESTORED_POSITION, now_s, kept)
-    install(draft, path)
-    return state
-
-
-def jump_archive(path: Path, position: int, now_s: float, kept: Iterable[Setting] = ()) -> State:
-    """Make a stopped node's archive stand at this position of a new log, past all that the old one gave."""
-    with contextlib.closing(Archive(path)) as archive, contextlib.closing(ArchiveWriter(path)) as writer:
-        old = archive.state()
-        state = _jump(old, position, now_s)
-        changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
-        key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
+    with _copying(source, path, rest) as draft:
+        with contextlib.closing(Archive(draft)) as archive:
+            old = archive.state()
+            state = _jump(old, position, now_s, _began_s(archive, old), others)
+            changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
+            key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
         changes.calibrations.append((state.epoch, True, key_frame))
         changes.settings = {setting.key: setting for setting in kept}
-        writer.write(changes)
-        writer.sync()
+        _write(draft, changes)
+        check_archive(draft, whole=True)
     return state
 
 
-def _copy(path: Path, destination: Path) -> Path:
+@contextlib.contextmanager
+def _copying(path: Path, destination: Path, rest: Sequence[Entry]) -> Iterator[Path]:
+    """Yield a copy with no enclosure, which then goes to the destination whole, or is removed."""
     draft = new_draft(destination)
     try:
-        with contextlib.closing(connect(path)) as source, contextlib.closing(connect(draft)) as copy:
-            with naming_damage():
-                source.backup(copy)
+        with (
+            naming_damage(),
+            contextlib.closing(connect(path)) as source,
+            contextlib.closing(connect(draft)) as copy,
+        ):
+            source.backup(copy)
             copy.execute("PRAGMA journal_mode = DELETE")
-    except BaseException as error:
+            # It holds secrets, and an archive is copied from node to node.
+            copy.executescript("PRAGMA secure_delete = ON; DROP TABLE IF EXISTS enclosure;")
+        if rest:
+            with contextlib.closing(Archive(draft)) as archive:
+                changes = ledger_after(archive, rest).take_changes()
+            _write(draft, changes)
+        yield draft
+        install(draft, destination)
+    except sqlite3.OperationalError as error:
+        raise OSError(f"cannot copy {path} to {destination}: {error}") from error
+    finally:
         remove_archive(draft)
-        if isinstance(error, sqlite3.OperationalError):
-            raise OSError(f"cannot copy {path} to {destination}: {error}") from error
-        raise
-    return draft
 
 
-def _jump(old: State, position: int, now_s: float) -> State:
-    age_s = max(0.0, now_s - max(old.published_s, old.received_s)) + _MIN_AGE_S
-    cursor = old.cursor + math.ceil(age_s * _CURSORS_PER_S)
-    epoch = old.stored_epoch + math.ceil(age_s * _EPOCHS_PER_S)
-    return State(
+def _write(draft: Path, changes: Changes) -> None:
+    with contextlib.closing(ArchiveWriter(draft)) as writer:
+        writer.write(changes)
+    # Closing gives no error if the disk has no room to take in the write-ahead file. This does.
+    with contextlib.closing(connect(draft)) as db:
+        db.execute("PRAGMA journal_mode = DELETE")
+
+
+def _began_s(archive: Archive, state: State) -> float:
+    """Return when the site received its first report, on which all of its backups agree."""
+    if not state.next_report_id:
+        return state.published_s or math.inf
+    return float(archive.reports_by_id(0, 1)["received_s"][0])
+
+
+def _jump(old: State, position: int, now_s: float, began_s: float, others: Iterable[State]) -> State:
+    level_s = max(0.0, now_s - began_s) + _MIN_AGE_S
+    starts = [(State(cursor=old.cursor_base), level_s)]
+    for each in (old, *others):
+        if each.cursor_base == old.cursor_base:
+            age_s = now_s - max(each.published_s, each.received_s) + _MIN_AGE_S
+            is_known = age_s > 0 and (each.published_s or each.received_s)
+            starts.append((each, _SHARE_IN_USE * (max(age_s, _MIN_AGE_S) if is_known else _UNKNOWN_AGE_S)))
+    cursor = max(start.cursor + math.ceil(span_s * _CURSORS_PER_S) for start, span_s in starts)
+    epoch = max(start.stored_epoch + math.ceil(span_s * _EPOCHS_PER_S) for start, span_s in starts)
+    floor = max(start.revision_floor + math.ceil(span_s * _REVISIONS_PER_S) for start, span_s in starts)
+    # `published_s` stays: it is the floor of the service's clock, which one machine's must not set.
+    return msgspec.structs.replace(
+        old,
         position=position,
-        cursor_base=old.cursor_base,
         gaps=[*old.gaps, (old.cursor, cursor)],
         cursor=cursor,
         epoch=epoch,
         stored_epoch=epoch,
-        published_s=max(old.published_s, now_s),
-        received_s=old.received_s,
-        revision_floor=old.revision_floor + math.ceil(age_s * _REVISIONS_PER_S),
-        next_report_id=old.next_report_id,
-        regions=old.regions,
-        checkpoint=old.checkpoint,
+        revision_floor=floor,
+        seats=State().seats,
     )

@@ -36,6 +36,8 @@ def atlas_of(archive: Archive) -> "Atlas":
 def moved_since(archive: Archive, epoch: int) -> tuple[int, bool]:
     """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
     atlas = atlas_of(archive)
+    if 0 < epoch < atlas.epoch and not archive.select("SELECT 1 FROM epochs WHERE epoch = ?", epoch):
+        return atlas.epoch, True  # A restore has lost it, so it may have said anything.
     return atlas.epoch, epoch < atlas.epoch and has_moved(atlas.survey(epoch), atlas.survey(atlas.epoch))
 
 

@@ -27,7 +27,7 @@ from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
 
 _RECORD_KEY = b"log"
 # An empty etcd is at revision 1, and the origin takes the next.
-_ORIGIN_REVISION = 2
+ORIGIN_REVISION = 2
 _CRC_BYTES = 4
 # Bounds one answer at 64 MiB; etcd allows 128 operations a transaction.
 _READ_RECORDS = 64
@@ -71,7 +71,7 @@ class EtcdLog:
         self._members = members
         self._quorum = Quorum(members, origin, election_timeout_s, home)
         self._base = base
-        self._position_from_revision = base - _ORIGIN_REVISION
+        self._position_from_revision = base - ORIGIN_REVISION
         # base <= _overdue <= _known. Both are committed; the watch has had time to deliver up to _overdue.
         self._known = self._overdue = base
         self._watched = base
@@ -229,7 +229,7 @@ class EtcdLog:
         self._known = max(self._known, position)
 
     def _remember(self, position: int, value: bytes) -> None:
-        record = _verified(value)
+        record = verified(value)
         if position > self._watched and record is not None:
             self._recent[position] = record
             self._recent_bytes += len(value)
@@ -282,7 +282,7 @@ class EtcdLog:
         for position, response in zip(positions, answer.responses, strict=True):
             found = response.response_range.kvs
             in_place = found and found[0].mod_revision + self._position_from_revision == position
-            record = _verified(found[0].value) if in_place else None
+            record = verified(found[0].value) if in_place else None
             if record is None:
                 _logger.error("the etcd member at %s holds a damaged record %d", member.address, position)
                 break
@@ -305,7 +305,8 @@ def _checksum(record: bytes) -> bytes:
     return zlib.crc32(record).to_bytes(_CRC_BYTES)
 
 
-def _verified(value: bytes) -> bytes | None:
+def verified(value: bytes) -> bytes | None:
+    """Returns the record in one of etcd's values, unless it is damaged."""
     record = value[_CRC_BYTES:]
     return record if value[:_CRC_BYTES] == _checksum(record) else None
 

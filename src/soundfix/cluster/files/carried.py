@@ -1,15 +1,17 @@
 """The settings that a backup carries: those of the site, with the files that they name.
 
 They say whom the site alerts, where its uplinks come from, and how it calibrates. Nodes, addresses, HTTPS
-and the log belong to the machines, which a restored site may not share, so those are left to it.
+and the log belong to the machines, which a restored site may not share, so those are left to it. The HTTPS
+files go along all the same, for a machine that is rebuilt with the settings that it had.
 """
 
+import contextlib
 import logging
 import shutil
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -41,47 +43,89 @@ class Carried(msgspec.Struct):
         return [each["name"] for each in self.table.get(connector, ())]
 
 
+class PutBack(NamedTuple):
+    """What a restore has done about a site's settings."""
+
+    added: list[str]
+    """The keys and connectors that they have gained."""
+    written: list[Path]
+    """Files that they name, which were missing."""
+    missing: list[Path]
+    """Those that still are."""
+
+
+def named_files(settings: Settings) -> dict[str, Path]:
+    """Return the files that the settings name, each by its path in a backup."""
+    sections: dict[str, msgspec.Struct] = {"http": settings.http}
+    sections |= {f"{name}.{each.name}": each for name in _CONNECTORS for each in getattr(settings, name)}
+    return {
+        _carried_path(label, key): path
+        for label, section in sections.items()
+        for key, path in msgspec.structs.asdict(section).items()
+        if isinstance(path, Path)
+    }
+
+
+def _carried_path(label: str, key: str) -> str:
+    return f"{RESTORED_FOLDER}/{label}.{key}"
+
+
 def collect(site_dir: Path) -> Carried:
     """Return what a backup of this site is to carry."""
     settings, written = load_settings(site_dir / SETTINGS_FILE), _read_table(site_dir)
     carried = Carried({}, {}, _authority(settings), settings.http.certificate is not None)
+    named = named_files(settings)
+    for name, path in named.items():
+        try:
+            carried.files[name] = path.read_bytes()
+        except OSError as error:
+            # The history matters more, so the backup goes on.
+            _logger.warning("the backup lacks %s: %s", path, error.strerror)
 
-    def carry(label: str, table: dict[str, Any], section: object) -> dict[str, Any]:
-        kept = dict(table)
-        for key in table:
-            if isinstance(path := getattr(section, key, None), Path):
-                kept[key] = f"{RESTORED_FOLDER}/{label}.{key}"
-                try:
-                    carried.files[kept[key]] = path.read_bytes()
-                except OSError as error:
-                    # The history matters more, so the backup goes on.
-                    _logger.warning("the backup lacks %s: %s", path, error.strerror)
-        return kept
+    def carry(label: str, table: dict[str, Any]) -> dict[str, Any]:
+        return table | {key: name for key in table if (name := _carried_path(label, key)) in named}
 
     basemap = {key: value for key, value in written.get("http", {}).items() if key == "basemap"}
     carried.table = {
-        "http": carry("http", basemap, settings.http),
+        "http": carry("http", basemap),
         "calibration": written.get("calibration", {}),
     }
     for connector in _CONNECTORS:
-        pairs = zip(written.get(connector, ()), getattr(settings, connector), strict=True)
-        carried.table[connector] = [carry(f"{connector}.{each.name}", table, each) for table, each in pairs]
+        carried.table[connector] = [
+            carry(f"{connector}.{each['name']}", each) for each in written.get(connector, ())
+        ]
     return carried
 
 
-def put_back(site_dir: Path, carried: Carried) -> list[str]:
-    """Give a site what its settings lack of those carried, and return what that was.
+def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
+    """Give a site what it lacks of the settings and the files that were carried.
 
     A folder that has no settings yet gets them when they are made. The folder that they came from has later
-    ones, in which a tool may have been removed on purpose, so those stay as they are.
+    ones, in which a tool may have been removed on purpose, so those stay as they are. It is known by its
+    keys, or `is_own` says that it has the same site's history.
     """
-    path = site_dir / SETTINGS_FILE
+    path, added = site_dir / SETTINGS_FILE, []
     if not path.exists():
-        (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_durably(site_dir / RESTORED_FOLDER / _WAITING_FILE, msgspec.msgpack.encode(carried))
-        return list(_add_missing({}, carried.table))
-    own = carried.authority and carried.authority == _authority(load_settings(path))
-    return [] if own else _add_to_file(site_dir, carried)
+        if carried:
+            (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_durably(site_dir / RESTORED_FOLDER / _WAITING_FILE, msgspec.msgpack.encode(carried))
+            added = list(_add_missing({}, carried.table))
+        return PutBack(added, [], [])
+    if carried and not (
+        is_own or (carried.authority and carried.authority == _authority(load_settings(path)))
+    ):
+        added = _add_to_file(site_dir, carried)
+    lacking = {name: file for name, file in named_files(load_settings(path)).items() if not file.exists()}
+    for name, file in lacking.items():
+        if carried and name in carried.files:
+            # The history matters more, and the command says what is still missing.
+            with contextlib.suppress(OSError):
+                file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                write_durably(file, carried.files[name])
+    files = list(dict.fromkeys(lacking.values()))
+    return PutBack(
+        added, [each for each in files if each.exists()], [each for each in files if not each.exists()]
+    )
 
 
 def put_back_waiting(site_dir: Path) -> None:

@@ -5,12 +5,27 @@ import fcntl
 import logging
 import os
 import shutil
+import sqlite3
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from soundfix.cluster.files.origin import ARCHIVE_FILE, Origin, adopt_origin, load_origin, set_aside
+from msgspec.structs import replace
+
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    UNTRIED_FILE,
+    Origin,
+    adopt_origin,
+    finish_adoption,
+    last_generation,
+    load_origin,
+    load_untried,
+    set_aside,
+)
 from soundfix.model.errors import InputError
+from soundfix.store.archive_files import read_state
+from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
 _SCRATCH_FOLDER = "scratch"
@@ -18,9 +33,16 @@ _SCRATCH_FOLDER = "scratch"
 _logger = logging.getLogger(__name__)
 
 
+class InUse(InputError):
+    """Another soundfix process has locked the folder."""
+
+
 @contextlib.contextmanager
 def locked(path: Path) -> Iterator[None]:
-    """Creates the folder if need be, and keeps other soundfix processes out. It needs no free space."""
+    """Creates the folder if need be, and keeps other soundfix processes out. It needs no free space.
+
+    The holder never sees half a restore: one that was cut short is first finished, or dropped.
+    """
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     sync_path(path.parent)
     descriptor = os.open(path, os.O_RDONLY)
@@ -28,7 +50,8 @@ def locked(path: Path) -> Iterator[None]:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InputError(f"{path} is in use by a running soundfix") from None
+            raise InUse(f"{path} is in use by a running soundfix") from None
+        finish_adoption(path)
         yield
     finally:
         os.close(descriptor)
@@ -41,7 +64,9 @@ class NodeFolder:
         self.path = path
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
+        self.untried = load_untried(path, archived)
         self._archived = archived
+        self._site = 0
         self._synced: Callable[[], int] | None = None
         self._origin_is_fixed = False
         shutil.rmtree(path / _SCRATCH_FOLDER, ignore_errors=True)
@@ -49,6 +74,14 @@ class NodeFolder:
     @property
     def archived(self) -> int:
         return self._archived if self._synced is None else max(self._archived, self._synced())
+
+    @property
+    def site(self) -> int:
+        """The number from which the archive's cursors count, which no two sites share. 0 if it is unknown."""
+        if not self._site and self.archived:
+            with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
+                self._site = read_state(self.archive).cursor_base
+        return self._site
 
     @property
     def archive_bytes(self) -> int:
@@ -67,24 +100,47 @@ class NodeFolder:
             self._archived, self._synced = self.archived, None
 
     def note_refill(self, archived: int) -> None:
-        self._archived = archived
+        self._archived, self._site = archived, 0
 
     def discard_archive(self) -> None:
-        self._archived = 0
+        self._archived = self._site = 0
         set_aside(self.path, ARCHIVE_FILE)
 
     def join(self, origin: Origin, *, for_good: bool = False) -> None:
         """Makes the folder one of this generation. After `for_good`, only a restart can change it."""
-        if origin < self.origin or (origin > self.origin and self._origin_is_fixed):
+        if self.untried is not None and origin != self.origin:
+            # The other history goes on from here, so the operator's earlier word no longer covers it.
+            outranked_by = max(origin.generation, last_generation(self.path))
+            replace(self.untried, replaces=False, outranked_by=outranked_by).save(self.path)
+            raise InputError(
+                f"{self.path} was restored or recovered, but other nodes have a history that this has not "
+                "replaced. To replace it, stop every node, and run `soundfix restore --replace` or "
+                "`soundfix recover` here again. To keep it, move this folder away"
+            )
+        if origin < self.origin:
+            raise InputError(
+                f"{self.path} is from a restore or a recovery that the other nodes had no part in, such as a "
+                "trial. Move it away, and this node will copy theirs"
+            )
+        if origin > self.origin and self._origin_is_fixed:
             raise InputError(
                 "the site was restored or recovered while nodes ran: stop them all, then start them"
             )
         if origin > self.origin:
             _logger.info("taking up the log that begins after position %d", origin.base)
-            self._archived = 0
+            self._archived = self._site = 0
             adopt_origin(self.path, origin)
             self.origin = origin
+        if for_good:
+            self.forget_untried()
         self._origin_is_fixed |= for_good
+
+    def forget_untried(self) -> None:
+        """From here on the folder is like any other of its generation."""
+        if self.untried is not None:
+            (self.path / UNTRIED_FILE).unlink(missing_ok=True)
+            sync_path(self.path)
+            self.untried = None
 
     @contextlib.contextmanager
     def scratch_file(self) -> Iterator[Path]:

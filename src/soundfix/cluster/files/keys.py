@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from soundfix.cluster.files.origin import write_durably
-from soundfix.cluster.files.settings import NodeSettings
+from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.model.errors import InputError
 from soundfix.store.etcd_quorum import Identity
 from soundfix.store.settings import Role, hash_token
@@ -36,6 +36,15 @@ def authority_of(keys: Path) -> Path:
 
 def identity_of(keys: Path, name: str) -> Identity:
     return Identity(authority_of(keys), keys / f"{name}.pem", keys / f"{name}.key")
+
+
+def any_identity(settings: Settings) -> Identity:
+    """Any node's key will do, and a machine has only its own."""
+    for node in settings.nodes:
+        identity = identity_of(settings.keys, node.name)
+        if identity.key.exists():
+            return identity
+    raise InputError(f"{settings.keys} holds no node's key")
 
 
 def tls_context(identity: Identity, purpose: ssl.Purpose) -> ssl.SSLContext:

@@ -2,24 +2,37 @@
 
 A restore, or a recovery from the loss of most disks, begins a new generation of the log from one node's
 archive. What other nodes hold from an earlier generation may contradict it, so they put that aside.
+
+A folder changes its generation whole or not at all. Everything new is first made in `incoming/`, the origin
+last. From then on only renames remain, and whoever next locks the folder finishes them. What a generation
+leaves behind goes to a folder of its own in `set-aside/`, and is never deleted.
 """
 
-import os
+import contextlib
+import secrets
 import shutil
 import time
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from soundfix.store.disk import sync_path
+from soundfix.store.disk import replacing, sync_path
 
 ARCHIVE_FILE = "archive.sqlite"
 ETCD_FOLDER = "etcd"
 EMBEDDED_LOG_FILE = "log.sqlite"
 _ORIGIN_FILE = "origin"
+UNTRIED_FILE = "untried"
+_INCOMING_FOLDER = "incoming"
+_OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
+_GENERATIONS_PER_S = 10**9
+_REPLACED = "replaced"
+# A disk that damages every copy must not be filled with them.
+_UNUSABLE_KEPT = 3
 
 
 class Origin(msgspec.Struct, frozen=True, order=True):
@@ -41,6 +54,32 @@ class Origin(msgspec.Struct, frozen=True, order=True):
         return origin
 
 
+class Untried(msgspec.Struct, frozen=True):
+    """Kept beside an origin that was declared in this folder, until a majority has run with it."""
+
+    replaces: bool = True
+    """Whether the operator has agreed that other nodes give up their histories for it."""
+    source: str = ""
+    """Names the history that it was made from."""
+    outranked_by: int | None = None
+    """The generation of a history that has gone on instead. The next origin declared here passes it."""
+
+    def save(self, folder: Path) -> None:
+        write_durably(folder / UNTRIED_FILE, msgspec.json.encode(self))
+
+
+def load_untried(node_dir: Path, archived: int = 0) -> Untried | None:
+    """An archive that has gone past its origin has been in service, if only as a single node."""
+    if archived > load_origin(node_dir).base:
+        return None
+    try:
+        return msgspec.json.decode((node_dir / UNTRIED_FILE).read_bytes(), type=Untried)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError:
+        return Untried(replaces=False)
+
+
 def load_origin(node_dir: Path) -> Origin:
     """A lost or damaged copy reads as the oldest generation, which never overrules another node."""
     try:
@@ -49,45 +88,100 @@ def load_origin(node_dir: Path) -> Origin:
         return Origin()
 
 
-def declare_origin(node_dir: Path, archived: int) -> None:
-    """Makes this stopped node's archive, which reaches position `archived`, the start of a new log."""
-    # The clock outranks generations that this folder, being empty or old, never heard of.
-    generation = max(load_origin(node_dir).generation + 1, int(time.time()))
-    set_aside(node_dir, ETCD_FOLDER, EMBEDDED_LOG_FILE)
-    write_durably(node_dir / _ORIGIN_FILE, Origin(generation, archived).encode())
+def last_generation(node_dir: Path) -> int:
+    """Returns the latest that this folder has heard of."""
+    return max(load_origin(node_dir).generation, (load_untried(node_dir) or Untried()).outranked_by or 0)
+
+
+@contextlib.contextmanager
+def incoming_archive(node_dir: Path) -> Iterator[Path]:
+    """Yields where to make an archive for `declare_origin`, and removes it unless that has taken it."""
+    incoming = node_dir / _INCOMING_FOLDER
+    incoming.mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        yield incoming / ARCHIVE_FILE
+    finally:
+        if not (incoming / _ORIGIN_FILE).exists():
+            shutil.rmtree(incoming, ignore_errors=True)
+
+
+def declare_origin(node_dir: Path, archived: int, *, after: int = 0, untried: Untried | None = None) -> None:
+    """Makes the incoming archive, which reaches position `archived`, the start of a stopped node's new log.
+
+    `after` is the latest generation that other folders have heard of.
+    """
+    # The clock usually outranks generations that nothing on this machine ever heard of.
+    latest = max(last_generation(node_dir), after, int(time.time()) * _GENERATIONS_PER_S)
+    # Two that are declared at once must differ, since their archives do.
+    generation = latest + 1 + secrets.randbelow(_GENERATIONS_PER_S)
+    with incoming_archive(node_dir) as archive:
+        (untried or Untried()).save(archive.parent)
+        adopt_origin(node_dir, Origin(generation, archived))
 
 
 def adopt_origin(node_dir: Path, origin: Origin) -> None:
     """Puts aside all that this node holds of an earlier generation."""
-    set_aside(node_dir, ETCD_FOLDER, EMBEDDED_LOG_FILE, ARCHIVE_FILE)
-    write_durably(node_dir / _ORIGIN_FILE, origin.encode())
+    with incoming_archive(node_dir) as archive:
+        # Whatever needs room on the disk comes before the origin.
+        (archive.parent / _OUTGOING_FOLDER).mkdir(exist_ok=True)
+        (node_dir / _ASIDE_FOLDER).mkdir(exist_ok=True)
+        sync_path(node_dir)
+        write_durably(archive.parent / _ORIGIN_FILE, origin.encode())
+    finish_adoption(node_dir)
 
 
-def where_set_aside(node_dir: Path, name: str) -> Path:
-    """Returns where `set_aside` puts a file."""
-    return node_dir / _ASIDE_FOLDER / name / name
+def finish_adoption(node_dir: Path) -> None:
+    """Completes a change of generation whose origin was written, and drops any other. It may be repeated."""
+    incoming = node_dir / _INCOMING_FOLDER
+    if (incoming / _ORIGIN_FILE).exists():
+        if (outgoing := incoming / _OUTGOING_FOLDER).exists():
+            old = (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, UNTRIED_FILE, _ORIGIN_FILE)
+            _move(node_dir, old, outgoing)
+            if any(outgoing.iterdir()):
+                outgoing.rename(_next_aside(node_dir, _REPLACED))
+                sync_path(node_dir / _ASIDE_FOLDER)
+            else:
+                outgoing.rmdir()
+            sync_path(incoming)
+        _move(incoming, (ARCHIVE_FILE, UNTRIED_FILE), node_dir)
+        _move(incoming, (_ORIGIN_FILE,), node_dir)
+    shutil.rmtree(incoming, ignore_errors=True)
 
 
-def set_aside(node_dir: Path, *names: str) -> None:
-    """Moves files or folders, with their journals, out of use. Only the last copy of each name is kept."""
-    aside = node_dir / _ASIDE_FOLDER
+def set_aside(node_dir: Path, name: str) -> None:
+    """Moves a file or folder that cannot be used out of the way. The first and the last few are kept."""
+    if any(node_dir.glob(f"{name}*")):
+        (folder := _next_aside(node_dir, name)).mkdir()
+        sync_path(folder.parent)
+        _move(node_dir, (name,), folder)
+        for surplus in sorted(folder.parent.glob(f"*-{name}"), key=_number)[1 : 1 - _UNUSABLE_KEPT]:
+            shutil.rmtree(surplus, ignore_errors=True)
+
+
+def archives_set_aside(node_dir: Path) -> list[Path]:
+    return sorted((node_dir / _ASIDE_FOLDER).glob(f"*/{ARCHIVE_FILE}"))
+
+
+def _next_aside(node_dir: Path, label: str) -> Path:
+    (aside := node_dir / _ASIDE_FOLDER).mkdir(exist_ok=True)
+    return aside / f"{1 + max(map(_number, aside.iterdir()), default=0):04}-{label}"
+
+
+def _number(folder: Path) -> int:
+    number = folder.name.partition("-")[0]
+    return int(number) if number.isdecimal() else 0
+
+
+def _move(source: Path, names: tuple[str, ...], destination: Path) -> None:
+    """A file's journals go with it."""
     for name in names:
-        if paths := list(node_dir.glob(f"{name}*")):
-            shutil.rmtree(aside / name, ignore_errors=True)
-            (aside / name).mkdir(parents=True)
-            for path in paths:
-                path.rename(aside / name / path.name)
-            sync_path(aside / name)
-            sync_path(aside)
-    sync_path(node_dir)
+        for path in sorted(source.glob(f"{name}*")):
+            path.rename(destination / path.name)
+    sync_path(destination)
+    sync_path(source)
 
 
 def write_durably(path: Path, content: bytes) -> None:
     """Replaces a file whole or not at all. Only its owner can read it."""
-    partial = path.with_name(f".{path.name}.partial")
-    with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with replacing(path) as file:
         file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(path)
-    sync_path(path.parent)

@@ -1,14 +1,15 @@
 """A site's own folder: its settings, its keys and `cluster.json`. No node's data folder holds any of them."""
 
+import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.files.carried import RESTORED_FOLDER, put_back_waiting
+from soundfix.cluster.files.carried import named_files, put_back_waiting
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
-from soundfix.cluster.files.origin import write_durably
+from soundfix.cluster.files.origin import ARCHIVE_FILE, write_durably
 from soundfix.cluster.files.settings import (
     SETTINGS_FILE,
     NodeSettings,
@@ -21,6 +22,8 @@ from soundfix.store.settings import Role, new_secret
 
 CLUSTER_FILE = "cluster.json"
 MACHINES_FOLDER = "machines"
+FIRST_NODE = "n1"
+"""In a site that has no settings yet, the folder of a restored history."""
 # Where `cluster.json` waits while `up` starts, so that nobody takes the last run's for a sign of readiness.
 _WITHDRAWN_FILE = "cluster.json.starting"
 _ROLES: tuple[Role, ...] = ("device", "viewer", "admin")
@@ -49,7 +52,14 @@ def count_replicas(num_nodes: int, asked: int | None) -> int:
 
 
 def create_settings(site_dir: Path, nodes: list[NodeSettings], listen: str) -> None:
-    path = site_dir / SETTINGS_FILE
+    path, restored = site_dir / SETTINGS_FILE, site_dir / FIRST_NODE
+    is_used = any((site_dir / node.dir).resolve() == restored.resolve() for node in nodes if node.replica)
+    if not is_used and any(restored.rglob(ARCHIVE_FILE)):
+        raise InputError(
+            f"{restored} holds a restored history, and these nodes would start without it. Give --data "
+            f"{site_dir} to run here. For other machines, run `init` in an empty folder, copy its folders "
+            "out, and then run `restore` on one of them"
+        )
     write_durably(path, render_settings(nodes, listen).encode())
     try:
         load_settings(path)
@@ -71,12 +81,21 @@ def prepare_site(site_dir: Path) -> tuple[Settings, ClusterFile]:
         (site_dir / CLUSTER_FILE).replace(withdrawn)
     if not withdrawn.exists():
         write_durably(withdrawn, _encode(ClusterFile([], {role: new_secret() for role in _ROLES})))
-    try:
-        cluster = msgspec.json.decode(withdrawn.read_bytes(), type=ClusterFile)
-    except msgspec.DecodeError as error:
-        raise InputError(f"{withdrawn}: {error}. Delete it to get new first tokens") from error
+    cluster = _decode(withdrawn)
     save_first_tokens(settings.keys, cluster.tokens)
     return settings, cluster
+
+
+def renew_first_tokens(site_dir: Path, settings: Settings, secrets: Mapping[Role, str]) -> bool:
+    """Puts these in the place of the folder's first tokens. Returns whether it is one that keeps secrets."""
+    for path in (site_dir / CLUSTER_FILE, site_dir / _WITHDRAWN_FILE):
+        if path.exists():
+            cluster = _decode(path)
+            cluster.tokens.update(secrets)
+            save_first_tokens(settings.keys, cluster.tokens)
+            write_durably(path, _encode(cluster))
+            return True
+    return False
 
 
 def publish(site_dir: Path, cluster: ClusterFile) -> None:
@@ -85,16 +104,19 @@ def publish(site_dir: Path, cluster: ClusterFile) -> None:
 
 
 def write_machine_folders(site_dir: Path, settings: Settings) -> Sequence[Path]:
-    """Gives each node a folder with the settings and the keys that it needs, and no other's."""
-    folders = []
+    """Gives each node a folder with the settings, the files beside them that they name, and its own key."""
+    folders, files = [], {Path(os.path.normpath(path)) for path in named_files(settings).values()}
+    site_dir = Path(os.path.normpath(site_dir))
     for node in settings.nodes:
         folder = site_dir / MACHINES_FOLDER / node.name
         keys = folder / settings.keys.name
         keys.mkdir(mode=0o700, parents=True, exist_ok=True)
         identity = identity_of(settings.keys, node.name)
         shutil.copy(site_dir / SETTINGS_FILE, folder)
-        if (site_dir / RESTORED_FOLDER).exists():
-            shutil.copytree(site_dir / RESTORED_FOLDER, folder / RESTORED_FOLDER, dirs_exist_ok=True)
+        for path in files:
+            if path.is_relative_to(site_dir) and path.is_file():
+                (copy := folder / path.relative_to(site_dir)).parent.mkdir(parents=True, exist_ok=True)
+                write_durably(copy, path.read_bytes())
         for path in (
             identity.authority,
             identity.certificate,
@@ -104,6 +126,13 @@ def write_machine_folders(site_dir: Path, settings: Settings) -> Sequence[Path]:
             shutil.copy(path, keys)
         folders.append(folder)
     return folders
+
+
+def _decode(path: Path) -> ClusterFile:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ClusterFile)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}. Delete it to get new first tokens") from error
 
 
 def _encode(cluster: ClusterFile) -> bytes:

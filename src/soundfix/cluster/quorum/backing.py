@@ -21,7 +21,7 @@ from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers, Progress, answering
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
-from soundfix.cluster.quorum.rejoin import Holding
+from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
 from soundfix.cluster.serving.post import Post
@@ -149,6 +149,7 @@ class Replicated:
         self._log: asyncio.Future[Log] = asyncio.get_running_loop().create_future()
         # Where the archive being fetched ends, at the least.
         self._fetching: int | None = None
+        self._lacks_copies = False
 
     @property
     def waiting_for(self) -> str:
@@ -156,10 +157,16 @@ class Replicated:
             return "copying another node's archive"
         if self._voter is not None and not self._voter.has_voted.is_set():
             return self._voter.waiting_for
+        if self._lacks_copies:
+            return "waiting until a majority of the replicas have a copy of the archive"
         return "starting" if self._log.done() else "looking for a majority of the replicas"
 
     async def log(self) -> Log:
-        return await asyncio.shield(self._log)
+        log = await asyncio.shield(self._log)
+        # A node with no archive yet learns from the log that it must copy one.
+        while self._folder.archived and not await self._is_among_copies():
+            await asyncio.sleep(_RETRY_S)
+        return log
 
     async def until_voting(self) -> None:
         if self._voter is not None:
@@ -182,7 +189,7 @@ class Replicated:
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size = self._folder.archive_bytes
-        return Progress(self._folder.origin, archived, needs_after, joining, size, burden)
+        return Progress(self._folder.origin, archived, needs_after, joining, size, burden, self._folder.site)
 
     async def holding(self) -> Holding:
         if self._voter is None:
@@ -221,6 +228,22 @@ class Replicated:
                 await asyncio.Event().wait()
         finally:
             await log.close()
+
+    async def _is_among_copies(self) -> bool:
+        """Whether what this node acknowledges could outlive its disk: the log is no use without its base.
+
+        Raises InputError if its archive is another site's.
+        """
+        peers, own = await self._live_peers(), self.progress()
+        sites = [peer.site == own.site for peer in peers.values() if peer.site and own.site]
+        if sites.count(False) > sites.count(True):
+            raise InputError(f"{self._folder.archive} is another site's: move {self._folder.path} away")
+        base, live = self._folder.origin.base, peers | {self._name: own}
+        copies = sum(
+            live[node.name].archived >= base for node in self._settings.replicas if node.name in live
+        )
+        self._lacks_copies = base > 0 and copies < majority(len(self._settings.replicas))
+        return not self._lacks_copies
 
     def _fit_home(self) -> Member | None:
         return self._home if self._disk.is_quick else None

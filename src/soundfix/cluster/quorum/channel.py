@@ -52,6 +52,8 @@ class Progress(msgspec.Struct, frozen=True):
     archive_bytes: int
     # None unless it is a replica that is ready.
     burden: Burden | None = None
+    # As `NodeFolder.site`.
+    site: int = 0
 
 
 class _Listed(msgspec.Struct):

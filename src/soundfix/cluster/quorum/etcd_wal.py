@@ -22,8 +22,9 @@ _MAX_FRAME_BYTES = 16 << 20
 # The top byte of a length says how much padding follows.
 _SIZE_MASK = (1 << 56) - 1
 _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
-_ENTRY, _SNAPSHOT = 2, 5
-_ENTRY_TERM, _ENTRY_INDEX = 2, 3
+_ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
+_ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
+_STATE_COMMIT = 3
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 # A power cut tears only the last write, which is far shorter. etcd itself refuses damage further back.
 _CHECKED_RECORDS = 10_000
@@ -38,11 +39,8 @@ class RaftEnd(NamedTuple):
 
 def read_end(wal_dir: Path) -> RaftEnd | None:
     """Returns the last entry before any torn write, or None if there is no readable one."""
-    # The newest segment may have only just been begun.
-    frames: collections.deque[bytes] = collections.deque(maxlen=_CHECKED_RECORDS)
     try:
-        for segment in sorted(wal_dir.glob("*.wal"))[-2:]:
-            frames.extend(_frames(segment))
+        frames = _last_frames(wal_dir)
     except OSError:
         return None
     last_entry = last_snapshot = None
@@ -50,12 +48,41 @@ def read_end(wal_dir: Path) -> RaftEnd | None:
         for kind, data in _intact_records(frames):
             if kind == _ENTRY:
                 # An entry replaces any at or after its index, so the last one written is the end.
-                entry = _fields(data)
+                entry = fields_of(data)
                 last_entry = RaftEnd(entry[_ENTRY_TERM], entry[_ENTRY_INDEX])
             elif kind == _SNAPSHOT:
-                snapshot = _fields(data)
+                snapshot = fields_of(data)
                 last_snapshot = RaftEnd(snapshot[_SNAPSHOT_TERM], snapshot[_SNAPSHOT_INDEX])
     return max((end for end in (last_entry, last_snapshot) if end is not None), default=None)
+
+
+def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes, bool]]:
+    """Returns etcd's requests past a Raft index, each with whether it is known to be committed.
+
+    Raises OSError, or ValueError if some are missing.
+    """
+    requests: dict[int, bytes] = {}
+    commit, end = 0, after
+    with contextlib.suppress(DecodeError, KeyError, TypeError):
+        for kind, data in _intact_records(_last_frames(wal_dir)):
+            if kind == _ENTRY:
+                entry = fields_of(data)
+                end = entry[_ENTRY_INDEX]
+                # The other types change the members.
+                requests[end] = b"" if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
+            elif kind == _STATE:
+                commit = fields_of(data)[_STATE_COMMIT]
+    if not all(index in requests for index in range(after + 1, end + 1)):
+        raise ValueError(f"entries after {after} are missing")
+    return [(requests[index], index <= commit) for index in range(after + 1, end + 1)]
+
+
+def _last_frames(wal_dir: Path) -> collections.deque[bytes]:
+    # The newest segment may have only just been begun.
+    frames: collections.deque[bytes] = collections.deque(maxlen=_CHECKED_RECORDS)
+    for segment in sorted(wal_dir.glob("*.wal"))[-2:]:
+        frames.extend(_frames(segment))
+    return frames
 
 
 def _frames(segment: Path) -> Iterator[bytes]:
@@ -68,7 +95,7 @@ def _frames(segment: Path) -> Iterator[bytes]:
 def _intact_records(frames: collections.deque[bytes]) -> Iterator[tuple[int, bytes]]:
     crc = None
     for frame in frames:
-        record = _fields(frame)
+        record = fields_of(frame)
         data = record.get(_RECORD_DATA, b"")
         if crc is not None and google_crc32c.extend(crc, data) != record[_RECORD_CRC]:
             return
@@ -76,5 +103,6 @@ def _intact_records(frames: collections.deque[bytes]) -> Iterator[tuple[int, byt
         yield record[_RECORD_TYPE], data
 
 
-def _fields(message: bytes) -> dict[int, Any]:
+def fields_of(message: bytes) -> dict[int, Any]:
+    """Returns a protobuf message's fields by number."""
     return {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(message))}

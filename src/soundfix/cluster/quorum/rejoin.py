@@ -9,12 +9,13 @@ the vote of a member that has everything, and Raft gives that vote only to a can
 """
 
 import enum
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 import msgspec
 
-from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.quorum.etcd_wal import RaftEnd
 
 # A new cluster's members write their own names in this term, and its first leader has a later one.
@@ -34,6 +35,8 @@ class Holding(msgspec.Struct, frozen=True):
     running: bool = False
     # It gave up its vote to be replaced, and has not got it back. The voters have all that it ever had.
     learner: bool = False
+    # Its origin was declared there, and has not been in service.
+    untried: Untried | None = None
 
 
 class Start(enum.Enum):
@@ -51,6 +54,33 @@ class Wait:
 
 def majority(num_replicas: int) -> int:
     return num_replicas // 2 + 1
+
+
+def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
+    """Returns the generation that the site goes on with. `holdings` has every replica.
+
+    Being later is not enough, since a disk may come from a trial. It takes an operator's word, or a majority.
+    """
+    origins = Counter(each.origin for each in holdings.values() if each.archived or each.has_member)
+    if len(origins) <= 1:
+        return max(origins or [each.origin for each in holdings.values()])
+    if ordered := [each.origin for each in holdings.values() if each.untried and each.untried.replaces]:
+        return max([*ordered, *origins])
+    untried = {each.origin for each in holdings.values() if each.untried}
+    if len(in_service := origins.keys() - untried) <= 1:
+        return max(in_service or untried)
+    if held := [origin for origin, count in origins.items() if count >= majority(len(holdings))]:
+        return held[0]
+    return Wait(
+        "the replicas have different histories, and no majority has the same one. "
+        "Run `soundfix recover --from-archive NAME` for the one to keep"
+    )
+
+
+def is_twin(holding: Holding, holdings: Mapping[str, Holding], origin: Origin) -> bool:
+    """Returns whether this disk was restored from the same history as the one whose origin was chosen."""
+    sources = {each.untried.source for each in holdings.values() if each.untried and each.origin == origin}
+    return holding.untried is not None and holding.origin < origin and holding.untried.source in sources
 
 
 def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:

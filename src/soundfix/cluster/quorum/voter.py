@@ -22,7 +22,7 @@ from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, raft_url
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
-from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, decide, majority
+from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, choose_origin, decide, is_twin, majority
 from soundfix.store.etcd_log import write_origin
 from soundfix.store.etcd_quorum import Member
 
@@ -80,8 +80,9 @@ class Voter:
         end = None if failed else await self._member.read_end()
         running = self._member.running or self._interrupted
         learner = self._member.mark is Mark.LEARNER
+        folder = self._folder
         return Holding(
-            self._folder.origin, self._folder.archived, self._member.has_data, end, running, learner
+            folder.origin, folder.archived, self._member.has_data, end, running, learner, folder.untried
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -192,9 +193,27 @@ class Voter:
         holdings = await self._peers.holdings(self._other_nodes)
         for name in self._given_up & holdings.keys():
             holdings[name] = holdings[name] or Holding(Origin(), archived=0)
-        newest = max([self._folder.origin, *(holding.origin for holding in holdings.values() if holding)])
-        self._folder.join(newest)
-        return decide(self._node.name, {**holdings, self._node.name: await self.holding()})
+        holdings[self._node.name] = await self.holding()
+        answers = {name: holding for name, holding in holdings.items() if holding is not None}
+        if len(answers) < len(holdings):
+            return decide(self._node.name, holdings)
+        if isinstance(origin := choose_origin(answers), Wait):
+            return origin
+        if is_twin(own := answers[self._node.name], answers, origin):
+            self._folder.forget_untried()
+        elif own.origin > origin:
+            # It stays, since the others need its answer. Once they run, `join` says what to do.
+            return Wait("the other replicas have a history that this node's does not replace")
+        self._folder.join(origin)
+        if own.origin != origin:
+            answers[self._node.name] = await self.holding()
+        if any(is_twin(each, answers, origin) for each in answers.values()):
+            return Wait("another replica was restored from the same backup, and has yet to give way")
+        empty = Holding(origin, archived=0)
+        return decide(
+            self._node.name,
+            {name: each if each.origin == origin else empty for name, each in answers.items()},
+        )
 
     async def _until_voting(self) -> None:
         """Returns once the member is a voter in a majority, or has exited."""

@@ -1,0 +1,59 @@
+"""Reads a stopped etcd member's database: its values by revision, and how much of the Raft log it holds.
+
+A member answers nobody without a majority, which a backup of a stopped site and a recovery both lack. The
+file is bbolt's: a B+ tree of pages, whose root holds buckets that are trees themselves.
+"""
+
+import mmap
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from soundfix.cluster.quorum.etcd_wal import fields_of
+
+_PAGE = struct.Struct("<QHHI")  # id, flags, count, overflow
+_META = struct.Struct("<IIIIQQQQQ")  # magic, version, page size, flags, root, sequence, freelist, end, txid
+_BRANCH = struct.Struct("<IIQ")  # offset, key size, page
+_LEAF = struct.Struct("<IIII")  # flags, offset, key size, value size
+_BUCKET = struct.Struct("<QQ")  # root, sequence
+_IS_BRANCH = 1
+_REVISION_BYTES = 8
+_STORED_VALUE = 5
+
+
+def read_database(path: Path, after: int) -> tuple[int, int, dict[int, bytes]]:
+    """Returns the last Raft index applied, the last revision, and the values of the revisions past `after`.
+
+    Raises OSError, or ValueError if the file is damaged.
+    """
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        try:
+            first = _META.unpack_from(pages, _PAGE.size)
+            size = first[2]
+            newest = max(first, _META.unpack_from(pages, size + _PAGE.size), key=lambda meta: meta[-1])
+            buckets = dict(_items(pages, size, pages, newest[4] * size))
+            index = int.from_bytes(dict(_bucket(pages, size, buckets[b"meta"])).get(b"consistent_index", b""))
+            revision, values = 1, {}
+            for key, stored in _bucket(pages, size, buckets[b"key"]):
+                if (revision := int.from_bytes(key[:_REVISION_BYTES])) > after:
+                    values[revision] = fields_of(stored)[_STORED_VALUE]
+        except (struct.error, KeyError, OverflowError, RecursionError) as error:
+            raise ValueError(f"{path} is damaged: {error!r}") from error
+    return index, revision, values
+
+
+def _bucket(pages: mmap.mmap, size: int, header: bytes) -> Iterator[tuple[bytes, bytes]]:
+    """A small bucket has no root: its one page follows its header."""
+    root, _ = _BUCKET.unpack_from(header)
+    return _items(pages, size, pages, root * size) if root else _items(pages, size, header, _BUCKET.size)
+
+
+def _items(pages: mmap.mmap, size: int, page: mmap.mmap | bytes, start: int) -> Iterator[tuple[bytes, bytes]]:
+    _, flags, count, _ = _PAGE.unpack_from(page, start)
+    for at in range(start + _PAGE.size, start + _PAGE.size + count * _LEAF.size, _LEAF.size):
+        if flags & _IS_BRANCH:
+            yield from _items(pages, size, pages, _BRANCH.unpack_from(page, at)[2] * size)
+        else:
+            _, offset, key_size, value_size = _LEAF.unpack_from(page, at)
+            value_at = at + offset + key_size
+            yield page[at + offset : value_at], page[value_at : value_at + value_size]

@@ -1,0 +1,60 @@
+"""The log's records as a stopped replica's etcd folder has them, which is further than its archive does."""
+
+from pathlib import Path
+
+from google.protobuf.message import DecodeError
+
+from soundfix.cluster.files.origin import ETCD_FOLDER, load_origin
+from soundfix.cluster.quorum.etcd_db import read_database
+from soundfix.cluster.quorum.etcd_member import Mark
+from soundfix.cluster.quorum.etcd_wal import RaftEnd, fields_of, read_end, read_requests
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.etcd_log import ORIGIN_REVISION, verified
+from soundfix.store.log import Entry, Trimmed
+from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record
+
+_PUT, _PUT_VALUE = 4, 2
+_TRANSACTION = 6
+
+
+def voted_end(node_dir: Path) -> RaftEnd | None:
+    """Returns where the node's Raft log ends, unless it is unreadable or has never caught up."""
+    folder = node_dir / ETCD_FOLDER
+    return None if any((folder / mark.value).exists() for mark in Mark) else read_end(folder / "member/wal")
+
+
+def read_remains(node_dir: Path, after: int) -> list[Entry]:
+    """Returns every entry past a position. Raises `Trimmed`, or `ArchiveDamaged`."""
+    member, shift = node_dir / ETCD_FOLDER / "member", load_origin(node_dir).base - ORIGIN_REVISION
+    try:
+        index, revision, values = read_database(member / "snap/db", after - shift)
+        committed = revision
+        for request, is_committed in read_requests(member / "wal", index):
+            kinds = fields_of(request)
+            # The only transaction that writes is the first, of the origin.
+            if _PUT in kinds or (_TRANSACTION in kinds and revision < ORIGIN_REVISION):
+                revision += 1
+                values[revision] = fields_of(kinds[_PUT])[_PUT_VALUE] if _PUT in kinds else b""
+                committed += is_committed
+    except (OSError, ValueError, KeyError, DecodeError) as error:
+        raise ArchiveDamaged(f"cannot read the log in {member}: {error}") from error
+    entries = []
+    for each in range(after - shift + 1, revision + 1):
+        if each not in values:
+            raise Trimmed(f"position {each + shift} has left the log in {member}")
+        if (entry := verified(values[each])) is None:
+            raise ArchiveDamaged(f"the log in {member} is damaged at position {each + shift}")
+        entries.append((each + shift, entry if each <= committed else _requests_only(entry)))
+    return entries
+
+
+def _requests_only(entry: bytes) -> bytes:
+    """This entry may have been acknowledged, or replaced by another.
+
+    What clients sent may land either way. Lines may not, since others may have gone out with their cursors.
+    """
+    records = decode_entry(entry)
+    sent = [
+        each for each in records if isinstance(each, Reports) or (isinstance(each, Put) and not each.term)
+    ]
+    return encode_entry(list(map(encode_record, sent)))

@@ -1,0 +1,246 @@
+"""Beginning a stopped site's log anew: from a backup, or from one node's archive. The others then copy it.
+
+Both go one way. Every folder on this machine is locked and read, and every node is asked whether it runs. The
+new archive is made and checked beside the old one. Only then does `declare_origin` change anything.
+"""
+
+import asyncio
+import contextlib
+import socket
+import time
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from soundfix.cluster.files.carried import Carried, PutBack, put_back
+from soundfix.cluster.files.folder import locked
+from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identity_of, load_first_tokens
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    UNTRIED_FILE,
+    Untried,
+    declare_origin,
+    incoming_archive,
+    last_generation,
+    load_origin,
+)
+from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, load_settings
+from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
+from soundfix.cluster.outlasting import Outlasting, outlast, tokens_in_force
+from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.stopped import (
+    UNREADABLE,
+    History,
+    local_folders,
+    read_history,
+    read_set_aside,
+    read_survivors,
+    rest_of_log,
+    voters_among,
+)
+from soundfix.model.errors import InputError
+from soundfix.store.archive_files import RESTORED_POSITION, check_archive, read_enclosure, restore_archive
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
+from soundfix.store.state import Setting, State
+
+
+@dataclass(frozen=True, slots=True)
+class Restored:
+    """What a restore has made of a site."""
+
+    state: State
+    tokens: list[Token]
+    """Those that are in force."""
+    withheld: list[Token]
+    known_until_s: float
+    """Whatever an admin took away after this is not known."""
+    new_secrets: Mapping[Role, str]
+    secrets_are_saved: bool
+    """Whether `cluster.json` has those."""
+    carried: Carried | None
+    """None if the backup has no settings."""
+    put_back: PutBack
+
+
+@dataclass(frozen=True, slots=True)
+class _StoppedSite:
+    """The locked folders on this machine."""
+
+    target: Path
+    folders: list[Path]
+    present: list[History]
+    set_aside: list[History]
+
+    @contextlib.contextmanager
+    def beginning_from(
+        self, source: History, settings: Mapping[str, Setting], position: int, replaces: bool
+    ) -> Iterator[State]:
+        """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
+        kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
+        others = [each.state for each in (*self.present, *self.set_aside)]
+        with incoming_archive(self.target) as path:
+            yield restore_archive(
+                source.path, path, time.time(), kept, position=position, rest=source.rest, others=others
+            )
+            after = max(map(last_generation, self.folders))
+            name = f"{source.state.cursor_base} {source.state.cursor} {source.state.position}"
+            declare_origin(self.target, position, after=after, untried=Untried(replaces, name))
+        for folder in self.folders:
+            if not folder.samefile(self.target):
+                (folder / UNTRIED_FILE).unlink(missing_ok=True)
+
+
+def restore(
+    backup: Path,
+    site_dir: Path,
+    name: str | None,
+    replace: bool,
+    revoke: Collection[str] = (),
+    keep_tokens: bool = False,
+) -> Restored:
+    """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
+
+    `revoke` has the ids of tokens that are not to come back. `keep_tokens` brings back all the others.
+    """
+    settings = load_settings(site_dir / SETTINGS_FILE) if (site_dir / SETTINGS_FILE).exists() else None
+    target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
+    try:
+        check_archive(backup, whole=True)
+        carried, source = read_enclosure(backup, Carried), read_history(backup)
+    except UNREADABLE as error:
+        raise InputError(f"{backup} is not a sound backup: {error}") from error
+    with contextlib.ExitStack() as stack:
+        if site_dir.resolve() != target.resolve():
+            stack.enter_context(locked(site_dir))
+        site = stack.enter_context(_stopped(settings, target))
+        for folder in site.folders:
+            if not replace and (folder / ARCHIVE_FILE).exists():
+                raise InputError(f"{folder} has a history already: give --replace to set it aside")
+        kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
+        secrets = _issue_lacking_tokens(settings, kept, _last_active_s(source))
+        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace) as state:
+            is_own = any(each.state.cursor_base == source.state.cursor_base for each in site.present)
+            put = put_back(site_dir, carried, is_own)
+            are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
+    known_s = max(_last_active_s(each) for each in (source, *site.present) if each.covers(source))
+    tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
+    return Restored(state, tokens, withheld, known_s, secrets, are_saved, carried, put)
+
+
+def begin_from_archive(settings: Settings, name: str) -> int:
+    """Make a stopped node's archive the start of a new log, and return its position.
+
+    Clients may have seen more than the archive holds, so cursors, epochs and revisions jump as in a restore.
+    """
+    folder = _replica(settings, name).dir
+    if not (path := folder / ARCHIVE_FILE).exists():
+        raise InputError(f"there is no archive at {path}: run this on the machine of {name}")
+    with _stopped(settings, folder) as site:
+        try:
+            source = _furthest_from(folder, site)
+            if not source.state.position:
+                raise InputError(f"{path} is empty: use another node's, or a backup")
+            for other in site.present:
+                same_log = load_origin(other.path.parent) == load_origin(folder)
+                if same_log and other.covers(source) and not source.covers(other) and _is_sound(other):
+                    raise InputError(
+                        f"{other.path} has records that {path} lacks: begin from that node's archive, "
+                        "or move its folder away"
+                    )
+            kept = outlast(source, site.present, site.set_aside, keep_tokens=True)
+            with site.beginning_from(source, kept.settings, source.state.position, replaces=True) as state:
+                return state.position
+        except ArchiveDamaged as error:
+            raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _furthest_from(folder: Path, site: _StoppedSite) -> History:
+    """Logs are what has failed, so one that cannot be read is passed over."""
+    for voters in (*([voter] for voter in voters_among(site.folders, folder)), []):
+        with contextlib.suppress(*UNREADABLE):
+            return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, voters))
+    # Only a single node's log is left, and nothing else has what it holds.
+    try:
+        return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, []))
+    except UNREADABLE as error:
+        raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _is_sound(history: History) -> bool:
+    with contextlib.suppress(*UNREADABLE):
+        return bool(check_archive(history.path, whole=True))
+    return False
+
+
+@contextlib.contextmanager
+def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
+    if settings and not settings.embedded and (names := asyncio.run(_running_nodes(settings))):
+        raise InputError(f"{', '.join(names)} must be stopped first")
+    with contextlib.ExitStack() as locks:
+        locks.enter_context(locked(target))
+        others = [each for each in (local_folders(settings) if settings else ()) if not each.samefile(target)]
+        for folder in others:
+            locks.enter_context(locked(folder))
+        folders = [target, *others]
+        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders))
+
+
+async def _running_nodes(settings: Settings) -> list[str]:
+    """One that is silent holds nothing up."""
+    async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+        return [name for name, answer in (await peers.progress(settings.nodes)).items() if answer]
+
+
+def _replica(settings: Settings, name: str) -> NodeSettings:
+    if (node := settings.node(name)) not in settings.replicas:
+        raise InputError(
+            f"{name} is no replica, and a log can begin only on one. To go on from its archive, run "
+            f"`soundfix backup FILE --name {name} --incomplete`, and restore that file to a replica"
+        )
+    return node
+
+
+def _replica_here(settings: Settings, name: str | None) -> NodeSettings:
+    """A history in the folder of a node that never runs here would leave the site to start empty."""
+    nodes = [_replica(settings, name)] if name else settings.replicas
+    if settings.embedded:
+        return nodes[0]
+    if not (here := [node for node in nodes if _can_run_here(settings, node)]):
+        raise InputError(f"this is not the machine of {name or 'a replica'}: run this there")
+    if len({node.host for node in here}) > 1 and not any(node.dir.exists() for node in here):
+        raise InputError("give --name, to say which node runs on this machine")
+    return next((node for node in here if node.dir.exists()), here[0])
+
+
+def _can_run_here(settings: Settings, node: NodeSettings) -> bool:
+    family = socket.AF_INET6 if ":" in node.bind_host else socket.AF_INET
+    try:
+        socket.create_server((node.bind_host, 0), family=family).close()
+    except OSError:
+        return False
+    return identity_of(settings.keys, node.name).key.exists()
+
+
+def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, now_s: float) -> dict[Role, str]:
+    """Add a token for each first token that was withheld, and an admin's if there would be none."""
+    if settings is None or not (settings.keys / FIRST_TOKENS_FILE).exists():
+        return {}  # `up` or `init` will make first tokens.
+    first = {TOKEN_PREFIX + digest: role for digest, role in load_first_tokens(settings.keys).items()}
+    lacking = {role for key, role in first.items() if key in kept.withheld}
+    to_come = [role for key, role in first.items() if key not in kept.settings]
+    if "admin" not in (*to_come, *(token.role for token in tokens_in_force(kept.settings))):
+        lacking.add("admin")
+    secrets = {role: new_secret() for role in sorted(lacking)}
+    for role, secret in secrets.items():
+        token = new_token(digest := hash_token(secret), role, f"{role} token after a restore", now_s)
+        kept.settings[TOKEN_PREFIX + digest] = Setting(
+            TOKEN_PREFIX + digest, 1, msgspec.msgpack.encode(token)
+        )
+    return secrets
+
+
+def _last_active_s(history: History) -> float:
+    return max(history.state.published_s, history.state.received_s)

@@ -1,0 +1,104 @@
+"""What stopped nodes' folders hold, for the commands that copy or replace a history.
+
+Reading changes no history. The caller locks each folder first.
+"""
+
+import asyncio
+import contextlib
+import sqlite3
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    EMBEDDED_LOG_FILE,
+    archives_set_aside,
+    load_origin,
+)
+from soundfix.cluster.files.settings import Settings
+from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
+from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
+from soundfix.store.archive_files import ledger_after, read_state
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.log import Entry, Trimmed
+from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.state import Setting, State
+
+UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
+"""What reading a history raises if its archive or its log is missing or damaged."""
+
+
+@dataclass(frozen=True, slots=True)
+class History:
+    """An archive, as it stands after the rest of its log."""
+
+    path: Path
+    state: State
+    settings: dict[str, Setting]
+    rest: Sequence[Entry] = ()
+    """The entries that the archive has still to take in."""
+
+    def covers(self, other: "History") -> bool:
+        """Return whether this is the same site's, and has got at least as far."""
+        mine, theirs = self.state, other.state
+        same_site = mine.cursor_base == theirs.cursor_base
+        return same_site and (mine.cursor, mine.next_report_id) >= (theirs.cursor, theirs.next_report_id)
+
+
+def local_folders(settings: Settings) -> list[Path]:
+    """Return the data folders that are on this machine. Nodes on different machines may name the same one."""
+    return list({node.dir.resolve(): node.dir for node in settings.nodes if node.dir.is_dir()}.values())
+
+
+def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:
+    """Raises one of UNREADABLE."""
+    with contextlib.closing(Archive(path)) as archive:
+        if rest:
+            ledger = ledger_after(archive, rest)
+            return History(path, ledger.state, ledger.settings, rest)
+        return History(path, archive.state(), archive.settings())
+
+
+def voters_among(folders: Sequence[Path], folder: Path) -> list[Path]:
+    """Return those that have a Raft log of the same generation as `folder`, the furthest first."""
+    ends = {each: voted_end(each) for each in folders if load_origin(each) == load_origin(folder)}
+    return [each for _, each in sorted(((end, each) for each, end in ends.items() if end), reverse=True)]
+
+
+def rest_of_log(folder: Path, voters: Sequence[Path]) -> list[Entry]:
+    """Return what a folder's archive lacks: a node's last records are only in the log. Raises UNREADABLE."""
+    position = read_state(folder / ARCHIVE_FILE).position
+    if (folder / EMBEDDED_LOG_FILE).exists():
+        return asyncio.run(_read_embedded_log(folder / EMBEDDED_LOG_FILE, position))
+    return read_remains(voters[0], position) if voters else []
+
+
+async def _read_embedded_log(path: Path, after: int) -> list[Entry]:
+    rest: list[Entry] = []
+    log = SqliteLog(path)
+    try:
+        batches = log.follow(after)
+        while after + len(rest) < await log.head():
+            rest += await anext(batches)
+    finally:
+        await log.close()
+    return rest
+
+
+def read_survivors(folders: Sequence[Path]) -> list[History]:
+    """Return whatever can still be read of these folders' histories."""
+    found = []
+    for folder in folders:
+        with contextlib.suppress(*UNREADABLE):
+            found.append(read_history(folder / ARCHIVE_FILE))
+            found[-1] = read_history(
+                folder / ARCHIVE_FILE, rest_of_log(folder, voters_among([folder], folder))
+            )
+    return found
+
+
+def read_set_aside(folders: Sequence[Path]) -> list[History]:
+    """Return the same of those that they have set aside."""
+    return read_survivors([path.parent for folder in folders for path in archives_set_aside(folder)])

@@ -1,0 +1,117 @@
+"""What the operator's commands make of real replicas' folders."""
+
+import shutil
+
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from bench.replicas import replicas
+from soundfix.cluster.backups import back_up
+from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin
+from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
+from soundfix.cluster.quorum import channel
+from soundfix.cluster.quorum.etcd_remains import read_remains
+from soundfix.cluster.restoring import begin_from_archive
+from soundfix.model.errors import InputError
+from soundfix.store.archive_files import read_state
+from soundfix.store.archive_writer import create_archive
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.records import Put, encode_entry, encode_record
+from tests.cluster.folders import add_reports, history_of, writing
+from tests.cluster.logs import append_all, read, within_deadline
+from tests.store.ledgers import BASE
+
+COUNT = 300
+
+
+@pytest.fixture(scope="module")
+def killed(tmp_path_factory):
+    """Three replicas that were killed with empty archives, just after they acknowledged COUNT puts."""
+
+    async def run(folder):
+        async with replicas(folder) as cluster:
+            [log] = await cluster.voting("n1")
+            puts = [Put(f"key {number}", 0, bytes(1000)) for number in range(COUNT)]
+            acknowledged = await append_all(log, [encode_entry([encode_record(put)]) for put in puts])
+            await cluster.kill(*cluster.names)
+        for node in cluster.settings.nodes:
+            create_archive(node.dir / ARCHIVE_FILE)
+        (folder / SETTINGS_FILE).write_text(render_settings(cluster.settings.nodes))
+        return folder, cluster.settings, acknowledged
+
+    return uvloop.run(within_deadline(run(tmp_path_factory.mktemp("site"))))
+
+
+def test_the_acknowledged_end_of_a_killed_replicas_log_is_read_at_its_positions(killed):
+    _, settings, acknowledged = killed
+    logs = [dict(read_remains(node.dir, 0)) for node in settings.nodes]
+    assert sum(acknowledged.items() <= log.items() for log in logs) >= 2
+    assert min(position for node in settings.nodes for position, _ in read_remains(node.dir, 100)) == 101
+
+
+def test_a_backup_of_a_killed_site_has_all_that_it_acknowledged(killed, tmp_path):
+    back_up(killed[0], "n3", tmp_path / "n1" / ARCHIVE_FILE)
+    assert len(history_of(tmp_path / "n1").settings) == COUNT
+
+
+def test_a_recovery_takes_in_what_the_archive_lacks_of_the_log(killed, tmp_path):
+    _, settings, acknowledged = killed
+    best = max(settings.nodes, key=lambda node: len(read_remains(node.dir, 0)))
+    shutil.copytree(best.dir, tmp_path / best.name)
+    moved = [replace(node, dir=tmp_path / node.name) for node in settings.nodes]
+    assert begin_from_archive(replace(settings, nodes=moved), best.name) >= max(acknowledged)
+    assert len(history_of(tmp_path / best.name).settings) == COUNT
+
+
+@pytest.mark.parametrize("damage", [b"", b"\xa5" * 65_536])
+def test_a_log_whose_database_is_damaged_is_passed_over_by_a_recovery(killed, tmp_path, damage):
+    _, settings, _ = killed
+    shutil.copytree(settings.nodes[0].dir, tmp_path / "n1")
+    (tmp_path / "n1/etcd/member/snap/db").write_bytes(damage)
+    with pytest.raises(ArchiveDamaged):
+        read_remains(tmp_path / "n1", 0)
+    add_reports(tmp_path / "n1", 2)
+    begin_from_archive(
+        replace(settings, nodes=[replace(n, dir=tmp_path / n.name) for n in settings.nodes]), "n1"
+    )
+    assert read_state(tmp_path / "n1" / ARCHIVE_FILE).next_report_id == 2
+
+
+def test_a_restore_without_replace_never_takes_the_place_of_other_machines_histories(tmp_path):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            [log] = await cluster.voting("n2")
+            acknowledged = await append_all(log, [b"%d" % number for number in range(20)])
+            await cluster.kill(*cluster.names)
+            shutil.rmtree(cluster.folder("n1"))
+            declare_origin(cluster.folder("n1"), 1, untried=Untried(replaces=False))
+            await cluster.start(*cluster.names, archived=1)
+            with pytest.raises(InputError, match="other nodes have a history"):
+                await cluster._tasks.pop("n1")
+            del cluster.backings["n1"]
+            shutil.rmtree(cluster.folder("n1"))
+            await cluster.start("n1")
+            [log] = await cluster.voting("n2")
+            assert acknowledged.items() <= (await read(log, 0, max(acknowledged))).items()
+
+    uvloop.run(within_deadline(run()))
+
+
+def test_a_node_with_another_sites_archive_never_follows_the_log(tmp_path):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            [log] = await cluster.voting("n1")
+            await append_all(log, [b"record"] * 3)
+            for name, site in zip(cluster.names, (BASE, BASE, 2 * BASE), strict=True):
+                with writing(cluster.folder(name)) as store:
+                    store.state.cursor_base = site
+                cluster.backings[name]._folder.note_refill(1)
+            with pytest.raises(InputError, match="another site's"):
+                await cluster.voting("n3")
+            await cluster.voting("n1", "n2")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(channel, "_PROGRESS_TIMEOUT_S", 60.0)
+        patch.setattr(channel, "_CONNECT_TIMEOUT_S", 60.0)
+        uvloop.run(within_deadline(run()))
