@@ -2,7 +2,7 @@
 
 ## One commit point
 
-`restore`, `recover --from-archive` and a node that takes up a new generation all make what is new in `incoming/`, and
+`restore`, `recover --from-archive` and a node that takes up a new generation all make what is new in `history.incoming/`, and
 write the origin there last. After that only renames remain. `locked` finishes them, so no command and no node can see
 half a change. Recovery had jumped the archive in place; it now makes a copy, which costs the room for one, and leaves one path to test.
 The test copies the folder before every rename, removal and sync, which is what a kill there would leave.

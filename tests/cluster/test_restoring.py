@@ -11,6 +11,7 @@ import shutil
 import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from soundfix.cluster.files.folder import NodeFolder, locked
@@ -25,14 +26,18 @@ from soundfix.cluster.files.origin import (
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.quorum import channel
+from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.stopped import read_set_aside, read_survivors
+from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import check_archive, export_archive
 from soundfix.store.atlas import moved_since
-from soundfix.store.settings import TOKEN_PREFIX, hash_token
+from soundfix.store.records import Put
+from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
+from soundfix.store.tie_sets import tie_sets
 from tests.cluster.folders import (
     add_reports,
     first_tokens,
@@ -119,7 +124,7 @@ def outcome_in(node_dir, num_new):
     """Checks that the node has its old history or the new one, and that the old one is whole."""
     present, origin = history_of(node_dir), load_origin(node_dir)
     check_archive(present.path, whole=True)
-    assert not (node_dir / "incoming").exists()
+    assert not (node_dir / "history.incoming").exists()
     if origin == Origin():
         assert (present.state.next_report_id, present.state.gaps) == (6, [])
         return "old"
@@ -179,7 +184,7 @@ def test_a_full_disk_gets_a_message_and_leaves_no_part_of_a_file(one, tmp_path, 
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert "cannot copy" in said
-    assert not [*tmp_path.rglob("*.part*"), *tmp_path.rglob("incoming"), *tmp_path.glob("second*")]
+    assert not [*tmp_path.rglob("*.part*"), *tmp_path.rglob("history.incoming"), *tmp_path.glob("second*")]
     assert outcome_in(one.n1, 3) == "old"
 
 
@@ -366,3 +371,43 @@ def test_an_epoch_that_a_restore_lost_counts_as_restated(one):
     with contextlib.closing(Archive(one.n1 / ARCHIVE_FILE)) as archive:
         epoch = archive.state().epoch
         assert [moved_since(archive, each)[1] for each in (2, epoch)] == [True, False]
+
+
+def test_a_restore_gives_no_version_of_the_ties_again_and_keeps_the_later_sets(one):
+    (one.n1 / EMBEDDED_LOG_FILE).unlink()
+    ties = parse_ties(b"array,lat,lon,accuracy_m\na1,54,-2,8")
+    with writing(one.n1) as store:
+        store.apply(Put(TIES_KEY, 0, msgspec.msgpack.encode(ties)))
+    soundfix(*one.restore)
+    sets = tie_sets(history_of(one.n1).settings)
+    assert [(each.version, each.ties) for each in sets] == [(2, []), (1, ties), (0, [])]
+
+
+def test_a_restore_is_undone_by_restoring_what_it_set_aside(one):
+    soundfix(*one.restore)
+    soundfix("restore", one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    assert history_of(one.n1).state.next_report_id == 6 and works(one.n1, "chief")
+
+
+def test_a_recovery_leaves_the_admin_that_another_node_knows_of(four):
+    set_tokens(four.dir / "n3", {"new": "admin", "stolen": None})
+    soundfix(*four.recover, "n1")
+    assert works(four.dir / "n1", "new")
+
+
+def test_a_single_node_whose_restored_archive_is_gone_does_not_start_empty(one):
+    async def start():
+        settings = load_settings(one.dir / SETTINGS_FILE)
+        async with open_backing(settings, settings.nodes[0], NodeFolder(one.n1, 0)):
+            pass
+
+    soundfix(*one.restore)
+    (one.n1 / ARCHIVE_FILE).unlink()
+    with pytest.raises(InputError, match="is missing"):
+        asyncio.run(start())
+
+
+def test_settings_that_have_no_keys_yet_can_be_restored_to(four):
+    shutil.rmtree(four.dir / "keys")
+    soundfix(*four.restore, "--replace")
+    assert history_of(four.dir / "n1").state.gaps

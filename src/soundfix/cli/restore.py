@@ -29,7 +29,7 @@ from soundfix.store.settings import Token
     "--revoke", metavar="ID", multiple=True, help="A token that is not to come back; repeat for more."
 )
 @click.option(
-    "--keep-tokens", is_flag=True, help="Bring back viewer and admin tokens that may have been revoked since."
+    "--keep-tokens", is_flag=True, help="Keep every viewer and admin token that is not known to be revoked."
 )
 def restore(
     file: Path, site_dir: Path, name: str | None, replace: bool, revoke: tuple[str, ...], keep_tokens: bool

@@ -112,6 +112,9 @@ def restore(
         carried, source = read_enclosure(backup, Carried), read_history(backup)
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
+    if backup.name == ARCHIVE_FILE:
+        # A history that was set aside has the end of its log beside it.
+        (source,) = read_survivors([backup.parent])
     with contextlib.ExitStack() as stack:
         if site_dir.resolve() != target.resolve():
             stack.enter_context(locked(site_dir))
@@ -177,7 +180,7 @@ def _is_sound(history: History) -> bool:
 
 @contextlib.contextmanager
 def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
-    if settings and not settings.embedded and (names := asyncio.run(_running_nodes(settings))):
+    if settings and (names := asyncio.run(_running_nodes(settings))):
         raise InputError(f"{', '.join(names)} must be stopped first")
     with contextlib.ExitStack() as locks:
         locks.enter_context(locked(target))
@@ -190,6 +193,8 @@ def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
 
 async def _running_nodes(settings: Settings) -> list[str]:
     """One that is silent holds nothing up."""
+    if settings.embedded or not settings.keys.exists():
+        return []
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
         return [name for name, answer in (await peers.progress(settings.nodes)).items() if answer]
 
@@ -221,7 +226,7 @@ def _can_run_here(settings: Settings, node: NodeSettings) -> bool:
         socket.create_server((node.bind_host, 0), family=family).close()
     except OSError:
         return False
-    return identity_of(settings.keys, node.name).key.exists()
+    return identity_of(settings.keys, node.name).key.exists() or not settings.keys.exists()
 
 
 def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, now_s: float) -> dict[Role, str]:

@@ -3,9 +3,9 @@
 A restore, or a recovery from the loss of most disks, begins a new generation of the log from one node's
 archive. What other nodes hold from an earlier generation may contradict it, so they put that aside.
 
-A folder changes its generation whole or not at all. Everything new is first made in `incoming/`, the origin
-last. From then on only renames remain, and whoever next locks the folder finishes them. What a generation
-leaves behind goes to a folder of its own in `set-aside/`, and is never deleted.
+A folder changes its generation whole or not at all. Everything new is first made in `history.incoming/`, the
+origin last. After that only renames remain, and whoever next locks the folder finishes them. What a
+generation leaves behind goes to a folder of its own in `set-aside/`, and is never deleted.
 """
 
 import contextlib
@@ -26,7 +26,7 @@ ETCD_FOLDER = "etcd"
 EMBEDDED_LOG_FILE = "log.sqlite"
 _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"
-_INCOMING_FOLDER = "incoming"
+_INCOMING_FOLDER = "history.incoming"
 _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
 _GENERATIONS_PER_S = 10**9

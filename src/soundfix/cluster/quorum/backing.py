@@ -109,6 +109,8 @@ async def _embedded(settings: LogSettings, folder: NodeFolder) -> AsyncIterator[
             await _trim(log, trimmer.trim_through(time.monotonic(), [folder.archived], folder.archived))
             await asyncio.sleep(settings.keep_s / _TRIMS_PER_KEEP)
 
+    if folder.origin.base and not folder.archive.exists():
+        raise InputError(f"{folder.archive} is missing: restore the site from a backup")
     log = SqliteLog(folder.path / EMBEDDED_LOG_FILE, folder.archived)
     try:
         async with running(keep_trimming()):
