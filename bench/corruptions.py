@@ -66,6 +66,11 @@ def crack(metres):
     return moved(lambda places, _: places + metres * np.angle(-places) / (2 * np.pi))
 
 
+def bend(metres):
+    """The middle stays, and the rim moves this far, with no edge anywhere."""
+    return moved(lambda places, _: places + metres * (places / np.abs(places).max()) ** 2)
+
+
 def district(share):
     def choose(places, rng):
         away = np.abs(places - rng.choice(places))
@@ -80,6 +85,8 @@ def scattered(share):
 
 CORRUPTIONS = {
     "none": (district(0.2), shift(0.0)),
+    "shift 10 m": (district(0.2), shift(10.0)),
+    "shift 20 m": (district(0.2), shift(20.0)),
     "shift 40 m": (district(0.2), shift(40.0)),
     "shift 200 m": (district(0.2), shift(200.0)),
     "shift 1.5 km": (district(0.2), shift(1500.0)),
@@ -95,6 +102,9 @@ CORRUPTIONS = {
     "shuffle": (district(0.2), moved(lambda places, rng: rng.permutation(places))),
     "shuffle all": (district(1.0), moved(lambda places, rng: rng.permutation(places))),
     "crack 150 m": (district(1.0), crack(150.0)),
+    "bend 30 m": (district(1.0), bend(30.0)),
+    "clocks 0.03 s": (district(0.2), offset(0.03)),
+    "clocks 0.06 s": (district(0.2), offset(0.06)),
     "clocks 0.15 s": (district(0.2), offset(0.15)),
     "clocks 2 s": (district(0.2), offset(2.0)),
     "clocks scattered": (scattered(0.4), offset(0.15)),

@@ -70,7 +70,9 @@ def figures(world: World, judged: Judged, lines: Mask, events: Mask) -> dict[str
 def outcomes(world: World, calibration: Calibration, live: bool) -> tuple[Floats, Floats, Mask]:
     """Return the time and the stated log odds of every track's first line, and whether it was real."""
     if live:
-        options = LocatorOptions(publish_odds=ODDS_EDGES[0], closing_odds=ODDS_EDGES[0])
+        options = LocatorOptions(
+            **dict.fromkeys(("publish_odds", "hasty_odds", "last_odds", "closing_odds"), ODDS_EDGES[0])
+        )
         proposals = [each for each in stream(world, calibration, options)[0] if each.fix]
         proposals = list({each.track: each for each in reversed(proposals)}.values())
     else:

@@ -64,6 +64,20 @@ Seconds until under four arrays were wrong, on `bench.corruptions --arrays 200 -
 - **That unexplained reports show a wrong map.** So do rain, birds and a quiet day. A district needs misses on its rim as well, and a whole frame
   needs the linker to find that its arrays hear the same sounds. In heavy rain, counting its strays once withdrew 135 of 150 clocks.
 
+## A crack that was not there
+
+Second `sky` 11212, tied, had 94 well arrays withheld as `doubled`. A chance conflict was examined on 22 s of sounds. The search turned one bank about a point among them, moving it by a kilometre, and
+scored 93, where 45 is sure. The same sounds gave 132 for the banks as they stood, but nothing had tried that. Now a crack must beat that fit by 14 nats, or that fit is judged in its place.
+
+On a well site of 160 arrays, we examined 824 random pairs of banks on 6 to 25 s of sounds. Four were called cracked before, and one after, on the 6 s of its window.
+In the checker's tests, the fit in place either slides to the true crack (shifts of 117 and 196 m) or loses by hundreds of nats. It is made only after a verdict of a crack.
+
+## A deaf district that came back too soon
+
+A district stretched by 30% was found as deaf, and its clocks were withdrawn. Within 2 s the mender had found new clocks for 11 arrays in their wrong places, and they were published again,
+three times over. The old placements of a deaf district now stay withheld until the frame's next solve. The last epoch with a quarter of the district wrong went from 61 s to 23 s, and its arrays
+were all back at 99 s, against 85 s. Withholding round a severed group instead changed nothing. Three other stretches, found as cracks, were unchanged.
+
 ## One aligner
 
 The seam of twins needed three arrays of each frame to hear a sound, and its search was capped at 15,000 pairs, which on a park is 25 sounds.
@@ -98,7 +112,7 @@ The calibrator alone. *Wrong* is over 50 m out and outside the ellipse, in the w
 | 7101 to 7105, with 38% false detections and directions 6.3° out | 283 to 293 s; 18,705 to 19,523 | 4, 3, 0, 0, 0 | at 700 s, 19,406 to 19,994; none wrong |
 
 The second row stopped growing. By its log, it never linked again. The likely cause is that a pass was called for while each solve ran aside, so that
-its survey never ended. That is no longer done, but the park has not been run since.
+its survey never ended. That is no longer done. `slumps-and-slight-faults.md` has the later runs.
 
 ## The price
 

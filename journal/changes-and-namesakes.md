@@ -37,6 +37,9 @@ The difficulty is that one device also sends two interleaved counters, when its 
 Two clones whose counters stayed 30 apart then took 312 s. So a counter that goes over another's values in order also counts, which took 105 s there. At first that barred
 an array whose backlog from before a wrap crossed its live counter, so the two must be within 20 s by their clocks. On seeds 2010 to 2014 of both generators no shared name was `calibrated` for over 41 s.
 
+**In rain it took up to 135 s** (second generator, `mixed` 9005). A report held up behind more than eight others fitted neither stream, and displaced one, every few seconds. Such a report is now passed over
+while both streams are taking turns. Of 28 shared names in eight rainy worlds, six had taken 81 to 135 s. All now take 21 to 33 s, and no single device is barred.
+
 A backlog that drains at about the pace at which it was made, beside live reports, for 100 s, would pass for a second device. The name is free again ten minutes after it ends.
 
 Keeping both devices in use under hidden names was not built. A report's identity includes its name, so two devices' reports can be taken for repeats of each other, and a tie could belong to either. Renaming one is the cure.

@@ -118,7 +118,8 @@ Kind forests start about as soon as before: on seeds from 1101, `grove` in 56-64
 `quiet` took 469-742 s against 448-626 s. These were measured before the closer tries, and with other changes to the calibrator in between.
 
 The test for a chorus now asks whether most reports are in sounds of over six, and not for a share of strays. On that world, untied, ghosts then fell from 3.1% to 0.61%,
-and the worst kind's misses from 47% to 7.4%.
+and the worst kind's misses from 47% to 7.4%. With later changes to the locator they were 0.12% and 0.5%.
 
 Once the other changes to the calibrator were in, the small world of `test_founding.py` stopped at 42 of its 50 arrays, against 48 without the songs. The cause was not found.
 Its bound of 45 stands as an expected failure, beside a test that three quarters are placed.
+The count has since been 48 and 43, with small changes to the locator between. Five of the seven left out lie along one edge, and have each heard only ten or eleven spots by the end.

@@ -68,5 +68,4 @@ against the main loop's 2 minutes. The price is two calls of 30 µs in each quar
 - A helicopter leaves one or two lines in some `sky` worlds (2 of 10 at seeds from 1300, none of 8 from 1400): three-report bangs, or a short run of its echoes. All miss.
 - About half of all saws are located within 2 s of their third array, and nine in ten within 10 s. The slow ones are idling,
   at the edge, or beside another. Three or four streams that cross are what birds make too.
-- A fifth to a third of vehicles become two incidents. One is often a doubtful bang from before the run was found, or the
-  part of a passage that came before the first calibration. One in eight of the second generator's is never located.
+- Some vehicles become two incidents: see [one-source-one-incident.md](one-source-one-incident.md). One in eight of the second generator's is never located.

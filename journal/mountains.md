@@ -36,7 +36,7 @@ Taking it off in full is best where sound really goes round. Where it does not, 
 **An unfolded ridge** (second generator, seed 1004, which thereby became a tuning seed). Where sound follows the ground over a sharp crest, and seems to come from the crest, its
 reports fit a flatter ridge exactly. The solve went back to it from the true positions. Nothing moved it: a weaker or stronger ground, ten times the sigma of times or of either angle, or
 dropping the blocked paths, since in the unfolded map few look blocked. Only gravity shows it: the two sides' arrays lean 14° toward each other. That shared lean, times the height of the hills, is now in the ellipse.
-Misses fell from 48% to 0.5% untied, and from 21% to 3.0% with ties, at a semi-major of 54 m. With ties its worst kind still misses 7%.
+Misses fell from 48% to 0.5% untied, and from 21% to 3.0% with ties, at a semi-major of 54 m. With ties its worst kind still missed 7%. [crests.md](crests.md) has what replaced that allowance.
 
 **With no thermometer** the fall of temperature does matter, since nothing corrects it. The ellipse is then a long needle for the scale, and 11% of one 800-array world's missed across it
 (second generator, seed 1011). 2% of the hills' height on each axis made that 2.8%.

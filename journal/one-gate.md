@@ -50,10 +50,43 @@ A resection had been held to a sigma of 6 m and to the map's upper quartile of b
 On seeds 2000 to 2004, none of 18 cold starts of `camps` and `quiet` (both generators) called an array `calibrated` while it was over 50 m out and outside its ellipse. At the old rate, that
 would happen by luck about one time in four, so the argument above carries more weight than the count.
 
+## Bending that never falls
+
+Six arrays behind a ridge (second generator, `mountains` 8005) had 40 to 70 observations each, and were under 25 m out. They stayed hidden, since their slope bent by 11 to 38 m against a limit of 10 m,
+and no amount of sound stiffens such a hinge much. The limit is there for young placements, whose sounds may have been matched wrongly. A confirmed one now has 25 m, and its ellipse shows that bending.
+Recall with ties went from 95.8% to 99.7%, with misses of 0.8% and 0.7%, at a semi-major of 17 and 19 m. (The second run also has the allowance for leans in [crests.md](crests.md).)
+
+This does not help `islands` (second generator, 8003). Its few missing arrays stand in a line along a bridge of trees, and no solve has enough sounds to place them.
+
 ## A wrong place that the wide ellipse did not cover
 
 A test with a tenth of the arrays behind a relay 0.8 s slow placed one 280 m out, on 5.3 spots. The search had assumed the usual radio delay, and so did every review. It matched 39% of
 what it should. Fewer than 5% of right young placements match under half, so any such answer is now sought again over all delays before it is taken, and in its reviews.
+
+## Wrong arrays that had passed the gate rightly
+
+Three runs called an array `calibrated` for minutes while it was over 50 m out and outside its ellipse. We guessed at wrong placements that the gate had let through. None was:
+each array was out by about as much as its neighbours, and only just outside.
+
+| Run | Cause of the error | Error | Ellipse | Wrong for | With the wider ellipse |
+|---|---|---|---|---|---|
+| Second `sky` 11201, untied | A scale 3% out, which the ellipse allowed for, and 4 m across its line | 65 m | 110 by 3.6 m | 483 s | 0 s |
+| First `mixed` 9001, untied | A bent rim | 70 m | 57 by 46 m | 102 s | 0 s |
+| Second `mountains` 8003, tied | A slope behind a ridge | 83 m | 79 by 63 m | 262 s | 0 s |
+
+A 95% region is missed by one array in twenty, and an array's error lasts. With dozens of arrays whose ellipses reach 50 m, an honest map must break the promise.
+No check can take such an array out, since its reports fit.
+
+| Way | Why, or why not |
+|---|---|
+| Withhold an array whose ellipse reaches 50 m | That is the rim of every untied map, whose fixes are right. Not built. |
+| Widen the covariance that the fixes use | They miss under 2% in these runs, and would all grow. Not built. |
+| **Publish the array's 99.999% region, where that reaches 50 m** | It changes no fix. A sharp array keeps its 95% region. |
+
+The worst of these arrays was 3.4 sigmas out, and the region is 4.8. These are the seeds that it was made on.
+
+The widening is done when an epoch is printed, so at first it also changed the epochs that earlier releases had stored. The test of their sites caught it.
+Each stored epoch now says whether it is widened, and one that does not say is not.
 
 ## Vague newcomers
 

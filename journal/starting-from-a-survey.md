@@ -19,7 +19,50 @@ On a grove (seed 1003, 200 s, fixes of 5 m) the first line comes after 4 s in pl
 | No directions at all, the same tie | 2.7%, 5.4% | 1.3% | 97.1% | 15 m |
 | Every heading 90° wrong | 2.3%, 3.8% | 1.5% | 85.6% | 9 m |
 
-The wrong tie was set aside each time. Times alone at 2.5 sounds a second on 60 arrays are at the limit: first ellipses and ghosts miss their targets.
+Those were the first figures, and the wrong tie was set aside each time. The next two sections deal with the last three rows.
+
+## Wrong headings
+
+A wrong heading cost every sound until its array had seen eight spots, 25 to 40 s at peak, and nothing looked at those sounds again.
+
+| Option | Outcome |
+|---|---|
+| Use no heading until sounds have borne it out | Not built. Every right survey would start on times alone, which is the worst case below, and lose its first three-report sounds. |
+| **Pool the arrays' errors, and owe the backfill what was misread** | One sound corrects a shared error, so the first line comes after 10 s. |
+
+The debt is found by comparing two epochs, and not recorded as a change: the map from sounds numbers its changes from 1 again, and the
+leader would have passed over them. It also covers a heading that was unknown and is now known.
+
+| Recall, 4+, on seeds 11001 to 11003 | Before | After |
+|---|---|---|
+| Every heading 90° wrong | 83.4, 82.9, 81.1% | 100, 100, 99.4% |
+| No headings, one tie 150 m out | 97.3, 97.9, 96.6% | 100, 100, 99.3% |
+
+## Times alone
+
+Most lines that missed were two or three reports of one sound with one or two of another, 100 to 300 m off with an ellipse of 20 m. The odds
+take the other sound's reports for chance. Of first lines with log odds of 2 to 8, one in ten missed; above 11, one in eighty.
+On tuning seeds 1 and 3:
+
+| Rule | First misses | Ghosts | Twins | Recall, 4+ | Final semi-major |
+|---|---|---|---|---|---|
+| Log odds of 2 | 5.5, 5.4% | 0.8, 1.8% | 2.9, 2.3% | 94.5, 96.0% | 17, 20 m |
+| Of 6 | 3.0, 3.3% | 0.4, 0.8% | 1.6, 0.6% | 91.1, 94.0% | 16, 19 m |
+| Of 10 | 1.3, 2.1% | 0, 0.8% | 0.2, 0.2% | 88.4, 87.2% | 16, 18 m |
+| 11, falling to 3 in 1.2 s | 3.7, 3.2% | 0.4, 1.1% | 0.6, 0% | 93.2, 95.1% | 16, 19 m |
+| 11, falling to 1 in 2 s | 3.6, 2.7% | 0.4, 1.1% | 0.4, 0.4% | 92.6, 94.2% | 16, 19 m |
+| 11, falling to 2 in 1.2 s, with twice the variance | 3.3, 2.4% | 0.4, 0.9% | 0.6, 0.4% | 94.1, 96.2% | 22, 26 m |
+
+Waiting keeps the recall that a higher bar loses, because the sounds' later reports undo the mixture. It puts 2 to 5% more of the sounds past 2 s.
+It did not cure seed 2, where 5.7% of first lines still missed and the wider ellipse was needed. The widening that was kept fades with the
+number of reports. Pittsburgh's ellipses grew from 9.5 to 12.6 m, with the same 214 shots found.
+
+On seeds 11001 to 11003, first misses fell from 5.2-5.9% to 1.9-3.0% and ghosts from 1.5-2.7% to 0-0.9%. Recall fell by up to 1.3 points, to 84-95%,
+and the final semi-major grew from 13-18 m to 18-23 m. Ghosts and recall still miss their targets.
+
+**What failed.** On seed 2 the wrong tie stood beside a saw, whose blurred onsets let it in. Half of its matches were beyond two sigmas, against a few
+per cent for other arrays, so that looked like a test. But nearly all were repeats from a few spots. Counting each spot once, as a path's delay demands,
+it had two in 200 s, and the test never fired.
 
 ## What was overfitted
 

@@ -38,6 +38,7 @@ The whole service ran on `sky` seeds 3000 to 3004, tied and untied. The first ge
 longer channels, a rumble and strokes to the ground, and thunder's own share of misses was over 5% on three seeds of five. Those had
 1, 9 and 4 lines, of which 1, 3 and 2 missed. Two of the six were a ground stroke's, 17 m off with a 15 m ellipse. The rest were
 three-report fragments or a false run, mostly with a stranger among their reports. With so few lines, only none at all meets that row.
+[Aircraft and lightning](sky.md) tells what was done about them.
 
 ## Wrong guesses
 

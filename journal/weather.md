@@ -72,6 +72,7 @@ missed, because a song's onset is blurred by 30 ms and its label promises 5.
 | **Widen only the ellipse, for any line whose reports are all near, and lower all odds by 2** | 0.3 to 4% of songs' lines miss in most worlds. First ellipses in a chorus are two to three times as long. |
 
 What is left is the first 20 s of a thin chorus, before any district shows it. Where few songs are published, those can be a tenth of them.
+[Weighing each line as a song](songs.md) has since replaced this widening.
 
 ## Wrong guesses
 
@@ -85,12 +86,66 @@ What is left is the first 20 s of a thin chorus, before any district shows it. W
   With standbys and margins that filled two 2-core machines, which one part does not.
 - **That a region can recover at leisure.** Two spells and 2.5 s each were over the 1% of time that a well region may be degraded.
 
+## Faint sounds in a downpour
+
+Four of the second generator's seeds recalled 84 to 89%, and one of the first's had 2.1% ghosts. We fitted each lost sound from its true
+reports and listed every term of its odds. Most were in the downpour, and had three or four reports. Then we lowered the
+threshold to −3.5, and regressed what each of 1,500 doubtful tracks turned out to be on its odds and on other things that could be known of it.
+
+The largest fault was a bias. A surge's reliabilities were a histogram, and a sound's a smooth law. Firmware that sends five steps fills every
+other bin, so each report, real or not, looked twice as much like a drop: 2.3 nats on a triple. Both now have the smooth law.
+
+Each row takes one thing out of the whole. The ten worlds were tuned on (first 1, 2, 8003; second 3, 6, 9, 8004, 8012 to 8014), and have 5,786 sounds in rain.
+The switches are in the commit "Try more evidence in rain, with a switch for each kind".
+
+| Locator | Sounds lost | Ghosts | Kept |
+|---|---|---|---|
+| Before | 634 | 30 | |
+| With everything | 241 | 32 | |
+| Without smooth reliabilities | 350 | 20 | Yes |
+| Without durations, which five of the worlds send | 393 | 59 | Yes |
+| Without the wait for witnesses | 245 | 41 | Yes |
+| Without spots remembered for 30 s | 257 | 30 | Yes |
+| Without report counters, which show that a silent array lost nothing | 244 | 37 | Yes |
+| Without a search from known spots | 248 | 25 | No: a ghost for each sound, and about a fifth more CPU in rain |
+| Without starts of a sixth of the usual merit | 241 | 30 | No |
+| With 16 partners, not 12 | 241 | 32 | No |
+| With five times the budget | 239 | 32 | No |
+| With 0.5 needed after the wait, not 0 | 261 | 23 | No |
+
+Durations are tallied in the same bins for sounds and for the surge, label by label, so that the fault of the reliabilities cannot recur. How much they
+are worth in a real forest is unknown, since only one generator sends them.
+
+The wait costs no recall, because a track must end at odds of 0 to stand anyway. Ghosts had been published at 2.5 to 5, and then lost up to 3 to silence.
+
+The regression also ruled things out. Taking a track's remoteness from the nearest array and not the nearest member, counting reports that nearly fit,
+and letting doubtful tracks vouch for each other each moved recall and ghosts along the same curve. We had expected the budget and the number of partners
+to matter, and neither did.
+
+## Noisy directions, and mountains
+
+That left the first generator's worlds whose directions err by 4° or more, and rain in mountains. These twelve worlds were chosen for being hard, and have
+5,411 sounds in rain (first 5, 10, 12, 22 at 100 arrays, 23, 27, 8003, 11000, 11009 and `mixed` 9002; second 8004, 8013). Rows add up downward.
+
+| Step | Sounds lost | Ghosts | Why |
+|---|---|---|---|
+| As above | 399 | 54 | |
+| A start has a height; light rain keeps its ranges when its counts dip | 381 | 50 | In mountains, flat starts were up to 70 m short, and sounds with odds of 10 were never fitted. `mixed` 9002 went from 87.2 to 92.8%. |
+| Cues enter the average over carries | 354 | 61 | Every member of a faint sound paid up to 2 nats for one cause. |
+| Tried again: the search from known spots | 348 | 69 | Dropped. |
+| Tried in its place: a wait of 1.45 s | 365 | 56 | Dropped. Tracks whose odds sag below 0 are often real. |
+
+The cues gain 2.5 sounds for each ghost, about what a lower threshold does where ghosts are so few. We kept them because they also cut the regression's
+log loss on the first generator from 90 to 83, with a weight near 1, so the evidence is real.
+
 ## What is still short
 
-On new seeds, three of the second generator's five `rain` worlds recall 88.5 to 89.4%, against a target of 90
-([the figures](../docs/method-weather.md#measured)). In the reliability table, lines with log odds from −1 to 0 are 91 real sounds and 41 ghosts. Publishing and keeping
-them would add about 3 points of recall and 1.4 of ghosts, which already reach 1.5% of an allowed 2. The worlds that are short of recall tend to be
-those with ghosts to spare, so a threshold that holds the *share* of foretold ghosts steady is the next thing to try. It was not built.
+Seeds 11010 to 11029 of both generators meet every Must ([the figures](../docs/method-weather.md#measured)). But we had looked at 11000 to 11009 first, and
+two of the first generator's fail: 11000 recalls 89.1%, and 11009 recalls 88.8% with 2.7% ghosts. So 28 of its 30 pass. Their directions err by 4.5 and 5.2°,
+and nearly one label in five is wrong. Most of their lost sounds have odds under 0 even when fitted from their true reports, so no search would help.
+Each array's own gain, which would sharpen the levels, is not learned, and is the next thing to try.
+
+`mixed` 9001 recalls 85%. It is switched on in a chorus, so its usual clutter is the birds', and light rain is no surge against that.
 
 ## Why true reports waited behind 429s
 

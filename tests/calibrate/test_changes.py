@@ -99,6 +99,17 @@ def test_two_counters_that_run_side_by_side_are_two_devices_and_one_that_wraps_s
     assert shared_names(reports) == shared
 
 
+@pytest.mark.parametrize(("num_devices", "shared"), [(2, [0]), (1, [])])
+def test_reports_held_up_in_rain_neither_hide_a_second_device_nor_pass_for_one(num_devices, shared):
+    rng, count = np.random.default_rng(0), 400
+    reports = grove().reports[grove().reports["kind"] != HEARTBEAT_KIND][:count].copy()
+    reports["array"], reports["boot"], device = 0, 1, np.arange(count) % num_devices
+    reports["seq"] = 1000 * device + np.arange(count) // num_devices
+    reports["array_time_s"] = grove().header.start + np.linspace(0, 40, count)
+    reports["received_s"] = reports["array_time_s"] + (rng.random(count) < 0.08) * rng.uniform(0, 8, count)
+    assert shared_names(in_order_of_receipt(reports)) == shared
+
+
 def test_a_name_is_free_again_once_one_device_has_it_alone():
     reports = grove(1, 900.0).reports.copy()
     reports = reports[(reports["array"] < 2) & (reports["kind"] != HEARTBEAT_KIND)]

@@ -28,11 +28,8 @@ def fewest_in_use(drive):
     return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
-SLOW_TO_SHOW = pytest.param("stretch 30%", marks=pytest.mark.xfail(reason="it takes over 30 s to be noticed"))
-
-
 @pytest.mark.parametrize(
-    "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle", SLOW_TO_SHOW]
+    "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle", "stretch 30%"]
 )
 def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     world, good = calibrated_site()
@@ -43,6 +40,21 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     assert time_s < START_S + 30
     assert len(judge(world, told, time_s)[0]) < len(touched) / 4
     assert np.isin(told.arrays["reason"][touched], MAP_FAULTS).mean() > 0.5
+    wrong, right = judge(world, drive.last, drive.now_s)
+    assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
+    assert not drive.last.regions["fault"].any()
+
+
+def test_a_stretched_district_is_out_within_half_a_minute_and_put_right():
+    # It has no sharp edge, so it may go in several pieces. None of them may come back while it is wrong.
+    world, good = calibrated_site()
+    previous, touched = corrupted(good, "stretch 30%", seed=1)
+    assert len(judge(world, previous, START_S)[0]) > len(touched) / 2
+    drive = resume(world, previous, START_S).until(START_S + 150)
+    first = max(k for k, (time_s, _) in enumerate(drive.epochs) if time_s < START_S + 30)
+    told = drive.epochs[first][1]
+    assert told.regions["fault"].any() and np.isin(told.arrays["reason"][touched], MAP_FAULTS).mean() > 0.5
+    assert all(len(judge(world, found, at_s)[0]) < len(touched) / 4 for at_s, found in drive.epochs[first:])
     wrong, right = judge(world, drive.last, drive.now_s)
     assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
     assert not drive.last.regions["fault"].any()

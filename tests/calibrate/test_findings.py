@@ -98,7 +98,7 @@ def test_a_slit_is_found_and_carried_on_until_its_banks_are_apart():
 
 
 def test_a_window_keeps_the_newest_sounds_of_each_array_however_old():
-    trials, window = lattice(whole).trials, Window(7, 1)
+    trials, window = lattice(whole).trials, Window(7)
     west = trials["position_m"][:, 0] < MIDDLE.real
     for batch in (trials[west], *[trials[~west]] * 3):
         window.add(batch)

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy.spatial import KDTree
 
+from bench.corruptions import judge
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, calibrated
+from tests.calibrate.driving import Drive, calibrated, grove, true_xy
 
 
 def test_names_that_each_send_one_report_do_not_hold_up_the_real_arrays():
@@ -48,3 +50,22 @@ def test_names_that_each_send_a_few_reports_neither_stop_the_map_nor_get_onto_it
     times_s = [each.first_time_s(lambda found: len(calibrated(found)) >= 54, 0) for each in (clean, drive)]
     assert times_s[1] < times_s[0] + delay_s < np.inf
     assert calibrated(drive.last).max() < 60
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_sound_that_several_passes_have_heard_is_kept_once(seed):
+    landmarks = Drive(grove(seed)).until(100).calibrator._surveyor._evidence.landmarks
+    points = np.column_stack([landmarks["position_m"][:, :2] / 30, landmarks["time_s"] / 0.03])
+    assert len(landmarks) > 100 and not KDTree(points).query_pairs(1.0)
+
+
+@pytest.mark.parametrize(("seed", "num_frames"), [(13, 1), (3, 2)], ids=["joined", "apart"])
+def test_a_pocket_of_four_arrays_that_resection_cannot_reach_is_placed(seed, num_frames):
+    world = grove(seed, 600.0, num_arrays=100)
+    xy = true_xy(world, np.arange(100))
+    pocket = np.argsort(np.abs(xy - xy[np.abs(xy - xy.mean()).argmax()]))[:4]
+    kept = np.abs(xy[:, None] - xy[pocket]).min(axis=1) > 1150
+    kept[pocket] = True
+    found = Drive(world, world.reports[kept[world.reports["array"]]]).until(300).last
+    assert np.isin(pocket, calibrated(found)).all() and len(found.frames) == num_frames
+    assert not judge(world, found, 280)[0]

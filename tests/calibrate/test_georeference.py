@@ -182,3 +182,41 @@ def test_ties_stand_up_a_hillside_that_flat_arrays_mapped_as_level():
     assert not fit.rejected
     assert abs(fit.tilt) == pytest.approx(0.35, abs=0.02)
     assert site.misses(fit) <= 0.05
+
+
+def test_a_hillside_that_the_map_slopes_the_wrong_way_is_turned_back():
+    site = Site()
+    site.true /= 2
+    height_m = 0.15 * site.true.real + 80 * np.sin(site.true.imag / 500)
+    true_m = np.column_stack([site.true.real, site.true.imag, height_m])
+    site.frame_m = Rotation.from_rotvec([0, 0.28, 0]).apply(true_m)
+    fit = site.fit(site.phone_errors_m(8), tilt_sigma_rad=0.3)
+    assert not fit.rejected
+    assert abs(fit.tilt) == pytest.approx(0.28, abs=0.05)
+    assert site.misses(fit) <= 0.05
+
+
+def hillside_with_ties_in_a_plane(seed, count, tilt_sigma_rad, off_plane_m=0.0):
+    """Return a hilly site whose map leans at random, and the fit of ties that stand on its overall slope."""
+    site = Site(seed)
+    site.true /= 2
+    hills_m = 120 * np.sin(site.true.imag / 500)
+    hills_m[:count] = site.rng.normal(0, off_plane_m, count)
+    true_m = np.column_stack([site.true.real, site.true.imag, 0.18 * site.true.real + hills_m])
+    site.frame_m = Rotation.from_euler("yz", [site.rng.normal(0, tilt_sigma_rad), seed]).apply(true_m)
+    return site, site.fit(site.phone_errors_m(count), tilt_sigma_rad=tilt_sigma_rad)
+
+
+@pytest.mark.parametrize(
+    ("count", "tilt_sigma_rad", "off_plane_m"), [(4, 0.3, 0), (8, 0.3, 0), (8, 0.3, 10), (8, 0.15, 0)]
+)
+def test_ellipses_cover_both_slopes_of_ties_that_lie_in_one_plane(count, tilt_sigma_rad, off_plane_m):
+    sites = [hillside_with_ties_in_a_plane(seed, count, tilt_sigma_rad, off_plane_m) for seed in range(40)]
+    assert sum(fit is None or site.misses(fit) > 0.05 for site, fit in sites) <= 2
+
+
+@pytest.mark.parametrize(("tilt_sigma_rad", "off_plane_m"), [(0.3, 100), (0.02, 0)], ids=["ties", "gravity"])
+def test_a_slope_that_is_known_costs_nothing(tilt_sigma_rad, off_plane_m):
+    for seed in range(10):
+        site, fit = hillside_with_ties_in_a_plane(seed, 8, tilt_sigma_rad, off_plane_m)
+        assert np.abs(site.frame_m @ fit.rotation.T @ fit.other_slope.T).max() < 1, seed

@@ -34,7 +34,6 @@ def test_ellipses_hold(tmp_path, scenario, seed, tied):
     assert run_trial(tmp_path, scenario, seed, tied=tied, num_arrays=60, duration_s=480).failures == {}
 
 
-@pytest.mark.xfail(reason="5.6% of one kind's ellipses miss")
 def test_ellipses_hold_on_a_slope_while_the_map_is_young(tmp_path):
     assert run_trial(tmp_path, "slope", 1, tied=True, num_arrays=60, duration_s=240).failures == {}
 

@@ -45,3 +45,16 @@ def test_one_shared_camp_is_known_to_be_shared():
     )
     assert at_camp.sum() > 150
     assert at_camp.mean() > 0.9
+
+
+@pytest.mark.parametrize("num_guest_shots", [1, 8])
+def test_bursts_of_fire_that_meet_once_are_no_overlap(num_guest_shots):
+    rng = np.random.default_rng(0)
+
+    def with_burst(num_shots):
+        landmarks = sounds(rng, 30)
+        landmarks["time_s"][:num_shots] = 100 + 0.06 * np.arange(num_shots)
+        landmarks["position_m"][:num_shots] = landmarks["position_m"][0]
+        return np.sort(landmarks, order="time_s")
+
+    assert not len(shared_places_m(with_burst(num_guest_shots), with_burst(12)))

@@ -68,3 +68,11 @@ def test_a_hinge_that_the_whole_map_shares_keeps_no_array_from_being_shown():
     placements["position_m"][:, 0], placements["shown"][:10] = 300 * np.arange(12), True
     bending_m2 = np.array([*[60.0] * 10, 100.0, 300.0])[:, None, None] ** 2 * np.eye(2)
     assert is_stiff(placements, bending_m2, np.array([10, 11])).tolist() == [True, False]
+
+
+def test_a_confirmed_array_is_shown_where_the_map_bends_too_much_for_a_provisional_one():
+    placements = np.zeros(13, PLACED)
+    placements["position_m"][:, 0], placements["shown"][:10] = 300 * np.arange(13), True
+    placements["provisional"][10] = True
+    bending_m2 = np.array([*[2.0] * 10, 20.0, 20.0, 40.0])[:, None, None] ** 2 * np.eye(2)
+    assert is_stiff(placements, bending_m2, np.array([10, 11, 12])).tolist() == [False, True, False]

@@ -81,10 +81,18 @@ def test_arrays_with_no_directions_locate_by_times_and_a_wrong_tie_is_set_aside(
     surveyed_world(tmp_path, "grove", "--duration", 150, "--seed", 2, directions=False, wrong_m=150)
     figures, lines, calibration = replay(tmp_path)
     assert figures["misses.all"] <= 0.05 and figures["events"] > 300
+    assert figures["misses.first"] <= 0.05 and figures["twins.ever"] <= 0.01
     assert {line["frame"] for line in lines if "frame" in line} == {"s1"}
     suspects = {line["array"] for line in calibration if line["state"] == "suspect"}
     assert suspects == {rows(tmp_path / "truth/arrays.jsonl")[0]["array"]}
     assert not any("orientation" in line for line in calibration)
+
+
+def test_a_survey_whose_headings_are_all_wrong_loses_no_sounds(tmp_path):
+    surveyed_world(tmp_path, "grove", "--duration", 60, "--seed", 2, heading_error_deg=90)
+    figures, _, _ = replay(tmp_path)
+    assert figures["recall.three_from_start"] >= 0.99
+    assert figures["misses.first"] <= 0.05 and figures["ghosts.ever"] <= 0.005
 
 
 def test_a_few_ties_are_no_survey(tmp_path):

@@ -84,3 +84,12 @@ def test_shots_fired_under_the_thunder_are_found(site):
     found = standing(play(Locator(site), numbered(*peals, *shots)))
     assert len(found) == len(spots_m)
     assert max(error_m(sound, *spot_m) for sound, spot_m in zip(found, spots_m, strict=True)) < 5
+
+
+def test_a_few_rays_that_point_as_a_passing_front_does_get_no_line_but_those_from_elsewhere_do():
+    def lines(x_m):
+        peal = hear_afar(SITE, np.array([-5000.0, 0, 1500]), 0.0, np.random.default_rng(0))
+        return standing(play(Locator(SITE), numbered(peal, hear(SITE, x_m, 0, 19.0, count=5))))
+
+    assert not lines(-1900)
+    assert len(lines(1700)) == 1

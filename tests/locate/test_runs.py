@@ -10,6 +10,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.memory import MAX_MEMBERS
 from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.handover import NO_RUNS
+from soundfix.locate.runs.lines import at_worse_end
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from tests.locate.forest import (
@@ -129,13 +130,40 @@ def test_an_ellipse_holds_a_vehicle_throughout_its_reports(speed_mps):
         lines = standing(play(Locator(SITE), reports))
         assert len(lines) >= 12
         assert lines[-1].sort == Sort.MOVING
-        for line in lines:
-            listed = reports[line.report_ids]
-            arrays_m = SITE.placements["position_m"][listed["array"]]
-            range_m = np.linalg.norm(arrays_m - [line.fix.x_m, line.fix.y_m, 0], axis=1)
-            x_m = start_m[0] + speed_mps * (listed["received_s"] - RADIO_S - START_S - range_m / SPEED_MPS)
-            missed.append(max(sigmas2(line, x, 40) for x in x_m) > SIGMAS_95**2)
+        missed += [misses_track(line, reports, start_m, speed_mps) for line in lines]
     assert np.mean(missed) <= 0.05
+
+
+def misses_track(line, reports, start_m, speed_mps):
+    """Return whether a vehicle that drives east made any of a line's sounds outside its ellipse."""
+    listed = reports[line.report_ids]
+    arrays_m = SITE.placements["position_m"][listed["array"]]
+    range_m = np.linalg.norm(arrays_m - [line.fix.x_m, line.fix.y_m, 0], axis=1)
+    x_m = start_m[0] + speed_mps * (listed["received_s"] - RADIO_S - START_S - range_m / SPEED_MPS)
+    return max(sigmas2(line, x, start_m[1]) for x in x_m) > SIGMAS_95**2
+
+
+def test_a_slow_faint_vehicle_is_held_by_every_ellipse_of_its_first_half_minute():
+    start_m, missed = np.array([-75.0, 40, 0]), []
+    for seed in range(30):
+        reports = drone(SITE, start_m, 0, 30, velocity_mps=(5, 0), half_range_m=450, seed=seed)
+        lines = [line for line in standing(play(Locator(SITE), reports)) if line.sort != Sort.BANG]
+        missed += [misses_track(line, reports, start_m, 5) for line in lines]
+    assert len(missed) >= 200
+    assert not any(missed)
+
+
+def test_the_covariance_of_a_span_covers_both_its_ends_and_is_the_worse_one_along_each_axis():
+    root = np.random.default_rng(0).normal(size=(5, 5))
+    known = root @ root.T
+    xx, xy, yy = at_worse_end(known, 3.0)
+    ends = [np.array([[1, 0, 0, time_s, 0], [0, 1, 0, 0, time_s]]) for time_s in (-3.0, 3.0)]
+    early, late = (end @ known @ end.T for end in ends)
+    for axis in np.linalg.eigh(late - early)[1].T:
+        assert axis @ [[xx, xy], [xy, yy]] @ axis == pytest.approx(
+            max(axis @ early @ axis, axis @ late @ axis)
+        )
+    assert all(np.linalg.eigvalsh([[xx, xy], [xy, yy]] - each).min() > -1e-9 for each in (early, late))
 
 
 @pytest.mark.parametrize("height_m", [120, 450])

@@ -128,11 +128,17 @@ def test_answers_are_right_in_a_spell(weather):
 
 @pytest.mark.parametrize("live", [True, False], ids=["live", "batch"])
 def test_stated_odds_are_borne_out_in_a_spell(weather, live):
-    world, calibration = weather
-    time_s, log_odds, real = outcomes(world, calibration, live)
-    within = ~phases(world, time_s)["calm"]
-    table = reliability(log_odds[within], real[within])
-    assert sum(foretold for _, foretold, _ in table) > 3
+    worlds, tables = [weather], []
+    if weather[0].header.scenario == "rain":
+        # One small world's rain has too few doubtful tracks to test their odds.
+        other = make_world("rain", 22, num_arrays=100)
+        worlds.append((other, calm_calibration(other)))
+    for world, calibration in worlds:
+        time_s, log_odds, real = outcomes(world, calibration, live)
+        within = ~phases(world, time_s)["calm"]
+        tables.append(reliability(log_odds[within], real[within]))
+    pooled = np.sum(tables, axis=0)
+    assert sum(foretold for _, foretold, _ in pooled) > 3
     # Blends of two sounds on top of each other count as ghosts here, which no odds against chance foretell.
-    for lines, foretold, seen in table:
+    for lines, foretold, seen in np.concatenate([pooled, *tables]):
         assert seen <= foretold + 3 * np.sqrt(foretold) + 1 + 0.005 * lines

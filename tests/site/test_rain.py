@@ -73,7 +73,7 @@ def judged(wet, reports, listed=0, published=()):
     for second in np.unique(seconds):
         new = reports[seconds == second]
         deafness.hear(new)
-        deafness.witness([Proposal(1, 0.0, list(range(round(listed * len(new)))), 0, 0.0, 0, None)], epoch)
+        deafness.witness([Proposal(1, 0.0, new["id"][: round(listed * len(new))].tolist(), 0, 0.0, 0, None)])
         reasons.append(deafness.mark([healthy], second + 1, epoch)[0].reason)
     return reasons
 

@@ -314,3 +314,23 @@ def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatc
 
 def is_old(line):
     return line.location.published - line.location.time > 20
+
+
+def test_a_takeover_just_after_new_arrays_and_a_new_frame_loses_nothing(world):
+    run = Run(world)
+    true = run.calibration
+    arrays, clocks = true.arrays.copy(), true.clocks.copy()
+    arrays["placement"][::5] = NO_ROW
+    clocks["boot"][clocks["array"] % 5 == 0] = -1
+    run.calibration = replace(true, arrays=arrays, clocks=clocks)
+    run.start()
+    standby = run.start(lead=False)
+    run.until(30)
+    del run.sites[0]
+    run.until(32)
+    standby.adopt(2, replace(true, frames=(Frame("tied"),)))
+    standby.lead()
+    num_lines = len(run.feed)
+    run.until(120)
+    assert {line.location.frame for line in run.feed[num_lines:] if line.report_ids} == {"tied"}
+    assert run.recall(0, 100) >= 0.995

@@ -157,6 +157,7 @@ def test_a_calibration_in_parts_survives_a_restart_and_is_unseen_until_a_batch_n
     store.flush()
     epoch = store.archive.epoch(1)
     assert (epoch.published_s, epoch.calibration.frames) == (START_S + 9, (Frame("f1"),))
+    assert epoch.widened
 
 
 def test_a_late_copy_of_a_write_does_not_undo_a_later_one(store):

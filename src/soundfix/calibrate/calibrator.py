@@ -84,13 +84,13 @@ class Calibrator:
         self._chart = chart
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
-        self._checker = Checker(chart, intake, evidence)
+        self._upkeep = Upkeep(chart, intake, evidence)
+        self._checker = Checker(chart, intake, evidence, self._upkeep)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, intake, evidence)
         self._mender = Mender(chart, intake, evidence)
         self._recruiter = Recruiter(chart, intake, evidence)
-        self._upkeep = Upkeep(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
 

@@ -8,7 +8,7 @@ import math
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival
-from soundfix.locate.memory import CARRIES, Memory, at, is_listening
+from soundfix.locate.memory import CALM_CARRY, CARRIES, Memory, at, is_listening
 from soundfix.locate.scene import ARRAYS_PER_CELL, Scene, by_range
 from soundfix.locate.singers import song_share
 
@@ -30,8 +30,6 @@ _MOST_CARRY_SOUNDS = 20.0
 # Half the sounds are found that this many arrays hear on average. A ghost must not stand for many sounds, so
 # no smaller share than the second is allowed for.
 _HEARERS_TO_FIND, _LEAST_FOUND_SHARE = 4.0, 0.3
-# The learned laws allow for faint sounds already. They make the mean carry about this.
-_CALM_CARRY = 0.88
 # How far reliability and level are first taken to follow the reach, what that is worth in squared sigmas of
 # change, and the most that they may be found to.
 _USUAL_MASKING, _MASKING_PRIOR, _MOST_MASKING = (1.0, 0.3), 3.0, 2.0
@@ -147,4 +145,4 @@ def _blend_carry(own: Record, weather: int) -> None:
         seen = carry[k] * worth / sounds if sounds else 0.0
         carry[k] = (seen + prior * _USUAL_CARRY[weather][k]) / (worth + prior)
         log_mean += carry[k] * math.log(CARRIES[k])
-    own["reach"] = min(math.exp(log_mean) / _CALM_CARRY, 1.0)
+    own["reach"] = min(math.exp(log_mean) / CALM_CARRY, 1.0)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from soundfix.locate.beyond import allow_for_distance
 from soundfix.locate.drive import drive
 from soundfix.locate.ellipse import honest_covariance
 from soundfix.locate.locator import count_arrays
@@ -179,7 +180,8 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
             sound["position_m"][axis] = track["source"][axis]
         covariance = sound["covariance_m2"]
         as_bang = allow_for_cracks(track, honest_covariance(scene, memory, track))
-        covariance[0, 0], covariance[0, 1], covariance[1, 1] = allow_for_run(scene, memory, track, as_bang)
+        whole = allow_for_distance(scene, memory, track, allow_for_run(scene, memory, track, as_bang))
+        covariance[0, 0], covariance[0, 1], covariance[1, 1] = whole
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]

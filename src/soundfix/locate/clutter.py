@@ -31,6 +31,9 @@ _USUAL_STRAYS, _ALIKE_STRAYS = 4.0, 4.0
 _LEAST_LULL = 0.4
 # Echoes and faint sounds make a busy district's strays this many times the usual, with no surge.
 _BUSY_FACTOR = 1.3
+# Ranges are a surge's once it is as large as the usual rate, and stay so down to this share of that. Light
+# rain would otherwise come and go with the noise of the counts.
+_LINGERING_SHARE = 0.25
 # A district is pooled again after this long: for a stray, for any report in a surge, and for any at all.
 _STRAY_STALE_S, _SURGE_STALE_S, _STALE_S = 0.15, 0.5, 5.0
 # When an array's rate rises by this factor, its reports of this long before are weighed again.
@@ -93,7 +96,7 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
             if other["serial"] == serial and other["stray"] and _has_risen(scene.laws, listener, other):
                 _weigh(scene, memory, other)
     if heard["surge_hz"]:
-        learn_marks(scene, memory.desk, heard, heard["stray"] * surge_share(heard))
+        learn_marks(scene, memory, heard, heard["stray"] * surge_share(heard))
 
 
 @kernel
@@ -160,7 +163,8 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     )
     # A real sound too is reported only by an array that is not deaf, so this is the rate in the time between.
     own["surge_hz"] /= max(1 - own["surge_hz"] * own["dead_s"], _LEAST_AWAKE)
-    pool_activity(scene, memory, own, own["district_surge_hz"] > usual_hz)
+    least_hz = _LINGERING_SHARE * usual_hz if own["surging"] else usual_hz
+    pool_activity(scene, memory, own, own["district_surge_hz"] > least_hz)
 
 
 @kernel

@@ -14,7 +14,15 @@ from soundfix.locate.evidence import (
 from soundfix.locate.fuse import fit, fit_roughly, fold_in, remove_member, start, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival, compare, foreseen, log_odds
-from soundfix.locate.memory import AWAITED, MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.memory import (
+    AWAITED,
+    MAX_MEMBERS,
+    NOBODY,
+    RECENT,
+    Memory,
+    at,
+    heard_between,
+)
 from soundfix.locate.scene import Scene
 
 YOUNG = 4

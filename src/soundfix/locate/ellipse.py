@@ -10,7 +10,8 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import compare, leverage, pull, robust_weights
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
-from soundfix.locate.singers import song_doubts
+from soundfix.locate.songs import song_doubts
+from soundfix.locate.strokes import stroke_var
 
 # With three reports the fix follows their errors, Student-t tails and all, and none of them is checked by the
 # others. Its variance is widened by this much. Further reports outvote an outlier, and the excess fades.
@@ -32,7 +33,8 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     factor = (scene.laws["time_dof"] + 3) / (scene.laws["time_dof"] + 1)
     factor *= scene.options["margin"] * (1 + _TAIL_EXCESS / max(track["count"] - 2, 1))
     xx, xy, yy = factor * covariance[0, 0], factor * covariance[0, 1], factor * covariance[1, 1]
-    blur_var, doubt = song_doubts(scene, memory, track)
+    blur_var, drawn = song_doubts(scene, memory, track)
+    xx, xy, yy = xx + drawn[0], xy + drawn[1], yy + drawn[2]
     for cause in range(3):
         air_shift[cause, 0] = air_shift[cause, 1] = 0.0
     for k in range(track["count"]):
@@ -44,7 +46,7 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         unfollowed = 1 - leverage(covariance, time, weight)
         surprise = min(precision * time.residual**2 / unfollowed, _MOST_SURPRISE)
         without = precision / unfollowed * (1 + surprise)
-        without *= min(1 / (1 + math.exp(track["gains"][k] - doubt)) / _GRAVE_DOUBT, 1.0) ** 2
+        without *= min(1 / (1 + math.exp(track["gains"][k])) / _GRAVE_DOUBT, 1.0) ** 2
         added = without + _CLOCK_MARGIN * precision**2 * min(heard["clock_var"], _MOST_FOLLOWED_S**2)
         added += precision**2 * blur_var
         xx, xy, yy = xx + added * x * x, xy + added * x * y, yy + added * y * y
@@ -59,7 +61,8 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         x, y = air_shift[cause, 0], air_shift[cause, 1]
         xx, xy, yy = xx + variance * x * x, xy + variance * x * y, yy + variance * y * y
     map_xx, map_xy, map_yy = map_covariance(scene, track)
-    return xx + map_xx, xy + map_xy, yy + map_yy
+    extent_var = stroke_var(scene, memory, track)
+    return xx + map_xx + extent_var, xy + map_xy, yy + map_yy + extent_var
 
 
 @kernel

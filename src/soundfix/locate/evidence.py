@@ -11,6 +11,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
 from soundfix.locate.memory import (
     AWAITED,
+    CALM_CARRY,
     CARRIES,
     NOBODY,
     RECENT,
@@ -21,6 +22,8 @@ from soundfix.locate.memory import (
     is_listening,
 )
 from soundfix.locate.radio import share_delivered
+from soundfix.locate.rain import count_missing, is_in_rain
+from soundfix.locate.revs import revs_hz_per_m2
 from soundfix.locate.scene import REACH, Scene, find_near, label_odds
 from soundfix.locate.singers import chorus
 from soundfix.model.arrays import Ints
@@ -35,11 +38,18 @@ _BUSY_WEIGHT = 0.03
 _BLUR_SIGMAS = 2.5
 # However near it is, an array may be down without anyone knowing yet.
 _MOST_DETECTION = 0.85
+# The law of detection counts reports lost on the radio and in dead time. An array that is known to have lost
+# none detects this much more, up to this share. One that has lost a report is asked with this weight.
+_UNBROKEN_DETECTION, _MOST_UNBROKEN, _BROKEN_WEIGHT = 1.1, 0.95, 0.4
 # A sound is followed by this many more from the same spot, half of them within this time.
 _REPEATS, _REPEAT_S = 0.6, 2.0
 # A little more than the distance between arrays, and the most that being farther from them can cost.
 _OUTSKIRTS_CELLS, _MOST_REMOTENESS = 0.67, 30.0
 _KNOWN_FOR_S = 10.0
+# In rain, where sounds need all the evidence that there is, one vouches for its spot for this long.
+_BOUT_WINDOW_S = 30.0
+# A saw or an axe goes on for minutes. It adds this many sounds to the average one, fading over this time.
+_BOUT_SOUNDS, _BOUT_S = 0.4, 20.0
 _SPOT_VAR_M2 = 4.0**2
 # This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
 _CAMP_SHARE, _CAMP_M = 0.5, 30.0
@@ -69,6 +79,12 @@ _LEAST_DUE = 0.01
 def repeat_hz(gap_s: float) -> float:
     """Return the rate of further sounds from the spot where one was made `gap_s` earlier or later."""
     return _REPEATS / _REPEAT_S / (1 + abs(gap_s) / _REPEAT_S) ** 2
+
+
+@kernel
+def _bout_hz(gap_s: float) -> float:
+    """Return what sources that work at one spot for minutes add to `repeat_hz`. Only rain needs it."""
+    return _BOUT_SOUNDS / _BOUT_S * math.exp(-abs(gap_s) / _BOUT_S)
 
 
 @kernel
@@ -164,9 +180,8 @@ def neighbours(
     time_s = track["source"][3] + track["nearest_m"] / track["speed_mps"]
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
-    return listener["expected"], range(
-        max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS)
-    )
+    places = range(max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS))
+    return listener["expected"], places
 
 
 @kernel
@@ -243,7 +258,11 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how often sounds are made at the track's place: more often where one has just been made."""
     rate = _usual_hz_per_m2(scene, track) * _nearest(scene, memory, track)["activity"]
     source, covariance = track["source"], track["covariance"]
-    serials, places = neighbours(scene, memory, track, _KNOWN_FOR_S, _KNOWN_FOR_S)
+    array = scene.placements[track["placement"]]["array"]
+    rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
+    raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
+    known_s = _BOUT_WINDOW_S if raining else _KNOWN_FOR_S
+    serials, places = neighbours(scene, memory, track, known_s, _KNOWN_FOR_S)
     for place in places:
         serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
@@ -261,8 +280,9 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         gap_s = source[3] - other["source"][3]
         # A sound at nearly the same moment is this one itself, or its stragglers.
         distinct = gap_s**2 / (gap_s**2 + _STRAGGLE_S**2)
-        again = repeat_hz(gap_s) * density * label_odds(scene.laws, track["family"], other["family"])
-        rate += distinct * (again + _CAMP_SHARE * _disc(x_m**2 + y_m**2, _CAMP_M**2) / _KNOWN_FOR_S)
+        again = repeat_hz(gap_s) + (_bout_hz(gap_s) if raining else 0.0)
+        again *= density * label_odds(scene.laws, track["family"], other["family"])
+        rate += distinct * (again + _CAMP_SHARE * _disc(x_m**2 + y_m**2, _CAMP_M**2) / known_s)
     return float(rate)
 
 
@@ -281,6 +301,7 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
     It is averaged over how far the sound may have carried. The chance of each carry is left on the desk.
     """
     laws, chances, carry = scene.laws, memory.desk["carry_chances"], _nearest(scene, memory, track)["carry"]
+    raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     for c in range(len(CARRIES)):
         chances[c] = carry[c]
     for k in range(track["count"]):
@@ -289,6 +310,12 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
         in_gain = detection(laws, relative_range / heard["reach"])
         for c in range(len(CARRIES)):
             chances[c] *= detection(laws, relative_range / CARRIES[c]) / in_gain
+        if raining:
+            # A sound that carries less far than the rain explains is faint, and all its cues should say so.
+            in_gain = cue_density(laws, heard, relative_range)
+            for c in range(len(CARRIES)):
+                faintness = CALM_CARRY * heard["reach"] / CARRIES[c]
+                chances[c] *= cue_density(laws, heard, relative_range * faintness) / in_gain
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         range_m, arrival_s = arrival(track, post)
@@ -298,10 +325,17 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
         listener = memory.listeners[post["array"]]
         if not is_listening(listener) or place_of_array(memory, track, post["array"]) < track["count"]:
             continue
+        factor, most = 1.0, _MOST_DETECTION
+        if raining:
+            missing = count_missing(memory, listener, arrival_s)
+            if missing == 0:
+                due, factor, most = 1.0, _UNBROKEN_DETECTION, _MOST_UNBROKEN
+            elif missing == 1:
+                due *= _BROKEN_WEIGHT
         due *= _awake(listener, arrival_s, track["onset_var"])
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
         for c in range(len(CARRIES)):
-            chances[c] *= 1 - due * min(detection(laws, relative_range / CARRIES[c]), _MOST_DETECTION)
+            chances[c] *= 1 - due * min(factor * detection(laws, relative_range / CARRIES[c]), most)
     total = 1e-300
     for c in range(len(CARRIES)):
         total += chances[c]

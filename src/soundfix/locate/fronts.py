@@ -50,6 +50,8 @@ _DISTRICT_ARRAYS, _TOLD_ARRAYS = 36, 100
 # The rest of a channel some kilometres long is heard within this time of any peal. Its reports have no one
 # front, but come from one part of the sky at nearly one time, so a few agree this much more than by chance.
 _RUMBLE_S, _RUMBLE_ODDS = 12.0, 4.0
+# The reports of another part of that channel have at least this mean cosine to the front's bearing.
+_ALONG_COSINE = 0.85
 # The witnesses within each of these distances of the anchor sharpen the front for the next.
 _RINGS_M = (450.0, 750.0, math.inf)
 # A report is sought this far from its predicted time, and farther for each metre from the anchor.
@@ -315,12 +317,41 @@ def note_front(scene: Scene, memory: Memory) -> None:
     _find_district(scene, memory, anchor, _TOLD_ARRAYS)
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
-        memory.listeners[post["array"]]["front_s"] = arrival(front, post)[1]
+        listener, source = memory.listeners[post["array"]], front["source"]
+        listener["front_s"] = arrival(front, post)[1]
+        listener["front_rad"] = math.atan2(source[1] - post["y_m"], source[0] - post["x_m"])
 
 
 @kernel
 def odds_of_rumble(memory: Memory, track: Record) -> float:
     """Return the log odds that a few reports have by chance, if they came in the rumble about a front."""
+    return _RUMBLE_ODDS if is_in_rumble(memory, track) else -math.inf
+
+
+@kernel
+def is_in_rumble(memory: Memory, track: Record) -> bool:
+    return apart_from_front_s(memory, track) < _RUMBLE_S
+
+
+@kernel
+def apart_from_front_s(memory: Memory, track: Record) -> float:
+    """Return the time between a track's first member and the last front that passed its array."""
     heard = at(memory.heard, track["members"][0])
-    rumbling = abs(heard["time_s"] - memory.listeners[heard["array"]]["front_s"]) < _RUMBLE_S
-    return _RUMBLE_ODDS if rumbling else -math.inf
+    return float(abs(heard["time_s"] - memory.listeners[heard["array"]]["front_s"]))
+
+
+@kernel
+def is_part_of_rumble(memory: Memory, track: Record) -> bool:
+    """Return whether a track is likely more of a passing front, however well its reports agree.
+
+    Every bend of a channel is a bang of its own, which comes from much the same bearing.
+    """
+    if not is_in_rumble(memory, track):
+        return False
+    cosines = 0.0
+    bearing_rad = memory.listeners[at(memory.heard, track["members"][0])["array"]]["front_rad"]
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        if heard["aimed"]:
+            cosines += heard["east"] * math.cos(bearing_rad) + heard["north"] * math.sin(bearing_rad)
+    return bool(cosines > _ALONG_COSINE * track["count"])

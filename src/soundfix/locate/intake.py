@@ -23,7 +23,7 @@ from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
 from soundfix.locate.strays import count_strays, stray_focus
 from soundfix.locate.tracks import set_aside
-from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD
+from soundfix.model.calibration import NO_ROW, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
 
 # No detector tells apart more sounds than this. The burst allows for a backlog as long as the horizon.
@@ -131,7 +131,7 @@ def read(scene: Scene, heard: Record, report: Record, clock_row: int, time_s: fl
         placement["height_sigma_m"] ** 2,
     )
     heard["range_scale"] = placement["range_scale"]
-    heard["aimed"] = report["reliability"] > 0 and placement["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
+    heard["aimed"] = report["reliability"] > 0 and has_heading(placement)
     heard["cues"][0], heard["cues"][1] = (
         report["reliability"] if heard["aimed"] else math.nan,
         report["level_db"],

@@ -7,6 +7,7 @@ How much a surge repeats its directions, and its labels with them, is learned to
 
 import math
 
+from soundfix.locate.durations import SOUNDS, SURGE, duration_focus, tally_duration
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import bearing_odds, cue_density
 from soundfix.locate.memory import (
@@ -21,6 +22,10 @@ from soundfix.locate.memory import (
 from soundfix.locate.scene import FAMILIES, Scene
 from soundfix.model.measurement import Sensing
 
+CHORUS_PERCH_SHARES = (0.45, 0.6)
+"""Dripping twigs are under half of the reports of rain, and perches two thirds or more of a chorus's."""
+# The usual clutter wanders by less than this factor, and rises by more when it takes in a thin chorus.
+_RISEN = 1.3
 # The tallies are halved on reaching this many reports, so that they follow a change within seconds.
 _MOST_TALLIED = 800.0
 # This many reports, and this share more, are imagined to look like the usual strays.
@@ -28,6 +33,8 @@ _USUAL_REPORTS, _USUAL_SHARE = 10.0, 0.03
 # Over this long, a calm forest's bursts feed the tallies less than this many reports a second an array.
 _RECENT_S, _SURGING_HZ = 10.0, 0.015
 _LEVEL_BIN_DB = 4.0
+# The calibration gives the reliabilities of sounds no smaller a sigma either.
+_LEAST_RELIABILITY_SIGMA = 0.05
 # `cue_density` leaves out the peak of a unit Student-t law with five degrees of freedom.
 _T_PEAK = 0.38
 # A bird keeps to its perch for about this long, and the next stray is from a new one as often as if this
@@ -45,7 +52,7 @@ _BLIND_SHARE = 0.05
 
 @kernel
 def weigh_marks(laws: Record, memory: Memory, heard: Record) -> None:
-    """Set how much likelier a report's label and direction are in the surge than by chance, and its cues."""
+    """Set how much likelier a report's label, direction and duration are in the surge, and its cues."""
     marks, family = memory.desk["marks"], heard["family"]
     total = marks["total"]
     usual = _USUAL_REPORTS + _USUAL_SHARE * total
@@ -55,18 +62,20 @@ def weigh_marks(laws: Record, memory: Memory, heard: Record) -> None:
         focus *= _direction_focus(memory, heard, label_share, usual)
     else:
         focus *= max(marks["blind"] / (total + usual) / max(_BLIND_SHARE, _blind_share(memory.desk)), 1.0)
-    heard["surge_focus"] = focus
+    heard["surge_focus"] = focus * duration_focus(memory, heard)
     usual_cues = usual * cue_density(laws, heard, math.nan)
     tallied, alike = _tallied_cues(marks, heard), marks["cued"][_cues_present(heard)]
+    tallied *= _smoothing(marks, heard)
     # Against laws that are not learned yet, any tally would fit a real sound's reports better than they do.
     heard["surge_cue"] = (tallied + usual_cues) / (alike + usual) if laws["learned"] else usual_cues / usual
 
 
 @kernel
-def note_member(desk: Record, heard: Record) -> None:
+def note_member(memory: Memory, heard: Record) -> None:
     """Tally a report that has joined a track."""
-    desk["num_joined"] += 1
-    desk["num_joined_blind"] += not heard["aimed"]
+    memory.desk["num_joined"] += 1
+    memory.desk["num_joined_blind"] += not heard["aimed"]
+    tally_duration(memory, heard, SOUNDS, 1.0)
 
 
 @kernel
@@ -120,6 +129,13 @@ def is_surging(scene: Scene, desk: Record) -> bool:
 
 
 @kernel
+def is_learned_chorus(marks: Record, clutter_hz: float) -> bool:
+    """Return whether the last surge was a chorus, and ended only because it became the usual clutter."""
+    risen = clutter_hz > _RISEN * marks["calm_hz"] > 0
+    return bool(risen and perch_share(marks) > CHORUS_PERCH_SHARES[1])
+
+
+@kernel
 def _recent(desk: Record) -> float:
     marks = desk["marks"]
     return float(marks["recent"] * math.exp(min(marks["recent_s"] - desk["now_s"], 0.0) / _RECENT_S))
@@ -147,13 +163,15 @@ def _rise_odds(heard: Record, other: Record) -> float:
 
 
 @kernel
-def learn_marks(scene: Scene, desk: Record, heard: Record, weight: float) -> None:
+def learn_marks(scene: Scene, memory: Memory, heard: Record, weight: float) -> None:
     """Tally a stray that has been weighed, by the chance that it is part of a surge."""
-    marks = desk["marks"]
+    desk, marks = memory.desk, memory.desk["marks"]
     if marks["total"] > _MOST_TALLIED:
         _halve(marks)
     if not is_surging(scene, desk):
         marks["calm_s"] = desk["now_s"]
+        if not is_learned_chorus(marks, scene.laws["clutter_hz"]):
+            marks["calm_hz"] = scene.laws["clutter_hz"]
     marks["recent"], marks["recent_s"] = _recent(desk) + weight, desk["now_s"]
     marks["total"] += weight
     marks["labels"][heard["family"]] += weight
@@ -170,6 +188,9 @@ def learn_marks(scene: Scene, desk: Record, heard: Record, weight: float) -> Non
     marks["cued"][_cues_present(heard)] += weight
     for row, column, share in _cue_bins(heard):
         marks["cues"][row, column] += weight * share
+        if row < RELIABILITY_BINS:
+            marks["reliabilities"][row] += weight * share
+    tally_duration(memory, heard, SURGE, weight)
 
 
 @kernel
@@ -185,6 +206,8 @@ def _halve(marks: Record) -> None:
         marks["causes"][cause] /= 2
     for present in range(4):
         marks["cued"][present] /= 2
+    for row in range(RELIABILITY_BINS):
+        marks["reliabilities"][row] /= 2
     for row in range(RELIABILITY_BINS + 1):
         for column in range(LEVEL_BINS + 1):
             marks["cues"][row, column] /= 2
@@ -206,6 +229,26 @@ def _tallied_cues(marks: Record, heard: Record) -> float:
     if not math.isnan(heard["cues"][1]):
         tallied /= _LEVEL_BIN_DB * _T_PEAK
     return tallied
+
+
+@kernel
+def _smoothing(marks: Record, heard: Record) -> float:
+    """Return the factor that gives the tallied reliabilities the smooth law which a sound's are given.
+
+    Detectors send a few steps, or crowd one end of the scale. A tally shows that and a smooth law does not,
+    so without this every report would look like the surge's: with five steps, twice as much.
+    """
+    if math.isnan(heard["cues"][0]):
+        return 1.0
+    tally, total, first, second = marks["reliabilities"], 1e-9, 0.0, 0.0
+    for row in range(RELIABILITY_BINS):
+        value = row / (RELIABILITY_BINS - 1)
+        total, first, second = total + tally[row], first + tally[row] * value, second + tally[row] * value**2
+    below, share = _between_bins(heard["cues"][0], RELIABILITY_BINS)
+    tallied = (tally[below] * (1 - share) + tally[below + 1] * share) * (RELIABILITY_BINS - 1)
+    variance = max(second / total - (first / total) ** 2, _LEAST_RELIABILITY_SIGMA**2)
+    q = (heard["cues"][0] - first / total) ** 2 / variance
+    return float(total * _T_PEAK / (math.sqrt(variance) * (1 + q / 5) ** 3 * (tallied + 1e-9)))
 
 
 _Bin = tuple[int, int, float]

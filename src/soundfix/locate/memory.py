@@ -38,9 +38,11 @@ LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT = 2, 3, 4, 6
 SHOT_STATE = 8
 DELAY_BINS = 640
 BEARING_BINS = 64
-ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS = 17, 11, 24
+ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS, DURATION_BINS = 17, 11, 24, 21
 CARRIES = (1.0, 0.78, 0.6, 0.46, 0.35)
 """How far a sound may carry, as a share of the usual for its kind. It may be faint, or masked by rain."""
+CALM_CARRY = 0.88
+"""The learned laws allow for faint sounds already. They make the mean carry about this."""
 REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded", "unsearched")
 """The causes for which a report is turned away, or for the last one starts no search. Each is counted."""
 
@@ -91,7 +93,7 @@ HEARD = np.dtype(
         ("lull", "f4"),  # this and the next two were its array's
         ("surge_hz", "f4"),
         ("district_surge_hz", "f4"),
-        ("surge_focus", "f4"),  # a factor on the surge for its label and direction: see marks.py
+        ("surge_focus", "f4"),  # a factor on the surge for its label, direction and duration: see marks.py
         ("surge_cue", "f4"),
         ("surge_causes", "f4", 3),
         ("work", "f4"),  # what its search cost its array: see budget.py
@@ -161,6 +163,7 @@ RUN = extended(
     ("heard_s", "f8"),  # when it was last surely sounding
     ("due_s", "f8"),  # when it is next followed
     ("listed_s", "f8"),  # its reports up to this time have had their line
+    ("shown_s", "f8"),  # when it last had one
     ("anchor", "f8", 3),  # x and y when it was last seen to have moved, and their variance
     ("moved_s", "f8"),  # that time, or -inf
     ("kin_ids", "i8", MAX_KIN),  # some of the reports that its last line listed
@@ -220,7 +223,8 @@ LISTENER = np.dtype(
         ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
         ("sounds", "f4", 2),
         ("carried", "f4", (2, len(CARRIES))),
-        ("front_s", "f8"),  # when it last heard a far front: see fronts.py
+        ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
+        ("front_rad", "f4"),
         ("settled_s", "f8"),  # its reports up to this time are counted in the next two
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
@@ -270,6 +274,7 @@ MARKS = np.dtype(
         ("recent", "f8"),  # the same, but faded with time, as it stood at the next
         ("recent_s", "f8"),
         ("calm_s", "f8"),  # when that was last no more than in a calm forest
+        ("calm_hz", "f8"),  # the calibration's clutter before the last chorus: see singers.py
         ("blind", "f8"),
         ("labels", "f8", FAMILIES),
         ("elevated", "f8"),  # those with an elevation
@@ -277,6 +282,8 @@ MARKS = np.dtype(
         ("causes", "f8", 3),
         ("cued", "f8", 4),  # by which cues they have
         ("cues", "f8", (RELIABILITY_BINS + 1, LEVEL_BINS + 1)),
+        ("reliabilities", "f8", RELIABILITY_BINS),  # the same, whatever the level
+        ("durations", "f8", (2, FAMILIES, DURATION_BINS + 1)),  # and those of sounds: see durations.py
     ]
 )
 

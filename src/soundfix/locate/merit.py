@@ -1,14 +1,16 @@
 """Rough odds on three reports being one sound, at a fraction of the cost of fitting and judging them.
 
-The ground is flat and the fit takes one linear step. The odds only rank starts, and err on the high side.
+The height is a guess and the fit takes one linear step. The odds only rank starts, and err on the high side.
 """
 
 import math
 from typing import NamedTuple
 
+from soundfix.locate.heights import guess_height
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import WILD_DIRECTION_SHARE, bearing_odds, cue_density, detection
 from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.revs import revs_hz_per_m2
 from soundfix.locate.scene import Scene, label_odds
 from soundfix.locate.starts import cross_rays, distance_m, mismatch
 
@@ -50,14 +52,18 @@ def weigh_start(
     var_m2 = (laws["onset_sigma_s"][family] * speed_mps) ** 2 + _ROUGH_M**2
     for heard in triple:
         var_m2 += (heard["clock_var"] * speed_mps**2 + heard["position_var"]) / 3
+    z_m, slant_var_m2 = guess_height(scene.laws, triple, x_m, y_m)
+    point, var_m2 = (x_m, y_m, z_m), var_m2 + slant_var_m2
     sights = (
-        _look(triple[0], region, triple[0]["time_s"], x_m, y_m, var_m2),
-        _look(triple[1], region, triple[0]["time_s"], x_m, y_m, var_m2),
-        _look(triple[2], region, triple[0]["time_s"], x_m, y_m, var_m2),
+        _look(triple[0], region, triple[0]["time_s"], point, var_m2),
+        _look(triple[1], region, triple[0]["time_s"], point, var_m2),
+        _look(triple[2], region, triple[0]["time_s"], point, var_m2),
     )
     east_m, north_m, area_m2, misfit = _step(sights, var_m2)
-    merit = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family] * area_m2
-    merit *= memory.listeners[triple[0]["array"]]["activity"]
+    merit = laws["sounds_hz_per_km2"] * 1e-6 * memory.listeners[triple[0]["array"]]["activity"]
+    if triple[0]["lasting_hz"] > triple[0]["clutter_hz"]:
+        merit += revs_hz_per_m2(scene, memory, triple[0]["array"], family, x_m + east_m, y_m + north_m)
+    merit *= laws["kind_share"][family] * area_m2
     merit *= speed_mps**2 / (math.tau * math.sqrt(3) * var_m2) / (1 + misfit / 4) ** 3
     for k in range(3):
         heard, sight = triple[k], sights[k]
@@ -104,17 +110,18 @@ def find_fourth(
     """Return the free partner on the desk that best fits a triple's start, or NOBODY if none fits well."""
     region, since_s = scene.regions[triple[0]["region"]], triple[0]["time_s"]
     onset_m = scene.laws["onset_sigma_s"][_likeliest_family(scene.laws, triple)] * region["speed_mps"]
-    made_m = 0.0
+    z_m, slant_var_m2 = guess_height(scene.laws, triple, x_m, y_m)
+    point, made_m = (x_m, y_m, z_m), 0.0
     for heard in triple:
-        made_m += _look(heard, region, since_s, x_m, y_m, 1.0).made_m / 3
+        made_m += _look(heard, region, since_s, point, 1.0).made_m / 3
     best, best_q = NOBODY, _FOURTH_Q
     for k in range(num_partners):
         other = at(memory.heard, memory.desk["partners"][k])
         if other["track"] != NOBODY or other["array"] in (triple[1]["array"], triple[2]["array"]):
             continue
         # The start's own error is about that of one report.
-        var_m2 = 2 * (onset_m**2 + _ROUGH_M**2 + other["clock_var"] * region["speed_mps"] ** 2)
-        sight = _look(other, region, since_s, x_m, y_m, var_m2)
+        var_m2 = 2 * (onset_m**2 + _ROUGH_M**2 + slant_var_m2 + other["clock_var"] * region["speed_mps"] ** 2)
+        sight = _look(other, region, since_s, point, var_m2)
         q = (sight.made_m - made_m) ** 2 / var_m2 + sight.across_m**2 / sight.across_var
         if other["aimed"] and q < best_q:
             best, best_q = other["serial"], q
@@ -133,12 +140,15 @@ def _likeliest_family(laws: Record, triple: Triple) -> int:
 
 
 @kernel
-def _look(heard: Record, region: Record, since_s: float, x_m: float, y_m: float, var_m2: float) -> _Sight:
-    east_m, north_m = x_m - heard["x_m"], y_m - heard["y_m"]
+def _look(
+    heard: Record, region: Record, since_s: float, point: tuple[float, float, float], var_m2: float
+) -> _Sight:
+    east_m, north_m = point[0] - heard["x_m"], point[1] - heard["y_m"]
     range_m = math.sqrt(east_m**2 + north_m**2 + 1.0)
     x, y, wind = east_m / range_m, north_m / range_m, region["wind_mps"]
     headwind = (wind[0] * x + wind[1] * y) / region["speed_mps"]
-    made_m = region["speed_mps"] * (heard["time_s"] - since_s) - range_m * (1 + headwind)
+    path_m = range_m if math.isnan(point[2]) else math.sqrt(range_m**2 + (point[2] - heard["z_m"]) ** 2)
+    made_m = region["speed_mps"] * (heard["time_s"] - since_s) - path_m - range_m * headwind
     if not heard["aimed"]:
         return _Sight(x, y, range_m, made_m, 0.0, 1.0, 0.0)
     # The chord, so that a ray that points away does not look like one that points here.

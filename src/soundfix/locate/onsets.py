@@ -12,6 +12,10 @@ from soundfix.locate.measure import compare, log_odds, robust_weights, time_dens
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 
+FEWEST_AIMED = 2
+"""With fewer directions than this no two rays cross, and a place rests on times alone."""
+# Strangers then bend a fit unseen. Its variance grows by this over the number of reports, which outvote them.
+_UNAIMED_EXCESS = 8.0
 # More onsets than this hardly agree by chance.
 _MOST_BY_CHANCE = 7
 # A run sounds for about this long before it is found.
@@ -37,8 +41,11 @@ def allow_for_run(
     scene: Scene, memory: Memory, line: Record, covariance: tuple[float, float, float]
 ) -> tuple[float, float, float]:
     """Return a fitted line's covariance, widened as far as the doubt about its common onset calls for."""
-    # With no two directions nothing could place a run, so the line stands or falls as a bang.
-    if line["count"] > _MOST_BY_CHANCE or count_aimed(memory, line) < 2:
+    if count_aimed(memory, line) < FEWEST_AIMED:
+        # Nothing could place a run, and nothing but its time shows a member to be another sound's.
+        factor = 1 + _UNAIMED_EXCESS / line["count"]
+        return factor * covariance[0], factor * covariance[1], factor * covariance[2]
+    if line["count"] > _MOST_BY_CHANCE:
         return covariance
     laws = scene.laws
     xx, xy, yy, x_sum, y_sum = 1 / _DAMPING_M**2, 0.0, 1 / _DAMPING_M**2, 0.0, 0.0

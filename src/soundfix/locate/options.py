@@ -15,6 +15,16 @@ class LocatorOptions:
     """Enough to publish. Lower trades ghosts for a shorter wait."""
     last_odds: float = 0.0
     """Enough to publish in rain, once a track has waited a second for another report."""
+    hasty_odds: float = 6.0
+    """Needed in rain at a track's birth, when the silence of its witnesses is still to be counted."""
+    unaimed_odds: float = 11.0
+    """Enough to publish at once on times alone, which reports of several sounds can fit."""
+    unaimed_last_odds: float = 2.0
+    """Enough on times alone, once the sound has been heard out."""
+    unaimed_wait_s: float = 1.2
+    """From a track's birth, the odds asked fall from the one to the other in this long."""
+    revs_hz: float = 0.2
+    """How often a bang is expected at the spot of a running saw: see `revs.py`."""
     chorus_odds: float = 2.0
     """Taken from all odds in birdsong, for the pairs of reports that share a singer: see `singers.py`."""
     closing_odds: float = 0.0

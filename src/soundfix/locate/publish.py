@@ -6,6 +6,8 @@ report comes before the line that takes it.
 
 import math
 
+from soundfix.locate.beyond import allow_for_distance
+from soundfix.locate.crowds import crowding, may_be_mixture
 from soundfix.locate.ellipse import honest_covariance
 from soundfix.locate.events import (
     count_listed,
@@ -27,6 +29,7 @@ from soundfix.locate.mimics import find_cracks_event, may_be_mimic
 from soundfix.locate.onsets import allow_for_run, is_in_beams
 from soundfix.locate.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.scene import Scene
+from soundfix.locate.sky import may_be_sky
 from soundfix.locate.threshold import odds_to_publish
 
 PAIR_WAIT_S = 0.9
@@ -34,6 +37,9 @@ PAIR_WAIT_S = 0.9
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
+# Where sounds are this crowded, a line's fourth report is too often another sound's to revise it alone,
+# unless it moves the fix this many times as far, in squared sigmas, as is enough elsewhere.
+_CROWDED, _CROWDED_SHIFT = 0.4, 2.0
 # A first line waits for an orphan this near, as in a camp, where such twins would be common. Elsewhere they
 # are rare, and the wait would be among the longest.
 _PATIENCE_M = 200.0
@@ -72,6 +78,8 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     # While they are few, the newest reports may be another sound's, and the next will soon say.
     if prompted and not fading and 3 <= shown < count < _FEW:
         return False
+    if shown == 3 and count == 4 and crowding(scene, memory, track) > _CROWDED:
+        return bool(_shift(track, event) > _CROWDED_SHIFT * options["revise_shift"])
     if shown < 3 or _shift(track, event) > options["revise_shift"]:
         return True
     shrunk = (track["covariance"][0, 0] + track["covariance"][1, 1]) / event["spread"]
@@ -92,7 +100,10 @@ def _shift(track: Record, event: Record) -> float:
 def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None:
     """Propose a track that has just been judged, if that is news. A new report may have `prompted` it."""
     if not memory.desk["streaming"]:
-        if _is_ready(scene, memory, track):
+        # Nothing has been said of it yet, so its last judgement is the one that counts.
+        if may_be_sky(scene, memory, track):
+            track["number"] = NOBODY
+        elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return
     # No step comes near filling the outbox, but nothing checks an index here.
@@ -103,7 +114,8 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     if not (deserves_revision(scene, memory, track, prompted) if named else _is_ready(scene, memory, track)):
         return
     patient = not named and memory.desk["now_s"] < track["born_s"] + scene.options["patience_s"]
-    if not named and may_be_mimic(scene, memory, track, patient):
+    # The mimics come first, since seeking a front may show that there is thunder.
+    if (not named and may_be_mimic(scene, memory, track, patient)) or may_be_sky(scene, memory, track):
         return
     line, memory.drafts[LINE] = memory.drafts[LINE], track
     _drop_doubtful(scene, memory, line)
@@ -145,7 +157,7 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
         return False
     if track["count"] == 2:
         return bool(memory.desk["now_s"] >= track["born_s"] + PAIR_WAIT_S)
-    return can_be_located(memory, track)
+    return can_be_located(memory, track) and not may_be_mixture(scene, memory, track)
 
 
 @kernel
@@ -171,6 +183,9 @@ def _christen(scene: Scene, memory: Memory, track: Record, line: Record) -> bool
 def _drop_doubtful(scene: Scene, memory: Memory, line: Record) -> None:
     """Leave out doubtful members, while there are too few for the rest to outvote them."""
     sure = _SURE_AT_FIRST if line["number"] == NOBODY else _SURE_LATER
+    if 3 < line["count"] <= _FEW:
+        # The chance that a stranger fits grows with the rate of sounds there.
+        sure += crowding(scene, memory, line)
     while 3 < line["count"] <= _FEW and count_aimed(memory, line) >= 3:
         weakest = weigh_members(scene, memory, line)
         if line["gains"][weakest] >= sure:
@@ -208,6 +223,8 @@ def _revise_rival(scene: Scene, memory: Memory, number: int) -> bool:
             remove_member(line, k)
     if not can_be_located(memory, line):
         return False
+    if line["odds"] < scene.options["publish_odds"] and may_be_sky(scene, memory, line):
+        return False
     _refit(scene, memory, line)
     _drop_doubtful(scene, memory, line)
     weigh_readings(scene, memory, line)
@@ -227,5 +244,5 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     covariance = (math.nan, math.nan, math.nan)
     if line["count"] > 2:
         covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
-        covariance = allow_for_cracks(line, covariance)
+        covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
     revise(memory, number, line, covariance)

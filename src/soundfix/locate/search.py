@@ -8,6 +8,7 @@ import math
 
 from soundfix.locate.budget import DRAFT_WORK, START_WORK, TRIPLE_WORK, can_afford, pay
 from soundfix.locate.drafts import WIDEST_WINDOW_S, YOUNG, absorb_twin, develop, holds, is_readable
+from soundfix.locate.heights import pair_slant_var_m2
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import (
     MAX_PARTNERS,
@@ -118,6 +119,8 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
     num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
     most = _CROWD_PARTNERS if crowded else MAX_PARTNERS - 1
     lenient = new["track"] == NOBODY and not crowded
+    # In a crowd a pair that disagrees gets no second chance, so there the test must allow for slopes.
+    slant_m2 = pair_slant_var_m2(laws) if crowded else 0.0
     close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if lenient else 0.0
     veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
     for index in range(num_near):
@@ -137,10 +140,10 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
             if not is_readable(other, serial, new["frame"]) or not _is_open(scene, memory, other):
                 continue
             var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
-            agrees = _may_agree(new, other, var_m2, speed_mps)
+            agrees = _may_agree(new, other, var_m2 + slant_m2, speed_mps)
             wanted = agrees or (close and other["track"] == NOBODY)
             if wanted and can_share_sound(new, other, var_m2, speed_mps):
-                rank = -weigh_pair(laws, new, other, var_m2, speed_mps) if crowded else apart_m
+                rank = -weigh_pair(laws, new, other, var_m2 + slant_m2, speed_mps) if crowded else apart_m
                 count = min(_add_partner(desk, count, serial, rank, agrees), most)
     return count
 
@@ -201,7 +204,8 @@ def _try_triple(
     if first["array"] == second["array"] or not can_share_sound(first, second, var_m2, speed_mps):
         return
     if agreeing != 1:
-        agreeing += int(_may_agree(first, second, var_m2, speed_mps))
+        slant_m2 = pair_slant_var_m2(laws) if crowded else 0.0
+        agreeing += int(_may_agree(first, second, var_m2 + slant_m2, speed_mps))
     if crowded and agreeing < 3:
         return
     memory.desk["work"] += START_WORK

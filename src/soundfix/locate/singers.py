@@ -2,30 +2,25 @@
 
 A surge is a chorus when most of its reports come from perches. Unlike raindrops, singers are real, and two
 arrays often hear the same one. So a third report that fits by chance makes a track far more often than the
-rates of single strays foretell. A song that three arrays do hear may be published. But it swells slowly, and
-its onsets are far less sure than its label suggests.
+rates of single strays foretell. A song that three arrays do hear may be published: see `songs.py`.
 """
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.marks import is_surging, perch_share
+from soundfix.locate.marks import CHORUS_PERCH_SHARES, is_learned_chorus, is_surging, perch_share
 from soundfix.locate.measure import arrival, detection
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 
-# Dripping twigs are under half of the reports of rain, and perches two thirds or more of a chorus's.
-_CHORUS_PERCH_SHARES = (0.45, 0.6)
 # A bird has sung a few times from its perch after this long, and no chorus gives an array more than this.
 _WAKING_S, _LOUDEST_HZ = 40.0, 1.5
-# Detectors disagree by about this much on when a song or a call begins.
-_SONG_ONSET_SIGMA_S = 0.045
 # No song carries much farther than this share of the way that other sounds do.
 _SONG_CARRY = 0.5
-# The songs' own ellipses must hold too, so a sound gets a song's if its ranges are this much in favour.
+# Songs must not pass for activity, so a sound counts as one if its ranges are this much in favour.
 _PLAUSIBLE = 0.02
-# A track with no more reports than this may be a song, or a song's two and a stranger.
-_FEW = 4
-# That is likelier than a member's gain says by these log odds, since a gain takes the others to be right.
-_PAIR_ODDS = 4.0
+# A label is common with over the first share of a surge, and rare with under the second of the sounds.
+_COMMON_SHARE, _RARE_SHARE = 0.2, 0.02
+# No more arrays than this hear a song.
+MOST_HEARERS = 8
 
 
 @kernel
@@ -40,10 +35,23 @@ def is_in_surge(memory: Memory, track: Record) -> bool:
 @kernel
 def chorus(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how surely the track is in a chorus, from 0 to 1. Where it is thin, no district may show it."""
-    if not (is_in_surge(memory, track) or is_surging(scene, memory.desk)):
+    marks, lull = memory.desk["marks"], at(memory.heard, track["members"][0])["lull"]
+    surging = is_in_surge(memory, track) or is_surging(scene, memory.desk)
+    if not (surging or is_learned_chorus(marks, lull * scene.laws["clutter_hz"])):
         return 0.0
-    least, sure = _CHORUS_PERCH_SHARES
-    return min(max((perch_share(memory.desk["marks"]) - least) / (sure - least), 0.0), 1.0)
+    least, sure = CHORUS_PERCH_SHARES
+    return min(max((perch_share(marks) - least) / (sure - least), 0.0), 1.0)
+
+
+@kernel
+def is_singers_label(scene: Scene, memory: Memory, family: int) -> bool:
+    """Return whether a label is common in the surge, though hardly any located sound has borne it.
+
+    The laws take such a label for rare by chance too, so a few perches that line up would pass for a run.
+    """
+    marks = memory.desk["marks"]
+    common = marks["labels"][family] > _COMMON_SHARE * marks["total"]
+    return bool(common and scene.laws["kind_share"][family] < _RARE_SHARE)
 
 
 @kernel
@@ -56,7 +64,7 @@ def song_share(scene: Scene, memory: Memory, track: Record) -> float:
 @kernel
 def _near_enough(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how plausibly a song could have reached the track's members, from 0 to 1."""
-    if track["count"] > 2 * _FEW:
+    if track["count"] > MOST_HEARERS:
         return 0.0
     ratio, least = 1.0, 1.0
     for k in range(track["count"]):
@@ -74,11 +82,3 @@ def may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
     desk, first = memory.desk, at(memory.heard, track["members"][0])
     young = desk["now_s"] - desk["marks"]["calm_s"] < _WAKING_S and first["district_surge_hz"] < _LOUDEST_HZ
     return bool(young and (is_in_surge(memory, track) or is_surging(scene, desk)))
-
-
-@kernel
-def song_doubts(scene: Scene, memory: Memory, track: Record) -> tuple[float, float]:
-    """Return what an ellipse must add to the variance of each onset, and take from each member's gain."""
-    waking = may_be_waking(scene, memory, track)
-    share = _near_enough(scene, memory, track) if waking else song_share(scene, memory, track)
-    return share * _SONG_ONSET_SIGMA_S**2, share * _PAIR_ODDS if track["count"] <= _FEW else 0.0

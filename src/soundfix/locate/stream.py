@@ -82,7 +82,7 @@ def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
     if serial == NOBODY:
         note_stray(scene, memory, heard)
     else:
-        note_member(memory.desk, heard)
+        note_member(memory, heard)
     if gain < scene.options["firm_odds"] and heard["usable"] and search(scene, memory, heard):
         if memory.drafts[1]["odds"] >= scene.options["publish_odds"]:
             clear_strays(memory, memory.drafts[1])

@@ -2,15 +2,18 @@
 
 They are set high enough that waiting for one more report is the better course for anything less. In rain
 many real sounds never get one, so there a track that has waited in vain is let through on less.
+Until then it needs more, because most of what tells against a chance triple is silence, which takes time.
+So does a track with no directions.
 """
 
+from soundfix.locate.evidence import count_aimed
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import Memory, at
+from soundfix.locate.onsets import FEWEST_AIMED
+from soundfix.locate.rain import is_in_rain, is_masked
 from soundfix.locate.scene import Scene
 from soundfix.locate.singers import is_in_surge, may_be_waking
 
-# Sounds are lost when arrays hear less than this share of their usual range, or are this often deaf.
-_MASKED_REACH, _MASKING_HZ = 0.85, 1.0
 # By this age a track has had nearly every report that rain lets through, and is still in good time.
 _WAITED_S = 0.9
 # A batch is too short to learn a chorus's perches, so in any mild surge it asks for this much.
@@ -20,11 +23,28 @@ _WAKING_ODDS = 5.0
 @kernel
 def odds_to_publish(scene: Scene, memory: Memory, track: Record) -> float:
     options, desk, first = scene.options, memory.desk, at(memory.heard, track["members"][0])
+    if count_aimed(memory, track) < FEWEST_AIMED:
+        return _odds_on_times_alone(options, desk, track)
     if not desk["streaming"]:
         waking = may_be_waking(scene, memory, track)
         return float(max(options["publish_odds"], _WAKING_ODDS) if waking else options["publish_odds"])
-    waited = desk["now_s"] >= track["born_s"] + _WAITED_S
-    masked = first["reach"] < _MASKED_REACH or first["district_surge_hz"] > _MASKING_HZ
-    if waited and masked and is_in_surge(memory, track):
-        return float(min(options["publish_odds"], options["last_odds"]))
+    waited = (desk["now_s"] - track["born_s"]) / _WAITED_S
+    if is_masked(first) and is_in_surge(memory, track):
+        last_odds = min(options["publish_odds"], options["last_odds"])
+        if waited >= 1:
+            return float(last_odds)
+        if is_in_rain(memory, first):
+            hasty_odds = max(options["hasty_odds"], options["publish_odds"])
+            return float(hasty_odds + (last_odds - hasty_odds) * waited**2)
     return float(options["publish_odds"])
+
+
+@kernel
+def _odds_on_times_alone(options: Record, desk: Record, track: Record) -> float:
+    """Two reports of one sound and two of another often fit a third place, and the odds take them for chance.
+
+    The sounds' further reports undo such a track, so one that is not overwhelming waits for them.
+    """
+    waited = (desk["now_s"] - track["born_s"]) / options["unaimed_wait_s"] if desk["streaming"] else 1.0
+    last = options["unaimed_last_odds"]
+    return float(last + (options["unaimed_odds"] - last) * max(1 - waited**2, 0.0))

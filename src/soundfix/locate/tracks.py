@@ -9,6 +9,7 @@ import math
 from soundfix.locate.activity import note_sound
 from soundfix.locate.clutter import clear_strays
 from soundfix.locate.cracks import has_rifles, is_crack, note_shot, trace_bullet
+from soundfix.locate.crowds import FIRST_CHECK_S
 from soundfix.locate.drafts import YOUNG, absorb_twin, best_report
 from soundfix.locate.events import abandon, inheritance, orphan
 from soundfix.locate.evidence import (
@@ -45,8 +46,6 @@ from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revisi
 from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
 
-# Most true tracks have had a fourth report by now, and the silence around a false one begins to tell.
-_FIRST_CHECK_S = 0.12
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
 # Odds that no silence could undo, so they need not be worked out again while the reports are many.
@@ -81,7 +80,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     track["fading_s"] = _heard_out_s(track, _FADING) + desk["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
-    push_deadline(memory, desk["now_s"] + _FIRST_CHECK_S, serial)
+    push_deadline(memory, desk["now_s"] + FIRST_CHECK_S, serial)
     # An heir goes first, or a loser could publish what is left of it under the name. Any other goes last,
     # when the losers have become orphans or have freed its reports.
     if inheritance(memory, track) != NOBODY:
@@ -238,7 +237,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         if settled and give_way(scene, memory, track):
             _dissolve(memory, track)
         # Each wait is as long as all those before it.
-        close_s = min(close_s, desk["now_s"] + max(age_s, _FIRST_CHECK_S))
+        close_s = min(close_s, desk["now_s"] + max(age_s, FIRST_CHECK_S))
     if track["serial"] == NOBODY:
         return
     if not closing:

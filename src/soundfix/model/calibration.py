@@ -13,11 +13,12 @@ changed in place between epochs where possible, because epochs are stored as dif
 import math
 from dataclasses import dataclass, field
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
 
 
@@ -109,6 +110,7 @@ PLACEMENT = np.dtype(
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
+        ("crest_shift_m", "f4", 2),  # a sigma of how far sound that comes over crests may have moved it
     ],
     align=True,
 )
@@ -218,6 +220,12 @@ class Calibration:
     rejected_ties: tuple[tuple[int, str], ...] = ()
     """The array and the cause, for each tie that was set aside."""
     changes: Table = field(default_factory=lambda: np.zeros(0, CHANGE))
+
+
+@inlined
+def has_heading(placements: Any) -> Any:
+    """Return whether it is known which way a `PLACEMENT` row faces, or each of a table of them."""
+    return placements["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
 
 
 def position_covariance_m2(calibration: Calibration, placements: Table) -> Floats:

@@ -16,10 +16,13 @@ from soundfix.model.jit import inlined
 HEIGHT_SIGMA_M = 4.0
 """A sound is made within a few metres of the ground, and arrays hang a few metres above it."""
 LEAST_ROUGHNESS = 0.04  # however smooth the arrays' heights, there are gullies and knolls between them
+RIDGED_SLOPE = 0.08
+"""On gentler ground the errors of the heights make up most of any detour."""
 # Roughness is measured at about this range. The ground leaves a plane with the square of the range.
 _USUAL_RANGE_M = 250.0
 _NUM_NEIGHBOURS = 8
 _CRESTS = 0.3, 0.5, 0.7  # the shares of a path at which a ridge is sought
+_CLEARANCE_M = 3.0  # arrays and sounds are about this far above the ground that they outline
 _CLOSEST_M = 50.0  # between nearer arrays a difference in height is mostly that of their masts
 
 _Value = TypeVar("_Value", float, Floats)
@@ -73,19 +76,25 @@ def plane_matrix(xy_m: Floats, points_m: Floats | None, roughness: float, slope:
     return sparse.csr_array((shares, nearest.ravel(), starts), shape=(len(points_m), len(xy_m)))
 
 
-def detours_m(ground_m: Floats, from_m: Floats, span_m: Floats, roughness: float, slope: float) -> Floats:
-    """Return how much longer each path is if it bends over the ground in its way. All three are (n, 3).
+def over_ridges(
+    ground_m: Floats, from_m: Floats, span_m: Floats, roughness: float, slope: float
+) -> tuple[Floats, Floats]:
+    """Return how much longer each path is if it bends over the ground, and how much more steeply it starts.
 
-    `ground_m` holds points on the ground, such as arrays and located sounds.
+    They are in metres and radians. All three tables are (n, 3), and `ground_m` holds points near the ground,
+    such as arrays and located sounds.
     """
-    range_m, longest_m = np.linalg.norm(span_m, axis=1), np.zeros(len(span_m))
+    range_m, level_m = np.linalg.norm(span_m, axis=1), np.hypot(span_m[:, 0], span_m[:, 1])
+    longest_m, climb_rad = np.zeros((2, len(span_m)))
     for along in _CRESTS:
         point_m = from_m + along * span_m
         height_m = plane_matrix(ground_m[:, :2], point_m[:, :2], roughness, slope) @ ground_m[:, 2]
         blocked_m = np.maximum(height_m - point_m[:, 2], 0.0)
         bent_m = np.hypot(along * range_m, blocked_m) + np.hypot((1 - along) * range_m, blocked_m)
         longest_m = np.maximum(longest_m, bent_m - range_m)
-    return longest_m
+        crest_rad = np.arctan2(height_m - _CLEARANCE_M - from_m[:, 2], along * level_m)
+        climb_rad = np.maximum(climb_rad, crest_rad - np.arctan2(span_m[:, 2], level_m))
+    return longest_m, climb_rad
 
 
 def measure_ground(positions_m: Floats) -> tuple[float, float]:

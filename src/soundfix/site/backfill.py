@@ -17,7 +17,7 @@ import numpy as np
 
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.locator import Locator
-from soundfix.locate.proposal import Proposal
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.arbiter import Arbiter
@@ -25,6 +25,7 @@ from soundfix.site.debts import Debtors, Debts
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import History
 from soundfix.site.labels import Labels
+from soundfix.site.passages import newest_first
 from soundfix.site.second_look import (
     AFTER_S,
     BEFORE_S,
@@ -43,6 +44,8 @@ _Result = TypeVar("_Result")
 _Steps = Generator[bool, None, _Result]
 """Yields True after each step, and False while waiting."""
 _Sounds = tuple[list[bytes], Epoch]
+_Found = tuple[Proposal, Table, Epoch]
+"""An event of a run, with its reports and the epoch that located it."""
 
 
 class Backfill:
@@ -133,7 +136,7 @@ class Backfill:
             self._debtors.swept_to(first_id)
 
     def _sweep_group(self, ids: Ints, site_time_s: Floats) -> _Steps[None]:
-        start = 0
+        start, runs = 0, list[_Found]()
         while start < len(ids):
             stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
             while site_time_s[stop - 1] > self._now_s - SETTLE_S:
@@ -143,10 +146,26 @@ class Backfill:
             if found := (yield from self._look(Window(missed, ids[near], since_s, until_s))):
                 parcels, epoch = found
                 for parcel in parcels:
-                    yield from self._offer(*open_parcel(parcel), epoch)
+                    proposals, used = open_parcel(parcel)
+                    runs += [
+                        (each, used[np.isin(used["id"], each.report_ids)], epoch)
+                        for each in proposals
+                        if each.sort != Sort.BANG
+                    ]
+                    bangs = [each for each in proposals if each.sort == Sort.BANG]
+                    yield from self._offer(bangs, used, epoch)
             else:
                 self._debtors.put_off(int(missed.min()), int(missed.max()), self._now_s)
             start = stop
+        yield from self._offer_runs(runs)
+
+    def _offer_runs(self, runs: list[_Found]) -> _Steps[None]:
+        for index, event in newest_first([event for event, _, _ in runs]):
+            _, used, epoch = runs[index]
+            if self._epoch.keeps(epoch, event.region):
+                yield from self._offer([event], used, epoch)
+            else:
+                self._debtors.put_off(event.report_ids[0], event.report_ids[-1], self._now_s)
 
     def _look(self, window: Window) -> _Steps[_Sounds | None]:
         """Find a window's sounds, without a few arrays if their reports make that fail. Else return None."""

@@ -10,15 +10,16 @@ from soundfix.model.arrays import Table
 from soundfix.model.calibration import (
     MIRROR,
     NO_ROW,
-    UNKNOWN_HEADING_RAD,
     Calibration,
     Reason,
     Refusal,
     State,
+    has_heading,
     position_covariance_m2,
 )
 from soundfix.model.location import Ellipse
 from soundfix.model.report import Roster
+from soundfix.site.array_ellipse import vouched_covariance_m2
 from soundfix.site.epoch import Epoch, geolocate
 
 
@@ -67,9 +68,12 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
 
 
 def calibration_lines(
-    epoch: int, published_s: float, calibration: Calibration, roster: Roster
+    epoch: int, published_s: float, calibration: Calibration, roster: Roster, *, widened: bool = True
 ) -> list[ArrayLine]:
-    """Return a line for each array that the calibration knows of."""
+    """Return a line for each array that the calibration knows of.
+
+    Unless they are `widened`, the ellipses are plain 95% regions.
+    """
     arrays = calibration.arrays
     rejected_ties = dict(calibration.rejected_ties)
     lines = [
@@ -87,7 +91,7 @@ def calibration_lines(
             arrays[["boot", "state", "reason", "refusal"]].tolist()
         )
     ]
-    _add_placements(lines, Epoch(epoch, calibration))
+    _add_placements(lines, Epoch(epoch, calibration), widened)
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)
     # A row with no boot only fills the place of a name that the calibrator was not told of.
@@ -107,10 +111,11 @@ def _add_changes(lines: list[ArrayLine], changes: Table) -> None:
         lines[array].changes = [*(lines[array].changes or ()), change]
 
 
-def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
+def _add_placements(lines: list[ArrayLine], epoch: Epoch, widened: bool) -> None:
     if not len(epoch.placed):
         return
     placements = epoch.calibration.placements[epoch.calibration.arrays["placement"][epoch.placed]]
+    covariance_m2 = vouched_covariance_m2 if widened else position_covariance_m2
     axes = placements["frame_from_array"]
     rotations = Rotation.from_matrix(axes * np.where(np.linalg.det(axes)[:, None, None] < 0, MIRROR, 1.0))
     for array in placements["array"][placements["provisional"]].tolist():
@@ -119,7 +124,7 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
         epoch.placed.tolist(),
         placements["region"].tolist(),
         placements["position_m"].round(2).tolist(),
-        position_covariance_m2(epoch.calibration, placements).tolist(),
+        covariance_m2(epoch.calibration, placements).tolist(),
         rotations.as_quat(canonical=True, scalar_first=True).round(6).tolist(),
         strict=True,
     ):
@@ -129,7 +134,7 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch) -> None:
         line.lat, line.lon, north_deg = geolocate(frame, position_m[0], position_m[1])
         line.ellipse = Ellipse.from_covariance(xx, xy, yy, north_deg)
         line.orientation, line.mirrored = orientation, frame.mirrored or None
-    for array in epoch.placed[placements["heading_sigma_rad"] > UNKNOWN_HEADING_RAD / 2].tolist():
+    for array in epoch.placed[~has_heading(placements)].tolist():
         lines[array].orientation = None
 
 

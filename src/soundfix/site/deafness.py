@@ -1,11 +1,14 @@
 """Which regions are deafened: their arrays report far more than their sounds and their usual clutter explain.
 
 It is judged from the reports and the located sounds alone, because the leader may run no locator itself.
+An aircraft is not among the located sounds, but masks nothing. It is known by its directions: neighbouring
+arrays point the same way, as they never do in rain or birdsong.
 """
 
 import math
-from collections import Counter
+from collections import deque
 from collections.abc import Sequence
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -14,7 +17,8 @@ from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import RegionReason, RegionState
-from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.tables import find_rows, widened
 from soundfix.site.epoch import Epoch
 
 # A region is deafened by more false reports than true ones, over its usual clutter. Within these bounds, in
@@ -35,8 +39,14 @@ _SIGMAS = 1.0
 # Older reports are a backlog, and say nothing of the weather now.
 _TIMELY_S = 4.0
 _LEAST_SPAN_S = 0.5
+# A report is listed within this many looks of its receipt, if at all.
+_LISTING_LOOKS = 5
 # Even a crowd of overlapping sounds has more than this share of its reports listed.
 _MOST_TRUE_SHARE = 0.3
+# The arrays in a square of this side are about ten, and see a source a kilometre off in nearly one direction.
+_SQUARE_M = 800.0
+# Sounds among the arrays are seen from all sides, and align only about this share of their reports.
+_ALIGNED_SHARE = 0.3
 
 
 class Deafness:
@@ -51,25 +61,29 @@ class Deafness:
         self.raining = np.zeros(0, np.int64)
         """The placed arrays of the regions whose reports were nearly all false at the last look."""
         self._listed_hz: dict[str, float] = {}
+        self._pointing = np.zeros(0, np.complex128)
+        """By array, the fading sum of its reports' bearings."""
         self._reports: list[Table] = []
-        self._listed: Counter[str] = Counter()
+        self._listed_ids: list[int] = []
+        self._senders: deque[Ints] = deque(maxlen=_LISTING_LOOKS)
+        """For each recent look, the ids of its reports and their arrays, as (2, n)."""
         self._judged_s = math.nan
 
     def hear(self, reports: Table) -> None:
         """Take new reports."""
         self._reports.append(reports)
 
-    def witness(self, proposals: list[Proposal], epoch: Epoch) -> None:
+    def witness(self, proposals: list[Proposal]) -> None:
         """Take located sounds. A sound's revisions together list about as many reports as it causes."""
         for proposal in proposals:
-            self._listed[epoch.region_names[proposal.region]] += len(proposal.report_ids)
+            self._listed_ids += proposal.report_ids
 
     def mark(self, states: list[RegionState], now_s: float, epoch: Epoch) -> list[RegionState]:
         """Return the states, with the healthy ones degraded where deafened. Call it about once a second."""
         if not (span_s := now_s - self._judged_s) < _LEAST_SPAN_S:
             if span_s > 0:
                 self._judge(span_s, epoch)
-            self._reports, self._listed, self._judged_s = [], Counter(), now_s
+            self._reports, self._listed_ids, self._judged_s = [], [], now_s
         return [
             msgspec.structs.replace(state, state="degraded", reason=RegionReason.DEAFENED.value)
             if state.state == "healthy" and state.region in self._deafened
@@ -79,15 +93,16 @@ class Deafness:
 
     def _judge(self, span_s: float, epoch: Epoch) -> None:
         names, kept = epoch.region_names, math.exp(-span_s / _SMOOTHING_S)
-        self._listed_hz = {
-            name: kept * self._listed_hz.get(name, self._listed[name] / span_s)
-            + (1 - kept) * self._listed[name] / span_s
-            for name in names
-        }
-        counts, swamped_s, deafened = self._counts(epoch), {}, {}
+        reports = np.concatenate(self._reports or [np.zeros(0, REPORT)], dtype=REPORT)
+        timely, swamped_s, deafened = _timely(reports, epoch), {}, {}
+        counts = np.bincount(timely["array"], minlength=len(epoch.calibration.arrays))[epoch.placed]
         regions = epoch.calibration.placements["region"][epoch.calibration.arrays["placement"][epoch.placed]]
-        excesses = self._excess(counts, regions, span_s, epoch)
-        listed = np.array([self._listed[name] for name in names])
+        listed = np.bincount(regions, self._count_listed(reports, epoch), len(names))
+        self._listed_hz = {
+            name: kept * self._listed_hz.get(name, hz) + (1 - kept) * hz
+            for name, hz in zip(names, (listed / span_s).tolist(), strict=True)
+        }
+        excesses = self._excess(counts, self._count_aligned(timely, kept, epoch), regions, span_s, epoch)
         raining = (excesses > 1) & (listed < _MOST_TRUE_SHARE * np.bincount(regions, counts, len(names)))
         self.raining = epoch.placed[raining[regions]]
         for name, excess in zip(names, excesses.tolist(), strict=True):
@@ -101,7 +116,7 @@ class Deafness:
                     deafened[name] = excess
         self._swamped_s, self._deafened = swamped_s, deafened
 
-    def _excess(self, counts: Floats, regions: Ints, span_s: float, epoch: Epoch) -> Floats:
+    def _excess(self, counts: Ints, aligned: Floats, regions: Ints, span_s: float, epoch: Epoch) -> Floats:
         """Return, by region, the unexplained reports over the number that would deafen it."""
         calibration, num_regions = epoch.calibration, len(epoch.region_names)
         usual_hz = calibration.placements["clutter_hz"][calibration.arrays["placement"][epoch.placed]]
@@ -112,14 +127,46 @@ class Deafness:
         surplus = np.minimum(counts - span_s * usual_hz, _MOST_PER_ARRAY * deafening)
         enough = np.bincount(regions, deafening, num_regions)
         unexplained = np.bincount(regions, surplus, num_regions) - listed
+        unexplained -= np.maximum(np.bincount(regions, aligned, num_regions) - _ALIGNED_SHARE * listed, 0.0)
         return np.asarray(unexplained / (enough + _SIGMAS * np.sqrt(enough) + 1))
 
-    def _counts(self, epoch: Epoch) -> Floats:
-        """Return how many timely reports each placed array has sent."""
-        if not self._reports:
-            return np.zeros(len(epoch.placed))
-        reports = np.concatenate(self._reports, dtype=self._reports[0].dtype)
-        clocks, site_time_s = epoch.clock_index.read(reports)
-        timely = (clocks != NO_ROW) & (np.abs(reports["received_s"] - site_time_s) < _TIMELY_S)
-        arrays = reports["array"][timely & (reports["kind"] != HEARTBEAT_KIND)]
-        return np.bincount(arrays, minlength=len(epoch.calibration.arrays))[epoch.placed].astype(float)
+    def _count_listed(self, reports: Table, epoch: Epoch) -> Ints:
+        """Return how often each placed array's reports were listed, be the sound in its region or another."""
+        self._senders.append(np.array([reports["id"], reports["array"]], np.int64))
+        ids, arrays = np.concatenate(self._senders, axis=1)
+        rows = find_rows(ids, np.array(self._listed_ids, np.int64))
+        return np.bincount(arrays[rows[rows != NO_ROW]], minlength=len(epoch.calibration.arrays))[
+            epoch.placed
+        ]
+
+    def _count_aligned(self, reports: Table, kept: float, epoch: Epoch) -> Floats:
+        """Return, by placed array, about how many of its reports come from a source that its neighbours hear.
+
+        Each counts as the cosine of its angle to their recent bearing, which for a false one is 0 on average.
+        """
+        calibration, num_arrays = epoch.calibration, len(epoch.calibration.arrays)
+        turns = calibration.placements["frame_from_array"][calibration.arrays["placement"][reports["array"]]]
+        toward = np.matvec(turns[:, :2], reports["doa"])
+        new = _sum_by(reports["array"], np.sign(toward[:, 0] + 1j * toward[:, 1]), num_arrays)
+        self._pointing = kept * widened(self._pointing[:num_arrays], num_arrays) + new
+        own, squares = self._pointing[epoch.placed], _squares(epoch)
+        others = _sum_by(squares, own, len(own))[squares] - own
+        return np.asarray((new[epoch.placed] * np.conj(others)).real / np.maximum(np.abs(others), 1.0))
+
+
+def _timely(reports: Table, epoch: Epoch) -> Table:
+    """Return the reports of sounds that came in good time from placed arrays."""
+    clocks, site_time_s = epoch.clock_index.read(reports)
+    timely = (clocks != NO_ROW) & (np.abs(reports["received_s"] - site_time_s) < _TIMELY_S)
+    timely &= (reports["kind"] != HEARTBEAT_KIND) & np.isin(reports["array"], epoch.placed)
+    return np.asarray(reports[timely])
+
+
+def _sum_by(groups: Ints, bearings: np.ndarray, size: int) -> np.ndarray:
+    return np.bincount(groups, bearings.real, size) + 1j * np.bincount(groups, bearings.imag, size)
+
+
+@lru_cache(maxsize=1)
+def _squares(epoch: Epoch) -> Ints:
+    """Return the number of each placed array's square."""
+    return np.unique(np.floor(epoch.placed_ground_m / _SQUARE_M) @ [1, 1j], return_inverse=True)[1]

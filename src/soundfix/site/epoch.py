@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame
+from soundfix.model.orientation import is_reoriented
 
 
 class Epoch:
@@ -47,6 +48,12 @@ class Epoch:
         """The rows of `ground_m` for the present placements of `placed`."""
         return np.asarray(self.ground_m[self.calibration.arrays["placement"][self.placed]])
 
+    @cached_property
+    def steps_back(self) -> Table:
+        """The changes in which a clock went back so far that its reports may have passed for a backlog."""
+        changes = self.calibration.changes
+        return changes.compress(changes["step_s"] < -_MISREAD_S)
+
     def keeps(self, earlier: "Epoch", region: int) -> bool:
         """Return whether positions in this region of an earlier epoch are still good."""
         return earlier.region_frames[region].name in self.frame_names
@@ -68,13 +75,23 @@ class Epoch:
         now, then = (np.isin(epoch.calibration.arrays["reason"], MAP_FAULTS) for epoch in (self, earlier))
         return np.setdiff1d(np.flatnonzero(now), np.flatnonzero(then))
 
+    def reoriented_since(self, earlier: "Epoch") -> Ints:
+        """Return the arrays that have not moved, but whose directions were read wrongly or not at all."""
+        arrays = np.intersect1d(self.placed, earlier.placed, assume_unique=True)
+        now, then = (
+            each.calibration.placements.take(each.calibration.arrays["placement"][arrays])
+            for each in (self, earlier)
+        )
+        kept = np.array([frame.name in self.frame_names for frame in earlier.region_frames], bool)
+        stayed = now["from_s"] == then["from_s"]
+        return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
+
     def misreadings_s(self, reports: Table) -> list[float]:
         """Return how much too early some reports may have been read, before a step back was noticed.
 
         They then passed for a backlog, so the feed may hold their sounds at those other times.
         """
-        changes = self.calibration.changes
-        changes = changes[(changes["step_s"] < -_MISREAD_S) & np.isin(changes["array"], reports["array"])]
+        changes = self.steps_back[np.isin(self.steps_back["array"], reports["array"])]
         changes = changes[changes["first_id"] <= reports["id"].max(initial=-1)]
         return list((np.unique(np.round(changes["step_s"] / _MISREAD_S)) * _MISREAD_S).tolist())
 

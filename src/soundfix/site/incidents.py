@@ -1,40 +1,22 @@
 """Incidents: events that a ranger sees as one thing, such as a running chainsaw or a volley.
 
-An event of a lasting or moving source joins the incident that has that source's earlier reports. Any other
-joins the incident of its kind that was lately heard at the same spot. An incident is only a name on its
-events; `summarise` makes its position and ellipse from them whenever it is asked for.
+An incident is only a name on its events, which `grouping.py` gives them. `summarise` makes its position and
+ellipse from them whenever it is asked for.
 """
 
 import math
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 import numpy as np
 
-from soundfix.locate.proposal import Sort
 from soundfix.model.location import Ellipse, Location
+from soundfix.site.grouping import SAW
 
 ALERT_KINDS = ("gunshot", "chainsaw")
 """Other kinds calibrate the site but alert no one by default."""
 
-# A saw rests between cuts, whereas shots from one spot half a minute apart are separate news.
-_GAP_S = {"chainsaw": 120.0}
-_DEFAULT_GAP_S = 30.0
-LONGEST_GAP_S = max(_GAP_S.values())
-# The backfill comes to the start of a run long after its end has been published live, from the same spot.
-_BACKFILL_LEAD_S = 600.0
-# A sawyer walks round a tree, so events this much farther apart than their ellipses are still one.
-_SLACK_M = 15.0
-# However wide the ellipses, events farther apart than this are shown apart.
-_MAX_APART_M = 100.0
-_MAX_VAGUE_M = 300.0  # the same for saws and runs
-_CELL_M = 2 * _MAX_APART_M
-# An incident's spot moves to a newer event whose ellipse is at most this much wider.
-_FOLLOW_M = 5.0
-# One report may fit two sources by chance, and a vehicle on a forest track goes no faster than this.
-_LEAST_KIN, _FASTEST_MPS = 2, 25.0
 # Sounds of one incident cross the same paths, whose errors repeat. So a summary's ellipse is that of
 # a typical good event: the one at this quantile of size, as the very smallest is a lucky draw.
 _TYPICAL_QUANTILE = 0.25
@@ -71,10 +53,11 @@ def summarise(events: Sequence[Location]) -> Incident:
     assert newest.incident is not None
     located = [event for event in events if event.status == "located"]
     times = [event.time for event in located or events if event.time is not None]
+    engines = [event for event in located or events if event.sort or event.kind == SAW]
     summary = Incident(
         incident=newest.incident,
         status="located" if located else "retracted",
-        kind=newest.kind,
+        kind=max(engines, key=lambda event: int(event.cursor), default=newest).kind,
         events=len(located),
         first_time=min(times),
         last_time=max(times),
@@ -124,114 +107,3 @@ def _place(summary: Incident, events: list[Location]) -> Incident:
         lon=lon,
         ellipse=ellipse,
     )
-
-
-def carried_on(
-    kin: Sequence[tuple[Location, int]],
-    frame: str,
-    time_s: float,
-    x_m: float,
-    y_m: float,
-    ellipse: Ellipse,
-    sort: Sort,
-) -> str | None:
-    """Return the incident that a new event of a run carries on, if any.
-
-    `kin` are the events that list the run's earlier reports, with how many each has, most first. A far array
-    cannot tell two saws apart, so those of a neighbour are among them, and only its place rules it out.
-    """
-    for event, shared in kin:
-        if shared < _LEAST_KIN or event.ellipse is None:
-            continue
-        assert event.x is not None and event.y is not None and event.time is not None
-        reach_m = math.hypot(event.ellipse.semi_major_m, ellipse.semi_major_m) + 2 * _SLACK_M
-        reach_m += _FASTEST_MPS * abs(time_s - event.time) * (sort == Sort.MOVING or event.sort == "moving")
-        if event.frame != frame or math.hypot(event.x - x_m, event.y - y_m) < reach_m:
-            return event.incident
-    return None
-
-
-@dataclass(slots=True)
-class _Spot:
-    """Where and when an incident has been heard. The position is that of its sharpest recent event."""
-
-    name: str
-    x_m: float
-    y_m: float
-    radius_m: float
-    first_s: float
-    last_s: float
-    cell: tuple[str | None, str | None, int, int]
-    touched: bool = True
-
-
-class Incidents:
-    """Names the incident of each located event."""
-
-    def __init__(self) -> None:
-        self._spots: dict[str, _Spot] = {}
-        self._cells: dict[tuple[str | None, str | None, int, int], list[_Spot]] = {}
-
-    def find(
-        self, frame: str, kind: str, time_s: float, x_m: float, y_m: float, ellipse: Ellipse, sort: Sort
-    ) -> str | None:
-        """Return the nearest incident that a new event belongs to, if any.
-
-        The first lines of a saw are often bangs whose wide ellipses allow for a run. So failing a near
-        incident, a saw or a run joins one as far off as such an ellipse reaches. A run's own does not count,
-        or it would stay with a neighbour for good.
-        """
-        gap_s = _GAP_S.get(kind, _DEFAULT_GAP_S)
-        lead_s = _BACKFILL_LEAD_S if sort == Sort.LASTING else gap_s
-        farthest_m = _MAX_VAGUE_M if sort != Sort.BANG or kind == "chainsaw" else _MAX_APART_M
-        nearest, nearest_m = None, farthest_m
-        for spot in self._around(frame, kind, x_m, y_m, farthest_m):
-            if spot.first_s - lead_s <= time_s <= spot.last_s + gap_s:
-                near_m = min(math.hypot(spot.radius_m, ellipse.semi_major_m) + _SLACK_M, _MAX_APART_M)
-                vague_m = max(spot.radius_m, ellipse.semi_major_m if sort == Sort.BANG else 0.0)
-                apart_m = math.hypot(spot.x_m - x_m, spot.y_m - y_m)
-                if apart_m < min(nearest_m, max(near_m, vague_m)):
-                    nearest, nearest_m = spot.name, apart_m
-        return nearest
-
-    def _around(self, frame: str, kind: str, x_m: float, y_m: float, reach_m: float) -> Iterator[_Spot]:
-        """Yield the incidents of a kind in the cells that a circle may touch."""
-        columns, rows = (
-            range(math.floor((at_m - reach_m) / _CELL_M), math.floor((at_m + reach_m) / _CELL_M) + 1)
-            for at_m in (x_m, y_m)
-        )
-        for column in columns:
-            for row in rows:
-                yield from self._cells.get((frame, kind, column, row), ())
-
-    def learn(self, line: Location) -> None:
-        """Take note of a published line."""
-        if line.incident is None or line.ellipse is None:
-            return
-        assert line.x is not None and line.y is not None and line.time is not None
-        spot = self._spots.get(line.incident)
-        first_s = last_s = line.time
-        if spot is not None:
-            first_s, last_s = spot.first_s, spot.last_s = min(spot.first_s, first_s), max(spot.last_s, last_s)
-            spot.touched = True
-            if line.sort != "moving" and line.ellipse.semi_major_m > spot.radius_m + _FOLLOW_M:
-                return
-            self._remove(spot)
-        cell = (line.frame, line.kind, math.floor(line.x / _CELL_M), math.floor(line.y / _CELL_M))
-        spot = _Spot(line.incident, line.x, line.y, line.ellipse.semi_major_m, first_s, last_s, cell)
-        self._spots[spot.name] = spot
-        self._cells.setdefault(cell, []).append(spot)
-
-    def sweep(self) -> None:
-        """Forget the incidents that no line has touched since the sweep before this one."""
-        for spot in list(self._spots.values()):
-            if spot.touched:
-                spot.touched = False
-            else:
-                self._remove(spot)
-
-    def _remove(self, spot: _Spot) -> None:
-        del self._spots[spot.name]
-        self._cells[spot.cell].remove(spot)
-        if not self._cells[spot.cell]:
-            del self._cells[spot.cell]

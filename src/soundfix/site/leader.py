@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 import msgspec
+import numpy as np
 
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal
@@ -40,6 +41,8 @@ OPEN_S = 5.0
 _BACKLOG_WAIT_S = 60.0
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
+# Reports that were read wrongly pass for a surge of false ones. A locator asks too much until that has faded.
+_AFTERMATH_S = 20.0
 _RETRACT_STEP_S = 30.0  # of sound time, each second
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
@@ -122,6 +125,8 @@ class Leader:
         self._unresolved = dict(self._checkpoint.unresolved)
         self._degraded_s: dict[str, float] = {}
         self._last_change = self._checkpoint.last_change
+        self._aftermaths: deque[tuple[float, list[int], int]] = deque()
+        """For each fault lately noticed: when it will have faded, its arrays, and the next report's id."""
         self._num_refits = 0
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = -math.inf
@@ -163,11 +168,13 @@ class Leader:
                 self.backfill.owe([array], first_id, stop_id)
 
     def _owe_discredited(self, epoch: Epoch) -> None:
-        """Until a fault of the map was noticed, sounds there came out double, misplaced or not at all."""
-        if len(arrays := epoch.discredited_since(self._epoch)):
+        """Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all."""
+        arrays = np.union1d(epoch.discredited_since(self._epoch), epoch.reoriented_since(self._epoch))
+        if len(arrays):
             stop_id = self._history.head().next_report_id
             num_reports = _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays)
             self.backfill.owe(arrays.tolist(), max(0, stop_id - num_reports), stop_id)
+            self._aftermaths.append((self._chores_s + _AFTERMATH_S, arrays.tolist(), stop_id))
 
     def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
         """Inherit the recent tracks of a core that begins to speak."""
@@ -198,6 +205,8 @@ class Leader:
         """Call about once a second. Every part's proposals have been published up to `spoken_s`."""
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()
+        while self._aftermaths and self._aftermaths[0][0] <= heard_s:
+            self.backfill.owe(*self._aftermaths.popleft()[1:], next_report_id)
         self.backfill.plan(heard_s, epoch)
         self._pen.degraded = {state.region for state in states if state.state == "degraded"}
         self._pen.outages = Outages(epoch, unreachable)

@@ -6,6 +6,8 @@ Which event a line is for is the arbiter's business.
 
 from collections.abc import Set
 
+import msgspec
+
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
@@ -13,7 +15,6 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import Head, Revision
-from soundfix.site.incidents import carried_on
 from soundfix.site.labels import Labels
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
@@ -54,7 +55,7 @@ class Pen:
         event = old.event if old else make_id("e", self._cursor)
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
-        x_m = y_m = z_m = lat = lon = ellipse = incident = None
+        x_m = y_m = z_m = lat = lon = ellipse = None
         delayed = True
         if fix is not None:
             x_m, y_m, z_m = round(fix.x_m, 2), round(fix.y_m, 2), round(fix.z_m, 2)
@@ -65,14 +66,6 @@ class Pen:
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
-            incident = old.incident if old and old.kind == kind else None
-            if proposal.kin_ids and not incident:
-                kin = [(each.location, shared) for each, shared in self._published.owning(proposal.kin_ids)]
-                incident = carried_on(kin, frame.name, time_s, x_m, y_m, ellipse, proposal.sort)
-            incident = incident or self._published.incidents.find(
-                frame.name, kind, time_s, x_m, y_m, ellipse, proposal.sort
-            )
-            incident = incident or make_id("i", self._cursor)
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -82,7 +75,6 @@ class Pen:
             delayed=delayed,
             kind=kind,
             sort=SORT_NAMES[proposal.sort],
-            incident=incident,
             time=time_s,
             published=self.now_s,
             frame=frame.name,
@@ -97,6 +89,10 @@ class Pen:
             reports=self._labels.of(proposal.report_ids),
             cursor=str(self._cursor),
         )
+        if fix is not None:
+            owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
+            name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
+            location = msgspec.structs.replace(location, incident=name or make_id("i", self._cursor))
         self._commit(Revision(location, proposal.report_ids))
         return event
 

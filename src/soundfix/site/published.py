@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
+from soundfix.site.grouping import LONGEST_GAP_S, Incidents
 from soundfix.site.history import MOST_LINES_FOLLOWED, History, Revision
-from soundfix.site.incidents import LONGEST_GAP_S, Incidents
 
 # Live reports wait while a bucket is loaded or dropped. At the largest site's peak this is 400 events.
 _BUCKET_S = 0.5

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import ParamSpec, TypeVar
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
-from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
@@ -103,7 +103,7 @@ def calibrate(
     """
     cursor, newest, failed_s = _Cursor(recording), Calibration(), -math.inf
 
-    def start(memory_s: float) -> Calibrator:
+    def start(memory_s: float) -> AnyCalibrator:
         calibrator = calibrator_for(cursor.roster, newest, options, workers)
         calibrator.set_ties(ties)
         calibrator.observe(cursor.recent(memory_s))

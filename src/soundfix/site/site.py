@@ -266,7 +266,7 @@ class Site:
     def _note_sounds(self, proposals: list[Proposal], solved: Epoch) -> None:
         self._reachability.witness(proposals, solved)
         if self._deafness:
-            self._deafness.witness(proposals, solved)
+            self._deafness.witness(proposals)
 
     def _do_chores(self, now_s: float) -> None:
         self._chores_s = now_s

@@ -23,7 +23,7 @@ from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
 from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
-from soundfix.store.epochs import TABLES, StoredEpoch, Tables, unpack_calibration, unpack_tables
+from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
@@ -226,11 +226,12 @@ class Archive:
         if number == 0:
             return _NO_EPOCH
         if number != self._last_epoch.number:
-            sql = "SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL"
+            sql = "SELECT published_s, block FROM epochs WHERE epoch = ? AND published_s NOT NULL"
             if not (rows := self.select(sql, number)):
                 return None
+            published_s, block = rows[0]
             # Every open map asks for the epoch in force again and again.
-            self._last_epoch = StoredEpoch(number, rows[0][0], self.calibration(number))
+            self._last_epoch = StoredEpoch(number, published_s, self.calibration(number), is_widened(block))
         return self._last_epoch
 
     def calibration(self, epoch: int, tables: tuple[str, ...] = TABLES) -> Calibration:

@@ -32,12 +32,16 @@ class StoredEpoch:
     number: int
     published_s: float
     calibration: Calibration
+    widened: bool = True
+    """Whether its arrays' ellipses are those of `site/array_ellipse.py`. An epoch's lines never change, so
+    one that was stored by a release up to 0.4.0 keeps its 95% regions."""
 
 
 class _Stored(msgspec.Struct):
     tables: dict[str, bytes]
     rest: bytes
     """The other fields by name, so that one that is added later takes its default."""
+    widened: bool = False
 
 
 def pack_calibration(calibration: Calibration, base: Calibration | None) -> bytes:
@@ -47,7 +51,12 @@ def pack_calibration(calibration: Calibration, base: Calibration | None) -> byte
     encoded = msgspec.msgpack.encode(rest, enc_hook=lambda numbers: numbers.tolist())
     # Once stored, a calibration that cannot be read back would keep every node from starting.
     _decode_rest(encoded)
-    return seal(_Stored(tables, encoded))
+    return seal(_Stored(tables, encoded, widened=True))
+
+
+def is_widened(block: bytes) -> bool:
+    """Return a packed calibration's `StoredEpoch.widened`."""
+    return unseal(block, _Stored).widened
 
 
 def unpack_tables(blocks: Sequence[bytes], base: Tables, wanted: Container[str] = TABLES) -> Tables:

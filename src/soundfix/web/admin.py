@@ -60,7 +60,9 @@ async def get_calibration(request: web.Request) -> web.Response:
 
 
 def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
-    lines = calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster)
+    lines = calibration_lines(
+        epoch.number, epoch.published_s, epoch.calibration, roster, widened=epoch.widened
+    )
     return msgspec.json.Encoder().encode_lines(lines)
 
 

@@ -157,3 +157,15 @@ def test_scanty_evidence_gives_finite_answers(truth, count):
     ):
         assert np.isfinite(getattr(solution.fitted, table)[name]).all()
     assert np.array_equal(np.isnan(solution.residuals["azimuth_rad"]), np.arange(count) % 3 == 0)
+
+
+def test_arrays_that_hang_above_their_sounds_do_not_bend_the_site_into_a_dome():
+    rises_m = []
+    for seed in range(1, 6):
+        truth = true_problem(make_world("fernmoor", seed, num_arrays=200, duration_s=300.0), 1500)
+        true_m = truth.poses["position_m"]
+        xy_km, error_m = true_m[:, :2] / 1000, refine(truth).fitted.poses["position_m"][:, 2] - true_m[:, 2]
+        design = np.column_stack([np.vecdot(xy_km, xy_km), xy_km, np.ones(len(xy_km))])
+        rises_m.append(np.linalg.lstsq(design, error_m)[0][0])
+    # This is a kilometre from the middle. With sounds held level with the arrays it is -4.4 m.
+    assert abs(np.mean(rises_m)) < 1.5

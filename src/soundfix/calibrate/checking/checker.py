@@ -4,7 +4,9 @@
 |---------------------------------------------|-----------------------------------------------------------|
 | A group was held to its frame, and is not   | It has changed. Its clocks are withdrawn, for the mender. |
 | A group was never held, or soon fails again | It becomes a frame of its own, for the aligner.           |
+| A region has begun to miss more sounds      | Its clocks are set against each other, or else withdrawn. |
 | A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
+| A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.   |
 | A frame explains nothing that can be linked | Its clocks are withdrawn.                                 |
 | It fails a third time, or is not mended     | Its placements are dropped, and found afresh.             |
 
@@ -23,9 +25,12 @@ from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
 from soundfix.calibrate.checking.second_opinion import hear_the_same_sounds
+from soundfix.calibrate.checking.slumps import Slump, Slumps
 from soundfix.calibrate.checking.trials import Window, apart_by_frame, hold_trials
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS
 from soundfix.calibrate.growing.survey import Area, unsettled_frames
+from soundfix.calibrate.growing.upkeep import Upkeep
+from soundfix.calibrate.mending.resync import Resync
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
@@ -37,8 +42,8 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import find_rows
 
 # The short window is a quarter of a minute at peak. The long one shows a fault where few sounds cross it.
-_SHORT_SOUNDS, _LONG_SOUNDS, _LONG_ROUNDS = 7, 42, 4
-_MOST_EXAMINED, _EXAMINED_REPORTS = 6, 15  # conflicts in a look; and reports before one is examined again
+_SHORT_SOUNDS, _LONG_SOUNDS = 7, 42
+_MOST_EXAMINED, _EXAMINED_REPORTS = 6, 10  # conflicts in a look; and reports before one is examined again
 _RIDGE_WEIGHT = 0.5  # what is left of the weight of an array's misses, each time that a ridge explains them
 _ONSET_MARGIN_S = 4.0  # a change is dated by sounds some seconds apart, and tends to be dated early
 _STRAY_REPORTS = 5  # in a row; with fewer, an array beside a deaf district may be well
@@ -47,6 +52,12 @@ _STRAY_REPORTS = 5  # in a row; with fewer, an array beside a deaf district may 
 _USUAL_MISSES, _DEAF_MISSES, _MOVED_MISSES, _MOVED_LATELY_S = 1.5, 14.0, 4.0, 60.0
 _ELSEWHERE = Reason.MOVED, Reason.TURNED, Reason.RESIDUALS
 _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to miss
+# Shares of a slumped region's arrays that are steadily early or late. With fewer than the first, hardly a
+# sound comes out double. One step leaves at most half so. With over the second, and no cure in new
+# clocks, the map or its air is wrong.
+_STEPPED_SHARE, _MISPLACED_SHARE = 0.15, 0.65
+# The strain round a cut reaches about two rings of arrays, or this share of the RMS radius of a larger group.
+_STRAINED_M, _STRAINED_RADII = 500.0, 0.9
 _UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
@@ -57,20 +68,27 @@ _IDLE_SHARE, _IDLE_REPORTS, _IDLE_RATE = 0.1, 45, 1.5
 class Checker:
     """Holds the windows of trials, and the faults that are not mended yet."""
 
-    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, upkeep: Upkeep) -> None:
+        self._upkeep = upkeep
         self._chart, self._intake, self._evidence, self._record = chart, intake, evidence, Record(chart)
-        self._short, self._long = Window(_SHORT_SOUNDS, 1), Window(_LONG_SOUNDS, _LONG_ROUNDS)
-        self._reshaped = True
+        self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
+        self._slumps, self._reshaped = Slumps(), True
         self._idle: dict[int, tuple[float, int, int]] = {}
         """By frame: since when it has been idle, its reports since, and how many an array must send."""
         self._loose: list[Ints] = []
         """The ids of each group of placements that is to be parted from its frame."""
+        self._strained: dict[int, Ints] = {}
+        """By frame: the ids of the placements round such groups and in deaf districts, until it is solved."""
 
     def note(self, hearings: Sequence[Hearing], effort: Effort) -> None:
         """Take what the tracker has settled."""
         for heard in hearings:
             trusted = heard.trusted()
-            self._add(hold_trials(heard, trusted, self._chart), effort)
+            self._add(trials := hold_trials(heard, trusted, self._chart), effort)
+            placements = self._chart.placements
+            self._slumps.add(
+                trials, placements["region"][find_rows(placements["id"], trials["placement_id"])]
+            )
             self._record.count_strays(heard, trusted)
             self._count_idleness(heard, trusted)
 
@@ -89,16 +107,25 @@ class Checker:
         if thorough:
             self._reshaped = False
             self._find_bodies()
+        if slump := self._slumps.take():
+            self._answer_slump(slump, effort)
         for window in (self._short, self._long):
             if window.is_due(thorough) and (found := self._look(window, effort)):
                 self._answer(found, effort)
         self._doubt_idle_frames(now_s, effort)
         reshaped = may_reshape and self._reshape(now_s)
+        if may_reshape:
+            waiting = self._upkeep.hastened_frames()
+            self._strained = {frame: ids for frame, ids in self._strained.items() if frame in waiting}
         self._record.restate(chart.placements["shown"] & ~chart.placements["withheld"] & ~self.in_doubt())
         return reshaped
 
     def in_doubt(self) -> Mask:
         """Return the placements that must not be published, although their frames still hold them."""
+        strained = np.concatenate([[NO_ROW], *self._strained.values()])
+        return self._is_loose() | np.isin(self._chart.placements["id"], strained)
+
+    def _is_loose(self) -> Mask:
         return np.isin(self._chart.placements["id"], np.concatenate([[NO_ROW], *self._loose]))
 
     def _add(self, trials: Table, effort: Effort) -> None:
@@ -115,7 +142,7 @@ class Checker:
         placements, frames = self._chart.placements, self._chart.frame_of_placements()
         moving = np.isin(frames, unsettled_frames(self._chart))
         moving &= placements["unsurveyed"] | placements["withheld"]
-        trials = window.trials(placements["id"][~moving & ~self.in_doubt()])
+        trials = window.trials(placements["id"][~moving & ~self._is_loose()])
         effort.spend(Task.TRIAL, len(trials))
         row, places_m = (
             find_rows(placements["id"], trials["placement_id"]),
@@ -129,7 +156,7 @@ class Checker:
         chart = self._chart
         self._evidence.prune(chart)
         for frame in np.setdiff1d(chart.frames(), unsettled_frames(chart)):
-            rows = np.flatnonzero((chart.frame_of_placements() == frame) & ~self.in_doubt())
+            rows = np.flatnonzero((chart.frame_of_placements() == frame) & ~self._is_loose())
             placements = chart.placements[rows]
             body = rigid_bodies(
                 placements, np.isin(placements["id"], self._record.proven_ids), self._evidence
@@ -138,6 +165,32 @@ class Checker:
             for each in np.setdiff1d(np.flatnonzero(sizes > 1), sizes.argmax()):
                 self._loosen(rows[body == each], Reason.DETACHED)
 
+    def _answer_slump(self, slump: Slump, effort: Effort) -> None:
+        """Rain and birds cause slumps too, but leave no array's reports steadily early or late."""
+        chart = self._chart
+        arrays = self._arrays_of(np.flatnonzero(np.isin(chart.placements["region"], slump.regions)))
+        arrays = arrays[np.append(~chart.clocks["fresh"], False)[chart.arrays["clock"][arrays]]]
+        changes = chart.changes.table
+        mended = np.isin(changes["array"], arrays) & (changes["time_s"] > slump.since_s - _ONSET_MARGIN_S)
+        # Once the mender is finding the steps one by one, a second try would only hide the rest from it.
+        if len(arrays) < MIN_GROUP_ARRAYS or (slump.num_tries > 1 and mended.sum() >= MIN_GROUP_ARRAYS):
+            return
+        found, rows = (
+            Resync(arrays, slump.since_s, chart, self._intake, effort),
+            chart.arrays["placement"][arrays],
+        )
+        if found.share_out < _STEPPED_SHARE:
+            return
+        heard = Hearing.of(found.reports, found.draft, effort)
+        trials = hold_trials(heard, heard.trusted(), found.draft)
+        if slump.is_cured(trials[np.isin(trials["placement_id"], chart.placements["id"][rows])]):
+            found.adopt(self._evidence)
+            self._forget(rows)
+        elif found.share_out > _MISPLACED_SHARE:
+            self._withdraw(rows, slump.since_s, Reason.DOUBLED)
+        else:
+            self._slumps.put_back(slump)
+
     def _answer(self, found: Findings, effort: Effort) -> None:
         banks = self._examine_conflicts(found, effort)
         frames = self._chart.frame_of_placements()
@@ -145,17 +198,19 @@ class Checker:
         order = Verdict.RIDGE, Verdict.LAG, Verdict.CRACK
         verdicts = {group[side[0]]: verdict for verdict in order for each in banks[verdict] for side in each}
         for frame in np.unique(frames[found.row]).tolist():
-            sizes = np.bincount(group[own := (frames == frame) & ~self.in_doubt()])
+            sizes = np.bincount(group[own := (frames == frame) & ~self._is_loose()])
             for each in np.setdiff1d(np.flatnonzero(sizes), sizes.argmax()):
                 members = own & (group == each)
                 if (verdict := verdicts.get(each)) == Verdict.CRACK:
-                    self._loosen(np.flatnonzero(members), Reason.DOUBLED)
+                    self._loosen(rows := found.cut(members, banks[Verdict.CRACK]), Reason.DOUBLED)
+                    self._withhold_round(rows, frame)
                 elif verdict == Verdict.LAG:
                     self._answer_group(members, Reason.DOUBLED, effort)
                 elif verdict is None and found.is_severed(members):
                     self._answer_severance(members, own & (group == sizes.argmax()), found, effort)
                 own &= ~members
             self._answer_deafness(own, found)
+        self._answer_warp(found)
 
     def _examine_conflicts(self, found: Findings, effort: Effort) -> dict[Verdict, list[Banks]]:
         chart, entries = self._chart, self._record.entries
@@ -211,6 +266,20 @@ class Checker:
                 deaf |= (district == each) & (doubt > 0)
                 rows = np.flatnonzero(own & filled(found.places_m, filled(found.places_m, deaf)))
                 self._withdraw(rows, since_s, Reason.UNEXPLAINED)
+                # A new clock can absorb much of a wrong place, so only a solve clears the old placements.
+                self._withhold_until_solved(rows, int(self._chart.frame_of_placements()[rows[0]]))
+
+    def _answer_warp(self, found: Findings) -> None:
+        """Those that this look has already taken out are passed over."""
+        chart, frames = self._chart, self._chart.frame_of_placements()
+        warped = found.warped() & (chart.arrays["clock"][chart.placements["array"]] != NO_ROW)
+        warped &= ~self.in_doubt() & np.isin(np.arange(len(warped)), found.row)
+        for frame in np.unique(frames[warped]).tolist():
+            if len(rows := np.flatnonzero(warped & (frames == frame))) >= MIN_GROUP_ARRAYS:
+                since_s = float(found.trials["time_s"][np.isin(found.row, rows)].min())
+                self._withdraw(rows, since_s, Reason.UNEXPLAINED)
+                self._withhold_until_solved(rows, frame)
+                self._withhold_round(rows, frame)
 
     def _count_idleness(self, heard: Hearing, trusted: Hearing) -> None:
         frames, count = self._chart.frame_of_arrays() + 1, len(self._chart.sheets) + 1
@@ -249,15 +318,30 @@ class Checker:
         self._record.note_failure(arrays := self._arrays_of(rows))
         self._record.note_fault(arrays, fault)
         self._forget(rows)
+        self._slumps.call_off()
         # A map that has failed in one place may be bent in others, so what was inherited soon gives way.
         frames, placements = self._chart.frame_of_placements(), self._chart.placements
         inherited = placements["inherited"] & (frames == frames[rows[0]])
         placements["num_observations"][inherited] = SHOWN_OBSERVATIONS
+        self._upkeep.refine_soon(int(frames[rows[0]]))
         return arrays
 
     def _loosen(self, rows: Ints, fault: Reason) -> None:
         self._take_out(rows, fault)
         self._loose.append(self._chart.placements["id"][rows])
+
+    def _withhold_round(self, rows: Ints, frame: int) -> None:
+        """A crack strains the map on both its banks, and a stretch has no sharp edge to be cut along."""
+        chart = self._chart
+        radius_m = float(np.linalg.norm(chart.placements["position_m"][rows, :2].std(axis=0)))
+        reach_m = max(_STRAINED_M, _STRAINED_RADII * radius_m)
+        near = chart.arrays_near(self._arrays_of(rows), reach_m) & (chart.frame_of_arrays() == frame)
+        self._record.note_fault(np.flatnonzero(near), Reason.DOUBLED)
+        self._withhold_until_solved(np.setdiff1d(chart.arrays["placement"][near], rows), frame)
+
+    def _withhold_until_solved(self, rows: Ints, frame: int) -> None:
+        ids = self._chart.placements["id"][rows]
+        self._strained[frame] = np.union1d(self._strained.get(frame, ids), ids)
 
     def _withdraw(self, rows: Ints, changed_s: float, fault: Reason) -> None:
         chart, arrays, since_s = self._chart, self._take_out(rows, fault), changed_s - _ONSET_MARGIN_S

@@ -28,6 +28,14 @@ _SEVERED_SHARE = 0.25  # of the near sounds; a group that hears fewer of its nei
 _BANK_ARRAYS = 20  # on each side of a conflict; they locate enough sounds to be aligned by
 _SAME_CONFLICT_M = 1500.0  # two conflicts that are nearer have banks in common
 _HELD_LEAD = 10.0  # of hits over misses, which only a map that is right there reaches
+# A crack is carried on across the whole frame, so one that is doubtful could part a third of a park. A group
+# of over so many arrays is cut off only by a conflict of these nats.
+_WIDE_ARRAYS, _WIDE_NATS = 400, 24.0
+# Of the near sounds that an array hears, these shares are off time where the map is right, and in a warped
+# district. Rain and ridges make arrays miss sounds, but leave the rest on time.
+_OFF_TIME_SHARES, _WELL_OFF_TIME_SHARE = (0.04, 0.3), 0.08
+# A warp is sought among so many neighbours. They hear under this share of the near sounds on time.
+_WARP_ARRAYS, _WARPED_SHARE, _WARP_NATS = 24, 0.5, 10.0
 _NUM_NEIGHBOURS = 6  # the ring round an array
 
 
@@ -78,6 +86,15 @@ class Findings:
             return np.zeros(len(self.places_m), np.int64)
         return np.asarray(grouping.group[known[KDTree(self.places_m[known]).query(self.places_m)[1]]])
 
+    def cut(self, group: Mask, cracks: Sequence[Banks]) -> Ints:
+        """Return the placements of a cracked group to part: all, or its banks if the evidence is slight."""
+        banks = np.concatenate([side[group[side]] for each in cracks for side in each])
+        if group.sum() > _WIDE_ARRAYS and len(banks):
+            both = np.concatenate([rows for rows in map(np.concatenate, cracks) if group[rows].any()])
+            if not any(one[both].any() for one, _ in self._grouping.conflicts(_WIDE_NATS)):
+                return np.unique(banks)
+        return np.flatnonzero(group)
+
     def is_severed(self, group: Mask) -> bool:
         """Return whether a group and the other arrays hear each other's sounds little more than by chance."""
         across = self._across(group)
@@ -104,6 +121,28 @@ class Findings:
         lately = near[age < run[row]]
         np.minimum.at(first_s, self.row[lately], self.trials["time_s"][lately])
         return np.bincount(self.row[lately], self._weights[lately], count) * self.miss_weights, first_s
+
+    def warped(self) -> Mask:
+        """Return the placements of districts whose shape is wrong, although they have no edge to part along.
+
+        Their arrays still match enough sounds, by their directions, not to seem deaf.
+        """
+        near, count = self.trials["near"], len(self.places_m)
+        tried, heard, fitted = (
+            np.bincount(self.row, self._weights * near * each, count)
+            for each in (1, self.trials["heard"], self.trials["fits"])
+        )
+        chosen = np.zeros(count, bool)
+        if not len(rows := np.flatnonzero(heard > fitted)):
+            return chosen
+        usual, warped = _OFF_TIME_SHARES
+        nats = (heard - fitted) * np.log(warped / usual) + fitted * np.log((1 - warped) / (1 - usual))
+        nats, lack = nats * self.miss_weights, _WARPED_SHARE * tried - fitted
+        around = _rings(self.places_m, rows, _WARP_ARRAYS)
+        chosen[around[(nats[around].sum(axis=1) > _WARP_NATS) & (lack[around].sum(axis=1) > 0)]] = True
+        # A fault that goes on beyond the district may be of the clocks, and is left to `slumps`.
+        rest_is_well = (heard - fitted)[~chosen].sum() < _WELL_OFF_TIME_SHARE * heard[~chosen].sum()
+        return chosen & bool(rest_is_well and tried[chosen].sum() < tried.sum() / 2)
 
     def _nats_with(self, group: Mask) -> Floats:
         return np.asarray(self._nats @ group + group @ self._nats)
@@ -166,7 +205,7 @@ def filled(places_m: Floats, chosen: Mask) -> Mask:
     )
 
 
-def _rings(places_m: Floats, rows: Ints) -> Ints:
+def _rings(places_m: Floats, rows: Ints, count: int = _NUM_NEIGHBOURS + 1) -> Ints:
     """Return some places' nearest few, themselves among them."""
-    wanted = range(1, min(_NUM_NEIGHBOURS + 1, len(places_m)) + 1)
+    wanted = range(1, min(count, len(places_m)) + 1)
     return np.asarray(KDTree(places_m).query(places_m[rows], wanted)[1])

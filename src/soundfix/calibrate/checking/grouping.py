@@ -14,7 +14,9 @@ from scipy.sparse.csgraph import connected_components
 from soundfix.model.arrays import Floats, Ints, Mask
 
 MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the mender
-_CONFLICT_NATS = 24.0  # in both directions together; arrays that match nothing form no group
+# In both directions together; arrays that match nothing form no group. A conflict is worth an alignment at
+# the first, and at the second it stands without one.
+_CONFLICT_NATS, _PARTING_NATS = 5.0, 12.0
 _JOINT_NATS = (240.0, 120.0, 60.0, 30.0, 0.0)  # groups that are not small are joined at each of these in turn
 _SMALL_ARRAYS = 12  # about as many as hear one sound
 _BOUND_NATS, _BARRED_NATS = 1e5, 1e9  # outweigh all evidence, and then all bonds
@@ -43,12 +45,13 @@ class Grouping:
 
     def parted(self) -> Mask:
         """Return the arrays whose groups are still in conflict in the end."""
-        return np.isin(self.group, [self.stages[-1].one, self.stages[-1].other])
+        last = self.stages[-1]
+        return np.isin(self.group, np.array([last.one, last.other])[:, last.nats < -_PARTING_NATS])
 
-    def conflicts(self) -> Iterator[tuple[Mask, Mask]]:
+    def conflicts(self, least_nats: float = 0.0) -> Iterator[tuple[Mask, Mask]]:
         """Yield the arrays of the smaller and the larger group of every conflict, the worst first."""
         found = [(nats, k, i) for k, stage in enumerate(self.stages) for i, nats in enumerate(stage.nats)]
-        for _, k, i in sorted(found):
+        for _, k, i in sorted(each for each in found if each[0] < -least_nats):
             stage = self.stages[k]
             yield stage.group == stage.one[i], stage.group == stage.other[i]
 

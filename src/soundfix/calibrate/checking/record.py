@@ -84,8 +84,18 @@ class Record:
         concerned = fault != Reason.NONE
         fault[back] = Reason.NONE
         chart.arrays["reason"][concerned] = fault[concerned]
-        out, count = self.entries[fault != Reason.NONE], len(chart.regions)
-        num_out = np.bincount(out["regions"].ravel(), minlength=count) / 2
+        count = len(chart.regions)
         sizes = np.bincount(chart.placements["region"][usable], minlength=count)
+        if len(returned := np.flatnonzero(concerned & back)):
+            self._pass_on_faults(returned, sizes == 0)
+        out = self.entries[fault != Reason.NONE]
+        num_out = np.bincount(out["regions"].ravel(), minlength=count) / 2
         chart.regions["fault"][out["regions"]] = out["fault"][:, None]
         chart.regions["fault"][num_out < np.maximum(MIN_GROUP_ARRAYS, _FAULTY_SHARE * sizes)] = Reason.NONE
+
+    def _pass_on_faults(self, returned: Ints, emptied: Mask) -> None:
+        """An emptied region is not published, so the one in which its arrays return gives its reason."""
+        chart, regions, heirs = self._chart, self.entries["regions"], np.arange(len(emptied))
+        heirs[regions[returned, 0]] = chart.placements["region"][chart.arrays["placement"][returned]]
+        unspoken = (self.entries["fault"] != Reason.NONE) & emptied[regions].all(axis=1)
+        regions[unspoken, 1] = heirs[regions[unspoken, 0]]

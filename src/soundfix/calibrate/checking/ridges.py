@@ -1,7 +1,8 @@
 """Tells a crack from a ridge. Across both, neighbours miss each other's sounds.
 
 The two banks are made into frames of their own, on a copy of the chart, and aligned afresh. The few sounds
-that cross a ridge put them back where they are. Those that cross a crack put them somewhere else.
+that cross a ridge put them back where they are. Those that cross a crack put them somewhere else, and fit
+better there than where the banks stand.
 """
 
 from dataclasses import replace
@@ -11,15 +12,19 @@ import numpy as np
 
 from soundfix.calibrate.checking.findings import Banks
 from soundfix.calibrate.joining.aligner import Aligner, Unaligned
+from soundfix.calibrate.joining.rigid_fit import RigidFit
 from soundfix.calibrate.state.chart import Chart, Sheet
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
+from soundfix.model.arrays import Floats
 
 _PROBES = 4  # of each bank; they are the nearest to the conflict, so one of them will do if any does
 _MOST_REPORTS = 150  # of each array
 # Sound that climbs a ridge makes the gap look wider by up to about this much. The rest is the fit's error.
 _DETOUR_M, _SIGMAS = 15.0, 2.5
+_LEAD_NATS = 14.0  # by which another alignment must beat the map's own; chance matches add as much
+_BORNE_OUT_NATS = 2 * _LEAD_NATS  # by which the map's own must beat chance, where a search has found nothing
 
 
 class Verdict(Enum):
@@ -46,10 +51,31 @@ def examine(banks: Banks, first_id: int, chart: Chart, intake: Intake, effort: E
     own, other = (
         arrays[np.isin(arrays, timed)] for arrays in (chart.placements["array"][rows] for rows in banks)
     )
+    places_m, speed_mps = chart.placements["position_m"][banks.smaller], float(air["speed_mps"][0])
     if isinstance(found := aligner.align(own[:_PROBES], other[:_PROBES]), Unaligned):
-        return Verdict.UNKNOWN
-    places_m = chart.placements["position_m"][banks.smaller]
-    aligned_m, lag_m = found.alignment.motion.apply(places_m), found.alignment.shift_s * air["speed_mps"]
+        # The sounds that cross may be too few for a search, and yet bear out the one alignment that is known.
+        if not (len(own) and len(other)):
+            return Verdict.UNKNOWN
+        in_place = aligner.fit_in_place(int(own[0]))
+        borne_out = (
+            in_place.score > _BORNE_OUT_NATS and _verdict(in_place, places_m, speed_mps) == Verdict.RIDGE
+        )
+        return Verdict.RIDGE if borne_out else Verdict.UNKNOWN
+    if (verdict := _verdict(found, places_m, speed_mps)) == Verdict.CRACK:
+        # A bank locates the sounds beyond it from one side, so their shared errors can draw any fit aside.
+        probe = int(np.append(own, other)[0])
+        if found.score < aligner.fit_in_place(probe, held=True).score + _LEAD_NATS:
+            return Verdict.RIDGE
+        # A bank that is turned about a few sounds still fits them, so a search can end in a wrong place.
+        in_place = aligner.fit_in_place(probe)
+        if found.score < in_place.score + _LEAD_NATS:
+            return _verdict(in_place, places_m, speed_mps)
+    return verdict
+
+
+def _verdict(found: RigidFit, places_m: Floats, speed_mps: float) -> Verdict:
+    """Judge by what an alignment does to the (n, 3) places of the smaller bank."""
+    aligned_m, lag_m = found.alignment.motion.apply(places_m), found.alignment.shift_s * speed_mps
     moved_m = np.linalg.norm((aligned_m - places_m)[:, :2], axis=1)
     limit_m = _DETOUR_M + _SIGMAS * found.sigmas_m(aligned_m)
     if np.median(moved_m - limit_m) > 0:

@@ -38,7 +38,7 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 _SWAMPED_RATIO, _SWAMPED_REPORTS = 2.0, 4
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
-_WORTH_A_LOOK = 12  # misses; a fault takes about twice as many to show, and a quiet site's round has one
+_WORTH_A_LOOK = 12  # misses; a fault takes about as many to show, and a quiet site's round has one
 _FRAMES_APART_M = 1e7  # wider than any site
 
 
@@ -89,11 +89,11 @@ def hold_trials(heard: Hearing, trusted: Hearing, chart: Chart) -> Table:
 class Window:
     """The trials of each array's newest sounds. They age by count, so silence changes nothing."""
 
-    def __init__(self, depth: int, rounds_between: int) -> None:
-        """It holds about `depth` sounds of each array, and is worth a look after so many busy rounds."""
-        self._depth, self._rounds_between = depth, rounds_between
+    def __init__(self, depth: int) -> None:
+        """It holds about `depth` sounds of each array."""
+        self._depth = depth
         self._batches = [np.zeros(0, TRIAL)]
-        self._num_sounds = self._num_unseen = self._num_misses = 0
+        self._num_sounds = self._num_misses = 0
 
     def add(self, trials: Table) -> None:
         if len(trials):
@@ -102,8 +102,6 @@ class Window:
             self._batches.append(trials)
             self._num_sounds = int(trials["sound"][-1]) + 1
             self._num_misses += int(np.count_nonzero(trials["near"] & ~trials["fits"]))
-            if self._num_misses >= _WORTH_A_LOOK:
-                self._num_unseen, self._num_misses = self._num_unseen + 1, 0
 
     def forget(self, placement_ids: Ints) -> None:
         """Forget the trials of placements that have since been mended."""
@@ -111,13 +109,13 @@ class Window:
 
     def is_due(self, at_once: bool) -> bool:
         """Return whether enough is new for a look."""
-        return at_once or self._num_unseen >= self._rounds_between
+        return at_once or self._num_misses >= _WORTH_A_LOOK
 
     def trials(self, placement_ids: Ints) -> Table:
         """Return some placements' trials, with their sounds numbered from 0, and forget the others'."""
         trials = joined(*self._batches)
         trials = _renumbered(trials.compress(find_rows(placement_ids, trials["placement_id"]) != NO_ROW))
-        self._batches, self._num_unseen = [_renumbered(trials.compress(self._is_fresh(trials)))], 0
+        self._batches, self._num_misses = [_renumbered(trials.compress(self._is_fresh(trials)))], 0
         return self._batches[0]
 
     def _is_fresh(self, trials: Table) -> Mask:

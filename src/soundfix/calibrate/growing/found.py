@@ -43,6 +43,9 @@ _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones a
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
 # The first needs as many, on all but the smallest sites, since five close arrays can link by birds alone.
 _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
+# Resection cannot place a pocket of arrays that hear the map's sounds all one way. Once they have each sent
+# this many reports, they may be a frame however few they are, which the aligner can then join to the map.
+_POCKET_REPORTS = 60
 # Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
 _MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
 _ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5  # the linker knows nothing of either
@@ -91,9 +94,13 @@ class Founder:
             rows = rows[
                 (rows["frame_from_array"][:, 2, 2] > 0) | (arrays["placement"][rows["array"]] != NO_ROW)
             ]
+            may_be_small = len(steps) < most_fragments
+            least = self._least_frame(len(linked[0]), may_be_small, wanting)
+            if may_be_small and not whole and (sent[rows["array"]] >= _POCKET_REPORTS).all():
+                least = MIN_FRAME_ARRAYS
             if (arrays["placement"][rows["array"]] != NO_ROW).any():
                 self._lay_over(rows, first_id)
-            elif len(rows) >= self._least_frame(len(linked[0]), len(steps) < most_fragments, wanting):
+            elif len(rows) >= least:
                 sheet = Sheet(scale_sigma, passes_due=NEW_FRAME_PASSES, window_id=first_id, rough=True)
                 sheet.founded_s, sheet.assumed = now_s, (speed_mps, scale_sigma)
                 self._found(rows, sheet, speed_mps, now_s)

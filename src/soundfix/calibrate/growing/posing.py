@@ -90,6 +90,7 @@ def pose_frame(frame: int, chart: Chart, evidence: Evidence) -> Job | None:
         noise.direction_dof,
         noise.time_dof,
         lateness=chart.sheets[frame].lateness,
+        crest_share=chart.sheets[frame].crest_share,
     )
     return Job(frame, problem, np.flatnonzero(used), kept, reports, air_regions)
 

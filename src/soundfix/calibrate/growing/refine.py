@@ -32,6 +32,8 @@ from soundfix.model.tables import find_rows
 Step = tuple[str, Ints, Floats]
 """A step of a cold start: its name, the arrays that it placed, and their positions (n, 3)."""
 
+_SHARED = "bending_covariance_m2", "crest_shift_m"  # the errors that a placement shares with its neighbours
+_CREST_CHANGE = 0.3  # a solve whose share was further out is repeated, since the next may be hours away
 _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
 # Reports were matched with the map as it was. A placement that bent this much, with this many times its
 # new variance, may have been matched wrongly, so it counts as new for another solve.
@@ -132,6 +134,7 @@ class Refiner:
         self._adopt_air(job, fitted)
         self._chart.sheets[job.frame].lateness = fitted.lateness
         if answer.uncertainty is not None:
+            self._chart.sheets[job.frame].crest_share = answer.uncertainty.crest_share
             geometry_sigma = self._adopt_uncertainty(job, fitted, answer.uncertainty)
             self._rescale(job.frame, job, _true_speeds(job, fitted), geometry_sigma)
 
@@ -207,12 +210,13 @@ class Refiner:
         misheard = was_m2 > np.maximum(_MISHEARD_M**2, _MISHEARD_RATIO * now_m2)
         misheard &= ~is_usual(np.sqrt(was_m2), placements["shown"])
         if own.all():
-            placements["bending_covariance_m2"] = found.bending_covariance_m2
+            for name in _SHARED:
+                placements[name] = getattr(found, name)
         else:
             # The solve sees bending only against the inherited placements, which have their own.
-            old_m2 = placements["bending_covariance_m2"][~own]
             nearest = KDTree(placements["position_m"][~own]).query(placements["position_m"][own])[1]
-            placements["bending_covariance_m2"][own] = old_m2[nearest] + found.bending_covariance_m2[own]
+            for name in _SHARED:
+                placements[name][own] = placements[name][~own][nearest] + getattr(found, name)[own]
         moved_m = (fitted.poses["position_m"] - job.problem.poses["position_m"])[:, :2]
         placements["bending_covariance_m2"] += from_correction_m2(
             moved_m * (placements["shown"] & own)[:, None]
@@ -284,10 +288,12 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
     if order.slow and (shifted := in_shifts(fitted)) is not fitted:
         solutions["refine"] = steps.refine(shifted, workers)
         fitted, counted = solutions["refine"].fitted, [*counted, solutions["refine"]]
-    if problem.poses["gauge_weight"].any():
-        # A published frame keeps its metres, whatever the speeds say, until thermometers know better.
-        fitted = pin_space(problem, fitted, size_ratio(problem, fitted))
+    fitted = _in_old_metres(problem, fitted)
     uncertainty = assess(fitted, 0, workers) if order.assessed else None
+    if uncertainty and abs(uncertainty.crest_share - fitted.crest_share) > _CREST_CHANGE:
+        solutions["refine"] = steps.refine(replace(fitted, crest_share=uncertainty.crest_share), workers)
+        fitted, counted = _in_old_metres(problem, solutions["refine"].fitted), [*counted, solutions["refine"]]
+        uncertainty = assess(fitted, 0, workers)
     if workers is not None:
         workers.host([])
     return _Answer(
@@ -296,6 +302,12 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         uncertainty,
         sum(solution.num_iterations + 1 for solution in counted),
     )
+
+
+def _in_old_metres(problem: Problem, fitted: Problem) -> Problem:
+    """A published frame keeps its metres, whatever the speeds say, until thermometers know better."""
+    published = problem.poses["gauge_weight"].any()
+    return pin_space(problem, fitted, size_ratio(problem, fitted)) if published else fitted
 
 
 def _charge(effort: Effort, order: _Order, num_iterations: int) -> None:

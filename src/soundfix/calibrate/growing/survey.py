@@ -28,6 +28,7 @@ FOLLOWED_WINDOW_S, _FOLLOWED_WINDOW_REPORTS = 3600.0, 100  # for a frame whose c
 _CHEAP_PASS_REPORTS = 80_000  # a second of work; few sounds cross a thin strip, or come from beside a camp
 _AREA_HALF_RANGES = 1.5  # an array hears few sounds from further off
 _EARSHOT_HALF_RANGES = 1.0  # arrays further from a sound than this add little to it
+_RETIMED_S = 0.5  # a sound that is heard again may be put this much later, and must not then be kept twice
 _OUTCAST_SHARE = 0.3  # of the usual share of reports that are matched; below it a link was wrong
 # A larger frame that has only gained arrays keeps its sigmas, unless this share of it waits to be shown.
 _CHEAP_FRAME_ARRAYS, _WAITING_SHARE = 150, 0.02
@@ -202,7 +203,7 @@ class Surveyor:
             learn(lesson, chart, effort)
         matched = np.bincount(hearing.placements(chart), minlength=len(chart.placements))
         inside = hearing.part(area.holds(hearing.sounds)[hearing.matches["sound"]])
-        self._evidence.forget_span(frame, float(hearing.sounds["time_s"][0]), area.holds)
+        self._evidence.forget_span(frame, float(hearing.sounds["time_s"][0]) - _RETIMED_S, area.holds)
         self._keep_evidence(inside)
         if sheet.passes_due == 1:
             self._witness(heard, inside, effort)

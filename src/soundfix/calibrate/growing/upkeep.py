@@ -11,6 +11,7 @@ from soundfix.calibrate.state.motion import Motion
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
 _HINGED_M, _HINGED_GROWTH = 12.0, 0.3  # a frame that may be bent by this much gains from less
+_SOON_REPORTS = 25  # after a fault; its arrays are back by then, with enough sounds for a solve
 _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothing, so less will do
 # Crystals drift by 12 ms between checks. So many reports an array hold a prompt one, and more add nothing.
 _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
@@ -33,13 +34,25 @@ class Upkeep:
         """By frame: when its clocks were last checked, and the newest report's id then."""
         self._met_s: dict[int, float] = {}
         self._doubted_s: dict[int, float] = {}
+        self._hastened: dict[int, float] = {}
+        """By frame: the reports an array at which it is refined, if it has not been by then."""
+
+    def refine_soon(self, frame: int) -> None:
+        """Bring a frame's next solve forward. A part of it was wrong, and has been moved only rigidly."""
+        self._hastened[frame] = self._chart.mean_reports(frame) + _SOON_REPORTS
+
+    def hastened_frames(self) -> set[int]:
+        """Return the frames that still wait for such a solve."""
+        return self._hastened.keys() & self._chart.frames() if self._hastened else set()
 
     def frame_to_refine(self, now_s: float) -> int | None:
         """Return a frame that has enough new evidence, tidied for its solve. That renumbers the clocks."""
         chart = self._chart
         for frame in chart.frames():
-            if chart.mean_reports(frame) - chart.sheets[frame].refined_reports >= self._wanted(frame, now_s):
+            due = chart.sheets[frame].refined_reports + self._wanted(frame, now_s)
+            if chart.mean_reports(frame) >= min(due, self._hastened.get(frame, due)):
                 self._refined_s[frame] = now_s
+                self._hastened.pop(frame, None)
                 chart.drop(np.zeros(len(chart.placements), bool), now_s)
                 chart.regroup(frame)
                 return frame

@@ -34,6 +34,8 @@ _REPORTS = 1000  # of each array; shared sounds may be rare, so it takes a long 
 # near the ground. Then how far a vote puts an array out, and how far that array puts its frame out.
 _ANYWHERE = (300.0, 25.0, 0.03, 1.0)
 _VOTE_BLUR, _PROBE_BLUR = (70.0, 15.0, 0.03, 0.12), (40.0, 10.0, 0.03, 0.08)
+_IN_PLACE_BLUR = (5.0, 3.0, 0.01, 0.01, 0.01, 1e-7)  # and of lag and drift, between parts of one sound map
+_HELD_SHARE = 0.01  # of those; a prior this tight lets nothing move
 _DRIFT_SIGMA = 6e-6  # between two frames, each of which keeps the mean rate of its first few crystals
 # Log-likelihood ratios: of a probe that is worth a fit, of one that need not wait for better, and of a fit.
 # Of 352 fits in wrong places, none scored over 14.
@@ -82,6 +84,17 @@ class Aligner:
                 return self._judged(self._widened(found))
             refusal = Unaligned.UNSURE
         return refusal
+
+    def fit_in_place(self, probe: int, *, held: bool = False) -> RigidFit:
+        """Fit two frames that share their axes and their time, round an array, starting from how they lie.
+
+        If they are `held`, they are only scored as they lie.
+        """
+        pose = self._own(probe)
+        arrays = np.append(self._nearest(self._guest, pose), self._nearest(self._host, pose))
+        blur = sigmas(*_IN_PLACE_BLUR)
+        prior = _HELD_SHARE * blur if held else None
+        return self._fit(arrays, Alignment(Motion(), 0.0), pose.position_m, blur, prior)
 
     def _proposals(self, probes: list[int]) -> Iterator[tuple[int, Guess]]:
         """Yield each probe that clearly has a place in the other frame, and then the best of the rest."""
@@ -158,13 +171,15 @@ class Aligner:
                 return found
             found, reach_m = wider, _WIDENING * reach_m
 
-    def _fit(self, arrays: Ints, start: Alignment, pivot_m: Floats, blur: Floats) -> RigidFit:
+    def _fit(
+        self, arrays: Ints, start: Alignment, pivot_m: Floats, blur: Floats, prior: Floats | None = None
+    ) -> RigidFit:
         resector = self._resector(arrays)
         witnesses = [
             each for array in arrays.tolist() if (each := self._witness(array, resector, start.motion))
         ]
         self._effort.spend(Task.FIT_REPORT, sum(len(witness.case.heard) for witness in witnesses))
-        return fit_rigidly(witnesses, start, pivot_m, self._prior, blur)
+        return fit_rigidly(witnesses, start, pivot_m, self._prior if prior is None else prior, blur)
 
     def _witness(self, array: int, resector: Resector, host_from_guest: Motion) -> Witness | None:
         if (sample := resector.sample(array, None, _REPORTS)) is None:

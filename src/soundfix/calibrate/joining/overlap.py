@@ -12,6 +12,7 @@ _SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also
 _MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
 _SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500  # about one earshot; and the guest's newest
 _MIN_SHARED, _SHARED_SURPRISE = 4, 14.0  # in one pair of squares at one lag; in nats
+_BURST_S = 2.0  # two bursts of fire meet many times by one chance, so doubles this close count as one
 _CHANCE_LAGS = 10  # chance is counted over lags this many times those of doubles
 _SHARED_SHARE = (
     0.03  # with fewer doubles than this, setting arrays aside would lose more sounds than it saves
@@ -29,13 +30,14 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
     )
     pair = np.unique(squares.astype(np.int64) @ (1 << 15) ** np.arange(4), return_inverse=True)[1]
     lag_s, doubled = host["time_s"][in_host] - guest["time_s"][in_guest], np.zeros(len(pair), bool)
-    num_bins = _LONGEST_LAG_S / _SAME_LAG_S
+    num_bins, burst = _LONGEST_LAG_S / _SAME_LAG_S, guest["time_s"][in_guest] // _BURST_S
     for phase in (0.0, 0.5):
         bins = pair * 4 * math.ceil(num_bins) + np.floor(lag_s / (2 * _SAME_LAG_S) + phase).astype(np.int64)
         _, of_pair, counts = np.unique(bins, return_inverse=True, return_counts=True)
         count = counts[of_pair]
         chance = (np.bincount(pair)[pair] - count + 1) / num_bins
-        doubled |= (count >= _MIN_SHARED) & (_surprise(count, chance) > _SHARED_SURPRISE)
+        num_bursts = np.bincount(np.unique(of_pair + 1j * burst).real.astype(np.int64))[of_pair]
+        doubled |= (num_bursts >= _MIN_SHARED) & (_surprise(count, chance) > _SHARED_SURPRISE)
     rows = np.unique(in_guest[doubled])
     return np.asarray(guest["position_m"][rows if len(rows) > _SHARED_SHARE * len(guest) else [], :2])
 

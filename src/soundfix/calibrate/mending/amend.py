@@ -70,7 +70,9 @@ class Amender:
                 self._splice(np.array(ended[-1:]), clock)
         chart.start_clocks(clock)
 
-    def step_clocks(self, rows: Ints, step_s: float, sigma_s: float, doubts_s: Floats) -> None:
+    def step_clocks(
+        self, rows: Ints, step_s: Floats | float, sigma_s: Floats | float, doubts_s: Floats
+    ) -> None:
         """Carry on some clock rows that have just been withdrawn, set forward by a step with this error.
 
         Each step may have been up to `doubts_s` from the end of its row.
@@ -117,7 +119,7 @@ class Amender:
         neighbour = chart.placements[chart.nearest_member(frame, found.guess.position_m)]
         placed = np.zeros(1, PLACED)
         placed["array"], placed["from_s"], placed["until_s"] = array, -np.inf, np.inf
-        for name in ("region", "bending_covariance_m2", "withheld"):
+        for name in ("region", "bending_covariance_m2", "crest_shift_m", "withheld"):
             placed[name] = neighbour[name]
         if watched["placement"] == NO_ROW:
             chart.sheets[frame].num_newcomers += 1

@@ -1,7 +1,6 @@
 """Locates the sounds of a district whose clocks were all lost at once, by a power cut or a time server.
 
-The arrays are still where they were, and a report's receipt tells its clock to a tenth of a second. That
-is enough to group reports by their directions. The groups then sharpen the clocks, and those the groups.
+The arrays are still where they were, and a report's receipt tells its clock to a tenth of a second.
 Nothing here is kept but the sounds: each clock must still be found from them, by the usual tests.
 """
 
@@ -10,22 +9,21 @@ from dataclasses import replace
 import numpy as np
 from scipy import ndimage
 
+from soundfix.calibrate.mending.offsets import sharpen
 from soundfix.calibrate.mending.stand_in import clocks_by_receipt
 from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.tracking.follow import follow
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
-_REACH_M = 1500.0  # arrays this near a waiting one share sounds with it
+REACH_M = 1500.0  # arrays this near a waiting one share sounds with it
 _NEIGHBOURS, _INNER_SHARE = 9, 0.75  # with so many of its nearest waiting, an array hears no located sound
 _SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread, at each hearing
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one
 # Hearing starts so many reports an array before this share of the waiting had changed, to have sounds whole.
 _LEAD_REPORTS, _EARLY_QUANTILE = 2, 0.25
-_SWEEPS = 12  # over one hearing's sounds; each carries a correction about one array further
 
 
 def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effort) -> tuple[Table, float]:
@@ -33,7 +31,7 @@ def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effo
     first_id = int(np.quantile(chart.arrays["since_id"][waiting], _EARLY_QUANTILE)) - _LEAD_REPORTS * len(
         chart.arrays
     )
-    near = chart.arrays_near(waiting, _REACH_M)
+    near = chart.arrays_near(waiting, REACH_M)
     own = intake.since_change(np.isin(np.arange(len(near)), waiting))
     if not len(own) or not has_interior(waiting, chart):
         reports = intake.of(near & (chart.arrays["clock"] != NO_ROW), first_id)
@@ -44,22 +42,9 @@ def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effo
     draft = replace(chart, arrays=chart.arrays.copy())
     draft.start_clocks(clocks)
     reports = intake.of(near & (draft.arrays["clock"] != NO_ROW), first_id)
-    landmarks = _sharpen(reports, draft, draft.arrays["clock"][clocks["array"]], effort)
-    return landmarks, _SHARED_SHARE * chart.radio.sigma_s
-
-
-def _sharpen(reports: Table, draft: Chart, rows: Ints, effort: Effort) -> Table:
-    """Fit some clock rows of a draft to the reports' sounds and those to them, in turn. Return the sounds."""
-    for share in _SIGMA_SHARES:
-        draft.clocks["offset_sigma_s"][rows] = max(share * draft.radio.sigma_s, _LEAST_SIGMA_S)
-        hearing = Hearing.of(reports, draft, effort).trusted()
-        landmarks = hearing.landmarks(draft)
-        for _ in range(_SWEEPS):
-            effort.spend(Task.LEARN_REPORT, len(hearing.reports))
-            followed = replace(draft, clocks=draft.clocks.copy(), regions=draft.regions.copy())
-            follow(hearing, landmarks, followed)
-            draft.clocks["offset_s"][rows] = followed.clocks["offset_s"][rows]
-    return landmarks
+    sigmas_s = [max(share * chart.radio.sigma_s, _LEAST_SIGMA_S) for share in _SIGMA_SHARES]
+    found = sharpen(reports, draft, draft.arrays["clock"][clocks["array"]], sigmas_s, effort)
+    return found.landmarks, _SHARED_SHARE * chart.radio.sigma_s
 
 
 def inherit_doubt(retimed: Ints, shared_s: float, chart: Chart) -> None:

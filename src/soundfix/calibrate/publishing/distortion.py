@@ -10,7 +10,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.ground import measure_ground
+from soundfix.model.ground import measure_ground, over_ridges
 from soundfix.model.measurement import Sensing
 
 _NUM_NEIGHBOURS = 16  # about as many as hear one sound
@@ -26,12 +26,15 @@ _BLIND_TILT_RAD = 0.3  # the sigma of that hillside's slope
 # share of the site's overall slope, since those on a hillside lean downhill.
 _SHARED_LEAN_RAD, _DOWNHILL_SHARE = 0.01, 0.5
 _NARROWEST = 0.05  # of its length; the slope across a narrower site is not known
-_DETOUR_M = 400.0  # times the square of the ground's roughness: what a solve's model of detours leaves
-_UNFOLDING_MARGIN = 3.0  # on its variance: it is all along one line, and every fix shares it
+# What a solve's model of detours leaves, in root mean square detours of the map's own paths. It exceeds one,
+# since the errors of successive paths add up, and a map that has yielded to its ridges shows them too low.
+_LEFT_DETOURS = 3.0
+# Trees alone delay each path by about this much, a millisecond. The map's own bending allows for that.
+_USUAL_DETOUR_M = 0.35
+_MOST_PATHS = 2400  # a sample of so many gives that mean to about a tenth
 # Sound is 1.1% slower for each kilometre of height, which only many thermometers show. That moves arrays by
 # this share of the hills' height.
 _LAPSE_SHARE = 0.02
-_UPRIGHT = 0.7  # a cosine; an array that leans further has fallen
 _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 # A site's distortion is anywhere from this share of that variance to the last, evenly in its logarithm.
 _SHARES = np.geomspace(0.002, 2.0, 61)
@@ -39,17 +42,19 @@ _QUANTILE = 0.9
 
 
 class Distortion(NamedTuple):
-    """What a map may have, as far as sounds can tell."""
+    """What a map may have, as far as sounds can tell. `unfolding` adds the slopes that may have swung."""
 
     variance_m2: Floats
     """By placement, on each axis, against the Earth. Ties leave a share of it."""
-    unfolded_m2: float
-    """What the arrays' leans show besides. Ties leave all of it, since they may all be on one side."""
     untied_m2: Floats
     """(placements, 2, 2), against the ground laid over the map."""
     scale_sigma: float
     tilt_sigma_rad: float
     """How far the frame's z, which is its arrays' mean top, may be from the vertical on each axis."""
+
+    def left_m2(self, share: float, tied: bool) -> Floats:
+        """Return (placements, 2, 2): a share of it, against the Earth or against the ground."""
+        return share * (self.variance_m2[:, None, None] * np.eye(2) if tied else self.untied_m2)
 
 
 def possible_distortion(placements: Table) -> Distortion:
@@ -57,21 +62,20 @@ def possible_distortion(placements: Table) -> Distortion:
     xy_m, flat = arm_m[:, :2], placements["sensing"] != Sensing.FULL
     nearest = KDTree(xy_m).query(xy_m, range(1, min(_NUM_NEIGHBOURS, len(flat)) + 1))[1]
     blindness = flat[nearest].mean(axis=1) ** _BLIND_POWER
-    blind, roughness = float(blindness.mean()), measure_ground(arm_m)[1]
+    blind = float(blindness.mean())
     arm_m2 = np.vecdot(xy_m, xy_m) + 1.0
     growth = np.sqrt(arm_m2.mean()) * (_MIDDLE_SHARE + (1 - _MIDDLE_SHARE) * arm_m2 / arm_m2.mean())
     growth /= _USUAL_RADIUS_M
-    blindness, detour_m2 = growth * blindness, growth * (_DETOUR_M * roughness**2) ** 2
+    ridged_m2 = max(_mean_detour_m2(arm_m, nearest[:, 1:]) - _USUAL_DETOUR_M**2, 0.0)
+    blindness, detour_m2 = growth * blindness, growth * _LEFT_DETOURS**2 * ridged_m2
 
     gradient = np.linalg.lstsq(xy_m, arm_m[:, 2], _NARROWEST)[0]
     hills_m = arm_m[:, 2] - xy_m @ gradient
     detour_m2 += growth * _LAPSE_SHARE**2 * hills_m.var()
-    lean_rad2 = _shared_lean_rad2(placements["frame_from_array"][:, :, 2], nearest[:, 1:])
-    unfolded_m2 = _UNFOLDING_MARGIN * lean_rad2 * float(hills_m.var())
     # Ground that is turned over fits the map with twice its overall slope, which moves each hill sideways.
     # That is put two sigmas out.
     turned_m = blind * np.outer(hills_m, gradient)
-    untied_m2 = (blindness * _UNTIED_M**2 + detour_m2 + unfolded_m2)[:, None, None] * np.eye(2)
+    untied_m2 = (blindness * _UNTIED_M**2 + detour_m2)[:, None, None] * np.eye(2)
     untied_m2 += turned_m[:, :, None] * turned_m[:, None]
 
     leans = np.square(placements["frame_from_array"][:, :2, 2]).mean() + np.mean(
@@ -79,24 +83,17 @@ def possible_distortion(placements: Table) -> Distortion:
     )
     shared = _SHARED_LEAN_RAD**2 + _DOWNHILL_SHARE**2 * gradient @ gradient + (blind * _BLIND_TILT_RAD) ** 2
     tilt_sigma_rad = float(np.sqrt(leans / len(flat) + shared))
-    return Distortion(
-        blindness * _IRONED_M**2 + detour_m2, unfolded_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad
-    )
+    return Distortion(blindness * _IRONED_M**2 + detour_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad)
 
 
-def _shared_lean_rad2(tops: Floats, neighbours: Ints) -> float:
-    """Return the square of the lean that neighbours have in common, less a standard error.
-
-    Sound that follows the ground over a crest fits a ridge that is partly unfolded. The two sides' arrays
-    then lean toward each other, and their heights turn into errors sideways.
-    """
-    lean = tops[:, :2] * (tops[:, 2:] > _UPRIGHT)
-    products = np.vecdot(lean[:, None], lean[neighbours])
-    return (
-        max(float(products.mean() - products.std() / np.sqrt(products.size / 2)), 0.0)
-        if products.size
-        else 0.0
-    )
+def _mean_detour_m2(positions_m: Floats, neighbours: Ints) -> float:
+    """Return the mean square of what the ground adds to the paths from arrays to their neighbours."""
+    if not neighbours.size:
+        return 0.0
+    paths = np.random.default_rng(0).permutation(neighbours.size)[:_MOST_PATHS]
+    from_m, to_m = positions_m[paths // neighbours.shape[1]], positions_m[neighbours.ravel()[paths]]
+    slope, roughness = measure_ground(positions_m)
+    return float(np.mean(over_ridges(positions_m, from_m, to_m - from_m, roughness, slope)[0] ** 2))
 
 
 def share_left(misses_m: Floats, known_m2: Floats, possible_m2: Floats, spread: float) -> float:

@@ -12,7 +12,7 @@ from itertools import combinations
 import numpy as np
 from numpy.typing import NDArray
 
-from soundfix.calibrate.state.motion import tied_axes
+from soundfix.calibrate.state.motion import Motion, tied_axes
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import MIRROR
 from soundfix.model.earth import projection
@@ -34,6 +34,10 @@ _MAX_HEADING_SIGMA_RAD = 0.3  # beyond it the error is an arc, which no ellipse 
 _USUAL_TILT_SIGMA_RAD = 0.02  # of the mean top of a hundred arrays, from the vertical
 # A frame whose tilt has this sigma may be a hillside, of up to 35 degrees. So many ties can tell.
 _HILLSIDE_RAD, _MOST_SQUEEZE, _SQUEEZING_TIES = 0.2, 0.1, 3
+_BETTER_TILT = 0.5  # in squared sigmas; between two that fit alike, the frame would swing at every solve
+# The other slope is covered in full while it fits worse by at most the first of these squared sigmas, which
+# are odds of 20 to 1, and not at all from the second. Even odds put it root two sigmas out.
+_RIVAL_MISFITS, _RIVAL_SIGMAS = (6.0, 12.0), 2**0.5
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
@@ -70,12 +74,18 @@ class Georeference:
     """From the centre to the farthest tie."""
     bent_variance: float = 0.0
     """Of the heading beyond that reach. Bending turns neighbouring ties together, so it does not average."""
+    other_slope: Floats = field(default_factory=lambda: np.zeros((2, 3)))
+    """From a point's tied arm to a sigma of its move, should the ties' plane slope the other way."""
     rejected: tuple[tuple[int, str], ...] = ()
     """The index and the cause of each tie that was set aside."""
 
     @property
     def rotation(self) -> Floats:
         return tied_axes((self.tilt.real, self.tilt.imag), self.heading_rad, self.mirrored)
+
+    @property
+    def motion(self) -> Motion:
+        return Motion(self.scale, self.rotation, self.apply(np.zeros((1, 3)))[0])
 
     def apply(self, positions_m: Floats) -> Floats:
         """Return (n, 3) positions of the frame in the tied one."""
@@ -95,7 +105,8 @@ class Georeference:
             + (self.scale_variance + arc) * outward[:, :, None] * outward[:, None, :]
             + turn[:, None, None] * sideways[:, :, None] * sideways[:, None, :]
         )
-        return covariance
+        moved_m = arm_m @ self.other_slope.T
+        return covariance + moved_m[:, :, None] * moved_m[:, None, :]
 
 
 def georeference(
@@ -150,8 +161,36 @@ class _Fits:
     map_sigma_m: Floats
 
     def fit(self, used: Mask) -> Georeference:
+        """Ties near one plane look alike from above if it slopes the other way, so a hillside tries both."""
+        fit = self._fit_from(used, self._first_tilt(used), 0.0)
+        if self.tilt_sigma_rad < _HILLSIDE_RAD or used.sum() <= _SQUEEZING_TIES:
+            return fit
+        other = self._reversed(fit, used)
+        return other if self._misfit(other, used) < self._misfit(fit, used) - _BETTER_TILT else fit
+
+    def _slope(self, fit: Georeference, used: Mask) -> complex:
+        """Return the gradient of the ties' plane on the Earth."""
+        tied_m = fit.apply(self.positions_m[used])
+        tied_m -= tied_m.mean(axis=0)
+        return complex(np.linalg.lstsq(tied_m[:, :2], tied_m[:, 2])[0] @ [1, 1j])
+
+    def _reversed(self, fit: Georeference, used: Mask) -> Georeference:
+        """Return the fit that is found from this one with the slope of the ties' plane reversed."""
+        slope = self._slope(fit, used)
+        return self._fit_from(used, fit.tilt + 2 * slope / np.hypot(1, abs(slope)), fit.heading_rad)
+
+    def _other_slope(self, fit: Georeference, used: Mask, excess: float) -> Floats:
+        """The two slopes agree in the ties' plane, and part in proportion to a point's height above it."""
+        other = self._reversed(fit, used)
+        if (self._slope(other, used) * self._slope(fit, used).conjugate()).real >= 0:
+            return np.zeros((2, 3))  # it is on its way back to this fit, so there is only one
+        worse = (self._misfit(other, used) - self._misfit(fit, used)) / excess
+        apart = other.scale * other.rotation @ fit.rotation.T - fit.scale * np.eye(3)
+        return np.asarray(np.interp(worse, _RIVAL_MISFITS, (1 / _RIVAL_SIGMAS, 0.0)) * apart[:2])
+
+    def _fit_from(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         """A tilt also shortens what it lifts, so a great one is found in several steps."""
-        fit = self._step(used, self._first_tilt(used), 0.0)
+        fit = self._step(used, tilt, heading_rad)
         for _ in range(_TILT_STEPS if abs(fit.tilt) > _LINEAR_TILT_RAD else 0):
             fit = self._step(used, fit.tilt, fit.heading_rad)
         return fit
@@ -205,7 +244,9 @@ class _Fits:
 
     def misfit(self, used: Mask) -> float:
         """Return the sum of squared errors in sigmas, the scale's and the tilt's among them."""
-        fit = self.fit(used)
+        return self._misfit(self.fit(used), used)
+
+    def _misfit(self, fit: Georeference, used: Mask) -> float:
         stretch = (fit.scale - 1) / self.scale_sigma if self.scale_sigma else 0.0
         lean = abs(fit.tilt) / self.tilt_sigma_rad
         return float((self.weights * used) @ self.misses_m(fit) ** 2 + stretch**2 + lean**2)
@@ -278,6 +319,7 @@ class _Fits:
             misses_m=misses_m,
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
+            other_slope=self._other_slope(fit, used, excess),
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),
         )
 

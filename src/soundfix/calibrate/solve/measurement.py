@@ -53,6 +53,9 @@ NODE = np.dtype(
 # Beyond 120 degrees a direction says nothing, and near 180 its derivative has no bound.
 _MIN_COSINE = -0.5
 _GROUND_DOF = 4.0  # heavy tails, for cliffs and treetops
+# Arrays hang from 0 to 6 m higher than sounds are made. A solve that held the two level would explain why all
+# arrays look down by bending the site into a dome, of 30 m at 3 km.
+_MAST_M = 3.0
 
 Singles = NDArray[np.float32]
 
@@ -165,7 +168,7 @@ def measure_times(evidence: Evidence, state: State, weighting: Weighting, rows: 
 def measure_heights(evidence: Evidence, state: State, rows: Rows) -> None:
     """Fill in each sound's own row."""
     for j in range(len(evidence.sounds)):
-        height_m = evidence.sounds[j]["position_m"][HEIGHT]
+        height_m = evidence.sounds[j]["position_m"][HEIGHT] + _MAST_M
         for i in range(evidence.starts[j], evidence.starts[j + 1]):
             node = state.nodes[evidence.node[i]]
             height_m -= evidence.ground_share[i] * node["position_m"][HEIGHT]

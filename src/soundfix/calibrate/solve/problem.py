@@ -127,6 +127,8 @@ class Problem:
     """Sounds and arrays lie near one smooth ground, and most arrays are roughly upright."""
     lateness: Floats = field(default_factory=lambda: np.zeros(NUM_LATENESS_TERMS))
     """How late faint onsets and paths over ridges are. Learned; a solution's starts the next solve."""
+    crest_share: float = 0.0
+    """From 0 if a sound behind a ridge seems to come from where it is, to 1 if from the crest."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -172,3 +174,7 @@ class Uncertainty:
     hidden_bow_m2: Floats
     """(poses,), on each axis. This and the next allow for what looks like geometry, whatever the noise."""
     hidden_scale_sigma: float
+    crest_shift_m: Floats
+    """(poses, 2): one sigma of how the map is deformed if `Problem.crest_share` is wrong."""
+    crest_share: float
+    """What the residuals say that it should be."""

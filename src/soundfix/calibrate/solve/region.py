@@ -39,19 +39,20 @@ _REPEATING_SHARE = 0.5
 class Region:
     """`observations` are in order of sound, and name the region's own sounds, and its nodes as `clock`."""
 
-    def __init__(self, sounds: Table, observations: Table, outdoors: bool) -> None:
+    def __init__(self, sounds: Table, observations: Table, outdoors: bool, crest_share: float) -> None:
         self._sounds, self._observations, self._outdoors = sounds, observations, outdoors
-        self._last_step_m = np.zeros((len(sounds), 3))
+        self._crest_share, self._last_step_m = crest_share, np.zeros((len(sounds), 3))
 
     def survey(self, state: State) -> None:
         """Take in the surroundings of the sounds. It must come before the other calls."""
         heard, num_sounds = self._observations, len(self._sounds)
         starts = np.searchsorted(heard["sound"], np.arange(num_sounds + 1))
-        node = heard["clock"].astype(np.int64)
-        self._evidence = survey(self._sounds, starts, heard, node, state.nodes, self._outdoors)
+        self._evidence, self._lowering_rad = survey(
+            self._sounds, starts, heard, state.nodes, self._outdoors, self._crest_share
+        )
         self._first_air = NODE_SIZE * len(state.nodes)
         self._still = np.zeros(self._first_air + AIR_SIZE * len(state.air) + len(state.lateness))
-        self._pose, self._path = state.nodes["pose"][node], np.zeros(0, np.int64)
+        self._pose, self._path = state.nodes["pose"][self._evidence.node], np.zeros(0, np.int64)
         self._covariance = np.empty((num_sounds, 4, 4))
         self._rows = Rows(
             by_node=np.zeros((len(heard), 3, NODE_SIZE), np.float32),
@@ -112,6 +113,21 @@ class Region:
         error += np.sqrt(_REPEATING_SHARE) * rng.standard_normal((self._path.max() + 1, 3))[self._path]
         rows = self._rows._replace(error=error, ground_error=rng.standard_normal(len(self._sounds)))
         return self._eliminate(rows, self._still, errors=True)[0]
+
+    def lower_directions(self) -> tuple[Floats, float, float]:
+        """Treat the share by which directions are lowered from their crests as one more unknown.
+
+        Return the reduced matrix between it and the others, and then its own entry and its gradient.
+        """
+        if self._lowering_rad is None:
+            return self._still, 0.0, 0.0
+        by_node = self._rows.by_node
+        slope = np.matvec(by_node[:, :, 3:6], self._lowering_rad)
+        by_sound = np.add.reduceat(np.vecmat(slope, by_node[:, :, :3]), self._evidence.starts[:-1])
+        absorbed = float(np.vdot(by_sound, np.matvec(self._covariance[:, :3, :3], by_sound)))
+        rows = self._rows._replace(error=slope, ground_error=np.zeros(len(self._sounds)))
+        coupling = self._eliminate(rows, self._still, errors=True)[0]
+        return coupling, float(np.vdot(slope, slope)) - absorbed, float(np.vdot(slope, self._rows.error))
 
     def follow(self, step: Floats) -> None:
         """Move the sounds to where they fit best once the shared unknowns have taken this step."""

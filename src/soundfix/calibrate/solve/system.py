@@ -133,6 +133,12 @@ class System:
         gradient: Floats = measured + rng.standard_normal(self._prior_rows.shape[0]) @ self._prior_rows
         return gradient
 
+    def lower_directions(self) -> tuple[Floats, float, float]:
+        """Return the sum of `Region.lower_directions`."""
+        parts = self._workers.call(Region.lower_directions, [()] * len(self._shares))
+        couplings, informations, gradients = zip(*parts, strict=True)
+        return self._sum(list(couplings)), sum(informations), sum(gradients)
+
     def follow(self, step: Floats) -> None:
         """Move the sounds along with a step."""
         self._workers.call(Region.follow, self._scatter(step))
@@ -155,7 +161,7 @@ class System:
         air_rows, sounds["air"] = np.unique(sounds["air"], return_inverse=True)
         parts = self._node_columns[clock_rows], self._air_columns[air_rows], self._lateness_columns
         share = _Share(sound_rows, rows, clock_rows, air_rows, np.concatenate(parts, axis=None))
-        return share, Region(sounds, observations, problem.outdoors)
+        return share, Region(sounds, observations, problem.outdoors, problem.crest_share)
 
     def _nodes(self, problem: Problem) -> Table:
         nodes = np.zeros(len(problem.clocks), NODE)

@@ -9,6 +9,7 @@ import numpy as np
 from scipy import sparse
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.solve.crests import weigh_crests
 from soundfix.calibrate.solve.descent import fitting_spread
 from soundfix.calibrate.solve.priors import priors
 from soundfix.calibrate.solve.problem import Problem, Uncertainty
@@ -59,11 +60,11 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
     alone = _TAIL_FACTOR * system.blocks.pose_covariance.diagonal(axis1=1, axis2=2)
     weights = _trust(alone[:, 0] + alone[:, 1])
     positions_m = fitted.poses["position_m"]
-    poses, swelling = without_similarity(positions_m, weights, poses)
+    poses, swelling = _deformation(fitted, weights, poses, air)
     heard_air = fitted.sounds["air"][fitted.observations["sound"]]
-    air_counts = np.bincount(heard_air, minlength=len(air))
-    # The scale is pinned to the mean speed, so only a swelling that the speed does not share is an error.
-    swelling -= air_counts @ air[:, 0] / (air_counts @ fitted.air["speed_mps"])
+    crest_share, step = weigh_crests(system, TOLERANCE)
+    shift_m, stretch = _deformation(fitted, weights, step[rows[0], None], step[rows[2], None])
+    crest_shift_m = shift_m[:, :3, 0] + stretch * (positions_m - weights @ positions_m / weights.sum())
 
     shared = (smoother(positions_m, weights) @ poses.reshape(len(poses), -1)).reshape(poses.shape)
     # A hinge kinks the map, which no plane follows. But it hardly shows in residuals, so it is not noise.
@@ -89,7 +90,17 @@ def summarise(system: System, samples: Floats) -> Uncertainty:
         scale_sigma=float(np.sqrt((swelling**2).mean())),
         hidden_bow_m2=(_HIDDEN_SLOPE_SIGMA**2 + hidden**2) * _bow_m2(positions_m, weights),
         hidden_scale_sigma=float(np.hypot(delay, hidden)),
+        crest_shift_m=crest_shift_m[:, :2],
+        crest_share=crest_share,
     )
+
+
+def _deformation(fitted: Problem, weights: Floats, poses: Floats, air: Floats) -> tuple[Floats, Floats]:
+    """Return what (poses, 6, samples) and (air, 3, samples) errors do to the map's shape and to its scale."""
+    poses, swelling = without_similarity(fitted.poses["position_m"], weights, poses)
+    counts = np.bincount(fitted.sounds["air"][fitted.observations["sound"]], minlength=len(air))
+    # The scale is pinned to the mean speed, so only a swelling that the speed does not share is an error.
+    return poses, swelling - counts @ air[:, 0] / (counts @ fitted.air["speed_mps"])
 
 
 def bending_m2(shifts_m: Floats, weights: Floats) -> Floats:

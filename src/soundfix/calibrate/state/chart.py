@@ -128,6 +128,7 @@ class Sheet:
     seamed: bool = False
     """It has taken in another frame, and the seam is not closed yet."""
     lateness: Floats = field(default_factory=lambda: np.zeros(NUM_LATENESS_TERMS))
+    crest_share: float = 0.0
     num_newcomers: int = 0
     """Arrays that joined since the last pass."""
     refined_reports: float = 0.0

@@ -24,6 +24,9 @@ _SHOWN_SIGMA_M, _WITHDRAWN_SIGMA_M = 7.5, 15.0
 # The map may bend by this much where it stands, or by this share of its way from the middle, since the rim
 # of a vast site is never surer than that.
 _SHOWN_BENDING_M, _SHOWN_BENDING_SHARE = 10.0, 1e-3
+# Many spots fix a placement among its neighbours, so its bending is no sign of a wrong match, and is only
+# an error that its ellipse shows. A slope behind a ridge may never get stiffer than this.
+_CONFIRMED_BENDING_M = 25.0
 _BESIDE_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
 _USUAL_BENDING_RATIO = 2.5  # to the shown placements' median; a map that hinges moves most at the hinge
 _MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
@@ -79,7 +82,8 @@ def is_stiff(placements: Table, bending_m2: Floats, rows: Ints) -> Mask:
     bending_m = np.sqrt((half_m2 + np.hypot(skew_m2, 2 * bending_m2[:, 0, 1])) / 2)
     arm_m = np.linalg.norm(positions_m[rows] - positions_m.mean(axis=0), axis=1)
     nearest = KDTree(positions_m[shown], balanced_tree=False, compact_nodes=False).query(positions_m[rows])[1]
-    limit_m = np.maximum(_SHOWN_BENDING_M, _SHOWN_BENDING_SHARE * arm_m)
+    limit_m = np.where(placements["provisional"][rows], _SHOWN_BENDING_M, _CONFIRMED_BENDING_M)
+    limit_m = np.maximum(limit_m, _SHOWN_BENDING_SHARE * arm_m)
     limit_m = np.maximum(limit_m, _BESIDE_BENDING_RATIO * np.append(bending_m[shown], 0.0)[nearest])
     return np.asarray((bending_m[rows] < limit_m) | is_usual(bending_m, shown)[rows])
 

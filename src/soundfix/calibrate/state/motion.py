@@ -29,6 +29,7 @@ class Motion(Similarity):
         moved["position_m"] = self.apply(placements["position_m"])
         moved["frame_from_array"] = self.rotation @ placements["frame_from_array"]
         moved["bending_covariance_m2"] = flat @ placements["bending_covariance_m2"] @ flat.T
+        moved["crest_shift_m"] = placements["crest_shift_m"] @ flat.T
         return moved
 
     def air(self, rows: Table) -> Table:

@@ -23,6 +23,9 @@ from soundfix.model.tables import joined
 _SEQS_BACK, _SEQS_ON = 8, 32
 _APART_SEQS = 48  # nearer streams may be one counter, out of order; two devices' soon drift this far apart
 _NEXT_SEQS = 3  # reports that were held up are scattered along a counter, and seldom this close
+# In rain a report may be held up behind this many. It would displace a stream every few seconds, so it is
+# passed over if the two have taken a turn this lately.
+_HELD_SEQS, _TURN_GAP_S = 200, 5.0
 # A stream that has gained or lost this much on the service's clock is a backlog, and begins again.
 _GAINED_S, _LOST_S = 3.0, LONGEST_DELAY_S
 # Each stream must take so many turns, over so long. A wrap or a reboot gives one or two. Where the clocks are
@@ -88,6 +91,9 @@ def _follow(reports: Table, names: Table) -> None:
         name = names[report["array"]]
         streams, last, now_s = name["streams"], name["last"], report["received_s"]
         gap, other_gap = _gap(streams[last], report), _gap(streams[1 - last], report)
+        if min(gap, other_gap) > _SEQS_ON and _is_straggler(name, report):
+            _note_reuse(name, report)
+            continue
         own = last if gap <= other_gap and gap <= _SEQS_ON else 1 - last
         stream, other = streams[own], streams[1 - own]
         lead_s = report["array_time_s"] - now_s
@@ -108,6 +114,17 @@ def _follow(reports: Table, names: Table) -> None:
         name["last"], name["num_alone"] = own, name["num_alone"] + 1
         if name["num_alone"] > _ALONE_REPORTS and now_s - name["turned_s"] > _ALONE_S:
             name["shared"], stream["num_turns"], other["num_turns"] = False, 0, 0
+
+
+@kernel
+def _is_straggler(name: Table, report: Table) -> bool:
+    """Whether a report that fits neither stream was held up behind one, while both are taking turns."""
+    taking_turns, behind = report["received_s"] - name["turned_s"] < _TURN_GAP_S, False
+    for index in range(2):
+        stream = name["streams"][index]
+        taking_turns &= stream["num_turns"] > 0
+        behind |= report["boot"] == stream["boot"] and 0 < stream["seq"] - report["seq"] <= _HELD_SEQS
+    return bool(taking_turns and behind)
 
 
 @kernel

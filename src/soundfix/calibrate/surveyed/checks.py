@@ -8,6 +8,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.surveyed.headings import judge_headings
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
 
@@ -26,6 +27,8 @@ class Checks:
 
     def __init__(self) -> None:
         self._sights: dict[int, deque[Floats]] = defaultdict(partial(deque, maxlen=_MOST_SIGHTS))
+        self._unfit: set[int] = set()
+        """The arrays whose directions fit no orientation."""
         self._counts: dict[int, Floats] = defaultdict(partial(np.zeros, 3))
         """The sounds made near it, those of them that it reported, and its reports that matched no sound."""
 
@@ -37,8 +40,18 @@ class Checks:
         for report, seen in zip(heard.reports[aimed], toward[aimed], strict=True):
             self._sights[int(report["array"])].append(np.array([seen, report["doa"]]))
         for row in np.unique(rows[aimed]).tolist():
-            if len(sights := self._sights[int(placements["array"][row])]) >= _FEWEST_SIGHTS:
-                _fit_orientation(np.array(sights), placements[row])
+            array = int(placements["array"][row])
+            sights = np.array(self._sights[array])
+            if _are_enough(sights) and not _fit_orientation(sights, placements[row]):
+                self._unfit.add(array)
+
+    def presume(self, given: Table, placements: Table) -> None:
+        """Orient the placements that have no fit by the survey's own, as far as the sounds bear those out."""
+        sights = {array: np.array(each) for array, each in self._sights.items()}
+        judged, unfitted = judge_headings(given, sights), placements["num_observations"] == 0
+        judged["heading_sigma_rad"][np.isin(judged["array"], list(self._unfit))] = UNKNOWN_HEADING_RAD
+        for name in ("frame_from_array", "heading_sigma_rad", "tilt_sigma_rad"):
+            placements[name][unfitted] = judged[name][unfitted]
 
     def misplaced(self, heard: Hearing, rows: Ints, strays: Ints, placements: Table, range_m: float) -> Ints:
         """Return the arrays that report, but not the sounds made within this range of their placements."""
@@ -57,18 +70,23 @@ class Checks:
         return np.asarray(placements["array"][failed], np.int64)
 
 
-def _fit_orientation(sights: Floats, placement: Table) -> None:
+def _are_enough(sights: Floats) -> bool:
     """`sights` is (n, 2, 3): unit vectors toward sounds in the frame, and as the array reported them."""
+    spread = min(np.linalg.eigvalsh(each.T @ each)[1] for each in (sights[:, 0], sights[:, 1]))
+    return len(sights) >= _FEWEST_SIGHTS and bool(spread >= _LEAST_SPREAD * len(sights))
+
+
+def _fit_orientation(sights: Floats, placement: Table) -> bool:
+    """Turn a placement to fit its sights. Return False, and leave it unfitted, if no turn does."""
     toward, doa, weights = sights[:, 0], sights[:, 1], np.ones(len(sights))
-    if min(np.linalg.eigvalsh(each.T @ each)[1] for each in (toward, doa)) < _LEAST_SPREAD * len(sights):
-        return
     for _ in range(_REWEIGHTINGS):
         turn = Rotation.align_vectors(toward, doa, weights)[0]
         misfit_rad = np.linalg.norm(turn.apply(doa) - toward, axis=1)
         weights = 1 / (1 + (misfit_rad / _SIGHT_SIGMA_RAD) ** 2)
     if np.median(misfit_rad) > _WORST_FIT_RAD:
-        placement["heading_sigma_rad"], placement["num_observations"] = UNKNOWN_HEADING_RAD, 0
-        return
+        placement["num_observations"] = 0
+        return False
     placement["frame_from_array"], placement["num_observations"] = turn.as_matrix(), len(sights)
     placement["heading_sigma_rad"] = _SIGHT_SIGMA_RAD / np.sqrt(weights.sum())
     placement["tilt_sigma_rad"] = _SIGHT_SIGMA_RAD / np.sqrt(_LEAST_SPREAD * weights.sum())
+    return True

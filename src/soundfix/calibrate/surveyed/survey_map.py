@@ -32,6 +32,7 @@ from soundfix.model.calibration import (
     State,
 )
 from soundfix.model.noise import Noise
+from soundfix.model.orientation import is_reoriented
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tables import joined, recast
 from soundfix.model.tie import Tie
@@ -83,6 +84,8 @@ class SurveyMap:
         self._suspects = set(np.flatnonzero(previous.arrays["state"] == State.SUSPECT).tolist())
         self._checks, self._spots_m = Checks(), np.zeros((0, 3))
         self._unsettled, self._temperatures_c = np.zeros(0, REPORT), dict[int, float]()
+        self._given = previous.placements
+        """The placements as the survey gives them."""
         self._air: Table | None = None
         self._new_ties = self._news = self._learned = False
         self._lesson_s = self._published_s = -np.inf
@@ -112,8 +115,9 @@ class SurveyMap:
         if due:
             self._last = self._from_survey(now_s)
         if self.num_placed and len(self._unsettled) and now_s - self._lesson_s >= _LESSON_GAP_S:
-            self._lesson_s, num_suspects = now_s, len(self._suspects)
+            self._lesson_s, num_suspects, before = now_s, len(self._suspects), self._last.placements
             self._learn(now_s, effort)
+            due |= bool(is_reoriented(before, self._last.placements).any())
             if len(self._suspects) > num_suspects:
                 self._last, due = self._from_survey(now_s), True
         due = (due and len(self._last.frames) > 0) or (
@@ -142,7 +146,9 @@ class SurveyMap:
         everywhere = lay_out(ties, origin)
         placements = everywhere[[tie_rows[names[array]] for array in placed]]
         placements["array"], arrays["placement"][placed] = placed, np.arange(len(placed))
+        self._given = placements.copy()
         moved_m = _carry_over(last.placements, placements)
+        self._checks.presume(self._given, placements)
         clocks = _true_clocks(boots[arrays["placement"][boots[:, 0]] != NO_ROW], arrays, placements)
         clocks = clocks[~np.isin(clocks["array"], list(self._suspects))]
         arrays["clock"][clocks["array"]] = np.arange(len(clocks))
@@ -192,6 +198,7 @@ class SurveyMap:
             (settled.matches["sound"] == NO_ROW) & (settled.matches["clock"] != NO_ROW)
         ]
         self._checks.orient(fresh, rows, placements)
+        self._checks.presume(self._given, placements)
         range_m = float(learned.noise.half_range_m[trusted.sounds["kind"]].min())
         self._suspects |= set(self._checks.misplaced(fresh, rows, strays, placements, range_m).tolist())
         follow(fresh, fresh.landmarks(chart), chart)

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
-from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
@@ -39,7 +39,7 @@ class _Work:
 
     roster: Roster
     shortlist: Shortlist
-    calibrator: Calibrator
+    calibrator: AnyCalibrator
     next_id: int
     absent: Ints
     """Until the first round is over. A later report brings its array back."""

@@ -14,6 +14,7 @@ from soundfix.locate.runs.lines import (
     is_aloft,
     is_moving,
     is_still,
+    least_move_m,
     propose,
     slot_end_s,
 )
@@ -36,10 +37,10 @@ _STILL_GAP_S, _GAP_S = 2.0, 1.0
 _MOVING_SPAN_S = 6.0
 # A run with lower log odds than these is faint, and is listened to for longer.
 _FAINT_ODDS = 15.0
-# A run has moved when it is this far from its anchor, and this many sigmas more. A sawyer keeps to one tree.
-_MOVED_M, _MOVED_SIGMAS = 20.0, 2.5
-# It is then no likelier than this to be still.
+# A run that has left its anchor is no likelier than this to be still.
 _STILL_IF_MOVED = math.log(0.05)
+# Bearings whose mean has this length lie within about a quadrant.
+_PARALLEL_RESULTANT = 0.85
 
 
 @kernel
@@ -52,7 +53,7 @@ def find(
     _watch_anchor(run)
     succeed(scene, memory, run)
     explain_past(scene, memory, work, run, now_s - STILL_SLOT_S)
-    if propose(scene, memory, work, drafts, run, span_s):
+    if not _may_be_arriving(memory, run) and propose(scene, memory, work, drafts, run, span_s):
         run["listed_s"] = now_s
     retract_mistaken(memory, work, run)
 
@@ -111,12 +112,23 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
 
 
 @kernel
+def _may_be_arriving(memory: Memory, run: Record) -> bool:
+    """Return whether a young run's rays are as parallel as those of an aircraft coming into hearing."""
+    east, north = 0.0, 0.0
+    for k in range(run["count"]):
+        heard = at(memory.heard, run["members"][k])
+        east, north = east + heard["east"], north + heard["north"]
+    young = memory.desk["now_s"] < run["born_s"] + _CONFIRMED_S
+    return bool(young and math.hypot(east, north) > _PARALLEL_RESULTANT * run["count"])
+
+
+@kernel
 def _watch_anchor(run: Record) -> None:
     """Notice a motion that is too slow to show within one span."""
     state, anchor = run["state"], run["anchor"]
     variance = run["state_covariance"][0, 0] + run["state_covariance"][1, 1]
     moved_m = math.hypot(state[0] - anchor[0], state[1] - anchor[1])
-    moved = moved_m > _MOVED_M + _MOVED_SIGMAS * math.sqrt(variance + anchor[2])
+    moved = moved_m > least_move_m(variance + anchor[2])
     if moved:
         run["moved_s"], run["sort_odds"][STILL] = (
             run["state_s"],
@@ -141,7 +153,8 @@ def _propose_slot(
 ) -> None:
     now_s, end_s = memory.desk["now_s"], slot_end_s(run)
     if run["number"] == NOBODY:
-        if propose(scene, memory, work, drafts, run, (now_s - span_s, now_s)):
+        recent_s = (now_s - span_s, now_s)
+        if not _may_be_arriving(memory, run) and propose(scene, memory, work, drafts, run, recent_s):
             run["listed_s"] = now_s
     elif now_s >= end_s + SLOT_WAIT_S:
         propose(scene, memory, work, drafts, run, (end_s - STILL_SLOT_S, end_s))

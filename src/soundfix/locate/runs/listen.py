@@ -14,7 +14,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import cue_density, detection
 from soundfix.locate.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.scene import REACH, Scene, find_near
-from soundfix.locate.singers import chorus
+from soundfix.locate.singers import chorus, is_singers_label
 
 # Arrays differ in how often they report one run, as a gamma law of this shape does.
 _RATE_SHAPE = 4.0
@@ -111,6 +111,8 @@ def listen(
 @kernel
 def _chorus_odds(scene: Scene, memory: Memory, run: Record) -> float:
     """Return the log odds that a chorus could have given the run, from perches that happen to line up."""
+    if is_singers_label(scene, memory, run["family"]):
+        return _CHORUS_ODDS * chorus(scene, memory, run)
     surge_hz = 0.0
     for k in range(run["count"]):
         surge_hz += at(memory.heard, run["members"][k])["district_surge_hz"] / run["count"]

@@ -10,7 +10,7 @@ from soundfix.locate.events import event_of, retract
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import BEAMS, NOBODY, RECENT, Memory, at, heard_between
 from soundfix.locate.runs.labels import share_labels
-from soundfix.locate.runs.lines import is_moving
+from soundfix.locate.runs.lines import is_aloft, is_moving
 from soundfix.locate.runs.workspace import ON_TRIAL
 from soundfix.locate.scene import Scene
 
@@ -37,7 +37,7 @@ def has_twin(scene: Scene, memory: Memory, run: Record) -> bool:
     for beam in range(BEAMS):
         serial = _nearest(scene, memory, run)["beam_runs"][beam]
         other = at(memory.runs, serial)
-        if not _is_elder(other, serial, run) or is_lost(memory, other):
+        if not _is_elder(other, serial, run) or is_lost(memory, other) or _flies_over(run, other):
             continue
         # A run on trial is vague, and must not keep out one that has been found beside it.
         if (other["heard_s"] != ON_TRIAL or run["heard_s"] == ON_TRIAL) and _sigmas(
@@ -45,6 +45,14 @@ def has_twin(scene: Scene, memory: Memory, run: Record) -> bool:
         ) < _SAME_SIGMAS:
             return True
     return False
+
+
+@kernel
+def _flies_over(run: Record, other: Record) -> bool:
+    """Return whether a run is well above one on the ground, which would take its reports if it ended."""
+    sigma_m = math.sqrt(run["state_covariance"][2, 2] + other["state_covariance"][2, 2])
+    above = run["state"][2] - other["state"][2] > _SAME_M + _SAME_SIGMAS * sigma_m
+    return bool(above and run["confirmed"] and not is_aloft(other))
 
 
 @kernel

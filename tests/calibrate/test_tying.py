@@ -1,0 +1,53 @@
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from soundfix.calibrate.publishing.tying import Tying
+from soundfix.calibrate.state.chart import Chart
+from soundfix.model.calibration import PLACEMENT, REGION, Calibration, Frame
+from soundfix.model.earth import projection
+from soundfix.model.measurement import Sensing
+from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
+
+SHIFT_M, NUM_TIES = 40.0, 12
+
+
+def eastern_covariance_m2(heading_rad, swing, ties_west_of_m):
+    """Tie a map whose eastern end has a crest shift to the east, and is out by `swing` times that."""
+    rng, placements, roster = np.random.default_rng(0), np.zeros(150, PLACEMENT), Roster()
+    true_m = rng.uniform(-1800, 1800, (len(placements), 3)) * [1, 1, 0]
+    shift_m = np.outer(true_m[:, 0] > 900, [SHIFT_M, 0, 0])
+    turn = Rotation.from_euler("z", heading_rad)
+    placements["position_m"] = turn.apply(true_m + swing * shift_m)
+    placements["crest_shift_m"] = turn.apply(shift_m)[:, :2]
+    placements["array"] = [roster.arrays.add(f"a{row}") for row in range(len(placements))]
+    placements["frame_from_array"], placements["sensing"] = np.eye(3), Sensing.FULL
+    placements["until_s"] = np.inf
+    regions = np.zeros(1, REGION)
+    regions["speed_mps"] = 343.0
+    chart = Chart.resume(Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements))
+    lon, lat = projection((10.0, 20.0))(*true_m[:, :2].T, inverse=True)
+    rows = np.flatnonzero(true_m[:, 0] < ties_west_of_m)[:NUM_TIES]
+    tying = Tying(chart, roster, (), 0.0)
+    tying.set_ties([Tie(f"a{row}", lat[row], lon[row], 3.0) for row in rows])
+    tied = tying.apply(chart.placements["shown"])
+    assert tied.frames[0].origin_lat_lon
+    assert not tied.rejected
+    return tied.placements["shared_covariance_m2"][true_m[:, 0].argmax()]
+
+
+@pytest.mark.parametrize("heading_rad", [0.0, 0.8, np.pi / 2])
+def test_a_crest_shift_keeps_its_direction_on_the_earth(heading_rad):
+    (east_m2, skew_m2), (_, north_m2) = eastern_covariance_m2(heading_rad, 1.0, 500)
+    assert east_m2 > SHIFT_M**2 > 2 * north_m2
+    assert abs(skew_m2) < 0.05 * east_m2
+
+
+def test_only_ties_on_a_slope_that_has_not_swung_narrow_its_ellipses():
+    def sigma_m(swing, ties_west_of_m):
+        return eastern_covariance_m2(0.0, swing, ties_west_of_m)[0, 0] ** 0.5
+
+    assert SHIFT_M / 2 < sigma_m(0.0, np.inf) < 0.7 * SHIFT_M
+    assert sigma_m(0.0, 500) > SHIFT_M
+    assert sigma_m(1.5, np.inf) > SHIFT_M

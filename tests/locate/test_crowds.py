@@ -1,0 +1,65 @@
+"""Busy camps, where the reports of different sounds mix, and runs that are placed only vaguely."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from bench.locator import figures, judge, learned_calibration, stream
+from soundfix.locate.batch import associate
+from soundfix.locate.locator import Locator
+from soundfix.locate.options import LocatorOptions
+from soundfix.locate.proposal import Sort
+from soundfix.simulator.truth import make_world
+from tests.locate.forest import CHAINSAW, changed, drone, error_m, forest, hear, numbered, play, standing
+
+SITE = forest()
+CAMP_M = np.array([100.0, -70.0, 0.0])
+
+
+def camp(until_s, seed=0):
+    """Two sounds a second within 25 m of one place, never on top of each other."""
+    rng = np.random.default_rng(seed)
+    times_s = np.arange(0, until_s, 0.5)
+    places_m = CAMP_M[:2] + rng.uniform(-25, 25, (len(times_s), 2))
+    reports = numbered(*(hear(SITE, *at_m, time_s) for at_m, time_s in zip(places_m, times_s, strict=True)))
+    reports["kind"] = CHAINSAW
+    return reports
+
+
+def runs(proposals):
+    return [each for each in proposals if each.fix and each.sort != Sort.BANG]
+
+
+def test_a_busy_camp_at_the_edge_of_a_site_makes_few_ghosts():
+    world = make_world("camps", 2005, duration_s=600)
+    row = figures(world, judge(world, stream(world, learned_calibration(world), LocatorOptions())[0]))
+    assert row["ghost"] <= 0.5
+    assert row["twin"] <= 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_what_a_camp_leaves_unexplained_is_no_running_saw(seed):
+    leftovers = drone(SITE, CAMP_M, 15, 60, seed=seed)
+    assert runs(play(Locator(SITE), leftovers))
+    assert not runs(play(Locator(SITE), numbered(camp(60), leftovers)))
+
+
+def test_a_saw_that_runs_300_m_from_a_camp_is_located():
+    saw_m = CAMP_M + np.array([-300, 0, 0])
+    lines = runs(standing(play(Locator(SITE), numbered(camp(60), drone(SITE, saw_m, 15, 60)))))
+    assert len(lines) >= 4
+    assert all(error_m(line, *saw_m[:2]) < 40 for line in lines)
+
+
+def test_a_saw_on_a_vague_map_has_a_line_when_it_is_found_and_then_seldom():
+    vague = changed(SITE, "placements", heading_sigma_rad=0.25, position_sigma_m=20)
+    reports = drone(SITE, CAMP_M, 0, 120)
+    lines = runs(standing(play(Locator(vague), reports)))
+    assert len(lines[0].report_ids) < 9 <= min(len(line.report_ids) for line in lines[1:])
+    gaps_s = np.diff([line.decided_s for line in lines])
+    assert len(gaps_s) >= 2
+    assert ((gaps_s >= 30) & (gaps_s <= 40)).all()
+    for earlier, line in pairwise(lines):
+        assert len(set(line.kin_ids) & set(earlier.report_ids)) >= 2
+    assert associate(reports, vague).runs
