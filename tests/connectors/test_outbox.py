@@ -133,3 +133,12 @@ def test_through_any_failures_a_tool_ends_with_the_truth(seed):
     assert {(each.incident, each.events) for each in shown.values() if each.status == "located"} == {
         (each.incident, each.events) for each in truth if each.status == "located"
     }
+
+
+def test_an_incident_that_began_with_another_kind_is_opened_when_it_proves_a_saw():
+    run = Run()
+    run.publish(kind="other", incident="i1")
+    run.wait(2)
+    run.publish(kind="chainsaw", incident="i1")
+    run.wait(2)
+    assert [(alert.news, alert.incident.kind) for alert in run.sent] == [("opened", "chainsaw")]

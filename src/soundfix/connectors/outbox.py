@@ -182,8 +182,9 @@ class Outbox:
         elif told:
             self._debts[name] = _Debt(told.incident is None, due_s, False)
         else:
-            # An incident is named after its first line.
-            self._debts[name] = _Debt(number_of(name) == cursor, due_s, cursor <= self._inherited_end)
+            # An incident is named after its first line, which may be of a kind that alerts nobody.
+            opening = number_of(name) == cursor or number_of(name) > self._inherited_end
+            self._debts[name] = _Debt(opening, due_s, cursor <= self._inherited_end)
 
 
 def _differs(told: Incident, now: Incident) -> bool:
