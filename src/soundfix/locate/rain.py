@@ -33,7 +33,7 @@ def count_missing(memory: Memory, listener: Record, time_s: float) -> int:
     place = heard_between(listener, time_s, time_s).stop
     if not max(listener["num_heard"] - RECENT, 0) < place < listener["num_heard"]:
         return UNKNOWN
-    earlier, later = at(listener["heard"], place - 1)["serial"], at(listener["heard"], place)["serial"]
+    earlier, later = at(listener["heard"], place - 1), at(listener["heard"], place)
     if at(memory.heard, earlier)["serial"] != earlier or at(memory.heard, later)["serial"] != later:
         return UNKNOWN
     before, after = at(memory.reports, earlier), at(memory.reports, later)
