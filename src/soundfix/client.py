@@ -11,6 +11,7 @@ grows while the nodes that do answer are slow, so that an overloaded site is not
 
 import asyncio
 import contextlib
+import logging
 import ssl
 import time
 import uuid
@@ -29,6 +30,8 @@ Params = Mapping[str, str | float | None]
 """Query parameters, such as since, until, kind, bbox and frame. Those that are None are left out."""
 
 _BATCH_REPORTS = 2000
+# A node that has not answered may still be receiving the body, so it is given the time for that at this rate.
+_SLOWEST_BYTES_PER_S = 16_000
 _RETRY_S = 0.1
 _KEEPALIVE_S = 0.2
 _READ_TIMEOUT_S = 30.0
@@ -36,6 +39,8 @@ _MAX_EVENT_BYTES = 1 << 22
 # Patience is at least this many usual answers. The newest answer has the other weight in what is usual.
 _PATIENT_ANSWERS, _NEWEST_WEIGHT = 2.0, 0.2
 _NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
+
+_logger = logging.getLogger(__name__)
 
 
 class Refused(Exception):
@@ -48,6 +53,10 @@ class Refused(Exception):
 
 class Unreachable(OSError):
     """No node could serve the request."""
+
+
+class _Unanswered(Unreachable):
+    """Some node gave no answer at all, so the link may be too slow for the body."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +75,7 @@ class ClientOptions:
     silence_s: float = 0.6
     """How long a feed may be silent before it is resumed on another node."""
     give_up_s: float = 5.0
-    """How long a call waits for any answer. `send` and `follow` then start again; the others fail."""
+    """How long a call waits for any answer, after the time for its body. `send` and `follow` then go on."""
     tls: ssl.SSLContext | None = None
 
 
@@ -80,6 +89,8 @@ class Client:
         self._options = options or ClientOptions()
         self._usual_s: defaultdict[str, float] = defaultdict(float)
         """By method: how long the node that answered has lately taken."""
+        self._batch_reports = _BATCH_REPORTS
+        self._stalled = False
         self._session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {token}"},
             timeout=aiohttp.ClientTimeout(sock_read=_READ_TIMEOUT_S),
@@ -94,15 +105,30 @@ class Client:
 
     async def send(self, reports: Sequence[Report]) -> list[Rejection]:
         """Resend until every report is durable or refused. Return the refused ones, numbered from 1."""
-        rejected = []
-        for start in range(0, len(reports), _BATCH_REPORTS):
-            body = msgspec.json.Encoder().encode_lines(reports[start : start + _BATCH_REPORTS])
-            receipt = None
-            while receipt is None:
-                with contextlib.suppress(Unreachable):
-                    receipt = await self.call("POST", "/v1/reports", body=body)
-            rejected += [Rejection(start + item["line"], item["error"]) for item in receipt["rejected"]]
+        rejected: list[Rejection] = []
+        start = 0
+        while batch := reports[start : start + self._batch_reports]:
+            if receipt := await self._send_once(batch):
+                rejected += [Rejection(start + item["line"], item["error"]) for item in receipt["rejected"]]
+                start += len(batch)
         return rejected
+
+    async def _send_once(self, batch: Sequence[Report]) -> Any:
+        """Return the receipt, or None. Batches shrink until the link carries one, and then grow again."""
+        began_s = time.monotonic()
+        try:
+            receipt = await self.call("POST", "/v1/reports", body=msgspec.json.Encoder().encode_lines(batch))
+        except Unreachable as error:
+            if isinstance(error, _Unanswered):
+                self._batch_reports = max(1, len(batch) // 2)
+            if not self._stalled:
+                _logger.warning("reports are not acknowledged, and will be sent again: %s", error)
+            self._stalled = True
+            return None
+        if time.monotonic() - began_s < self._options.give_up_s / 2:
+            self._batch_reports = min(2 * self._batch_reports, _BATCH_REPORTS)
+        self._stalled = False
+        return receipt
 
     async def follow(
         self, after: str | None = None, **filters: str | None
@@ -179,9 +205,11 @@ class Client:
         race = _Race(method, path, {name: value for name, value in params.items() if value is not None}, body)
         asking = []
         patience_s = max(self._options.patience_s, _PATIENT_ANSWERS * self._usual_s[method])
-        patience_s = min(patience_s, self._options.give_up_s / 2)
+        limit_s = self._options.give_up_s + len(body or b"") / _SLOWEST_BYTES_PER_S
+        patience_s = min(patience_s, limit_s / 2)
         try:
-            async with asyncio.timeout(self._options.give_up_s):
+            async with asyncio.timeout(limit_s) as limit:
+                asking.append(asyncio.create_task(race.end_if_all_answer(limit, self._options.give_up_s)))
                 for url in self._urls[: 1 if alone else None]:
                     race.stirred.clear()
                     asking.append(asyncio.create_task(race.keep_asking(self._session, url)))
@@ -192,7 +220,8 @@ class Client:
                         break
                 url, response = await race.won
         except TimeoutError:
-            raise Unreachable("; ".join(f"{url}: {cause}" for url, cause in race.causes.items())) from None
+            failure = _Unanswered if race.silent else Unreachable
+            raise failure("; ".join(f"{url}: {cause}" for url, cause in race.causes.items())) from None
         finally:
             for task in asking:
                 task.cancel()
@@ -214,17 +243,28 @@ class _Race:
         self.stirred = asyncio.Event()
         """Set when any node answers or fails."""
         self.causes: dict[str, str] = {}
+        self.silent: set[str] = set()
+        """The nodes that have been asked, and have neither answered nor refused the connection."""
         self.took_s = 0.0
         """How long the winning request took."""
+
+    async def end_if_all_answer(self, limit: asyncio.Timeout, after_s: float) -> None:
+        """End the race after this long, unless the body may still be on its way."""
+        await asyncio.sleep(after_s)
+        if not self.silent and not limit.expired():
+            limit.reschedule(asyncio.get_running_loop().time())
 
     async def keep_asking(self, session: aiohttp.ClientSession, url: str) -> None:
         """Ask one node again and again, until the race is won."""
         self.causes[url] = "no answer"
+        self.silent.add(url)
         while not self.won.done():
             try:
                 wait_s = await self._ask_once(session, url)
             except _NETWORK_ERRORS as error:
                 self.causes[url], wait_s = str(error) or "no answer", _RETRY_S
+                if isinstance(error, aiohttp.ClientConnectorError):
+                    self.silent.discard(url)
             self.stirred.set()
             await asyncio.sleep(wait_s)
 
@@ -239,6 +279,8 @@ class _Race:
             headers=self._headers,
             allow_redirects=False,
         )
+        if response.status != 408:
+            self.silent.discard(url)
         if response.status >= 300:
             self.causes[url] = await _cause(response)
         if response.status == 429:

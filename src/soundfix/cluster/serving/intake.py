@@ -1,10 +1,11 @@
-"""Reports on their way into the log: limits, batching, and two lanes.
+"""Reports on their way into the log: limits, batching, and lanes.
 
 A request that finds its lane idle goes at once, and those that come meanwhile share the next record. So
 a quiet site waits for nothing, and a busy one makes larger records and not more of them.
 
 Live reports never wait for a backlog. A report that might repeat one from long ago is looked up in the
-archive here, off the event loop, so that applying its record needs only what is in memory.
+archive here, off the event loop, so that applying its record needs only what is in memory. Every live
+report of a clock that was set back is such a one, so those have a lane of their own.
 """
 
 import asyncio
@@ -18,9 +19,11 @@ import numpy as np
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import SITE_IS_FULL, Admission, Census
+from soundfix.cluster.serving.flood_gate import FloodGate, Flooding
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 from soundfix.site.repeats import NEW, UNSURE
@@ -34,9 +37,8 @@ MAX_REQUEST_REPORTS = 10_000
 _RECORD_REPORTS = 1000
 # A request with nothing newer than this is a backlog, or comes from clocks that are badly wrong.
 _LIVE_S = 60.0
-# No array hears this many sounds a second for long. The burst lets hours of one array's backlog through.
-_ARRAY_REPORTS_PER_S = 100.0
-_ARRAY_BURST_S = 100.0
+# Looking up reports of so few different minutes reads little of the archive.
+_LOOK_UP_MINUTES = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,7 @@ class Pace:
 
 
 LIVE_PACE = Pace(gap_s=0.005, in_flight=8, max_waiting=20_000, max_core_lag=100_000)
+_LOOK_UP_PACE = Pace(gap_s=0.05, in_flight=2, max_waiting=20_000, max_core_lag=100_000)
 _BACKLOG_PACE = Pace(gap_s=0.05, in_flight=1, max_waiting=30_000, max_core_lag=20_000)
 
 
@@ -67,34 +70,12 @@ class _Piece:
     """Gives the cause for each array that was refused."""
     refused: dict[str, str] = field(default_factory=dict)
     unsure: list[Report] = field(default_factory=list)
-    """What the live lane left for the backlog's."""
+    """What the live lane left to be looked up."""
 
     def refuse(self, causes: dict[str, str]) -> None:
         """Leave out the reports of these arrays."""
         self.refused |= causes
         self.reports = _without(self.reports, causes)
-
-
-class FloodGate:
-    """A leaky bucket for each array. An array that has been quiet takes no memory."""
-
-    def __init__(self) -> None:
-        self._empty_at_s: dict[str, float] = {}
-        self._sweep_size = 1024
-
-    def flooding(self, reports: Sequence[Report], now_s: float) -> set[str]:
-        """Return the arrays whose reports must wait, and charge the rest for theirs."""
-        empty_at_s, flooding = self._empty_at_s, set()
-        for array, count in Counter([report.array for report in reports]).items():
-            level_s = empty_at_s.get(array, now_s)
-            if level_s > now_s + _ARRAY_BURST_S:
-                flooding.add(array)
-            else:
-                empty_at_s[array] = (level_s if level_s > now_s else now_s) + count / _ARRAY_REPORTS_PER_S
-        if len(empty_at_s) > self._sweep_size:
-            self._empty_at_s = {array: at_s for array, at_s in empty_at_s.items() if at_s > now_s}
-            self._sweep_size = 1024 + 2 * len(self._empty_at_s)
-        return flooding
 
 
 class _Lane:
@@ -147,9 +128,12 @@ class Intake:
         self._clock, self._presence = presence.now_s, presence
         self._census = census
         self._core_lag = core_lag
-        self._gate = FloodGate()
+        # A backlog gets what is left of an array's allowance, and never uses up that of its live reports.
+        self._live_gate, self._whole_gate = FloodGate(), FloodGate()
         self._live, self._backlog = _Lane("live", LIVE_PACE), _Lane("backlog", _BACKLOG_PACE)
-        for lane in (self._live, self._backlog):
+        self._look_up = _Lane("look_up", _LOOK_UP_PACE)
+        self._lanes = (self._live, self._look_up, self._backlog)
+        for lane in self._lanes:
             self._add_gauge(lane)
 
     def _add_gauge(self, lane: _Lane) -> None:
@@ -158,7 +142,7 @@ class Intake:
     async def run(self) -> None:
         """Work until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            for lane in (self._live, self._backlog):
+            for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
 
     async def submit(self, reports: Sequence[Report], sender: Sender) -> dict[int, str]:
@@ -170,14 +154,16 @@ class Intake:
         others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
         refused = dict.fromkeys(others, NOT_ITS_ARRAY)
         own = _without(reports, refused)
-        flooding = self._gate.flooding(own, started_s)
+        gate = self._live_gate if self._is_live(own) else self._whole_gate
+        counts = Counter([report.array for report in own])
+        flooding = frozenset(array for array in counts if gate.is_over(array, started_s))
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
         if calm := _without(own, flooding):
-            refused |= await self._store(sender, calm)
+            with gate.passing({array: count for array, count in counts.items() if array not in flooding}):
+                refused |= await self._store(sender, calm)
         if flooding:
-            self._refuse(
-                "flood", f"array {min(flooding)!r} sends over {_ARRAY_REPORTS_PER_S:.0f} reports a second"
-            )
+            self._metrics.refusals.labels("flood").inc()
+            raise Flooding(flooding, refused)
         self._metrics.ack.observe(time.monotonic() - started_s)
         if not refused:
             return {}
@@ -185,15 +171,24 @@ class Intake:
             index: refused[report.array] for index, report in enumerate(reports) if report.array in refused
         }
 
+    def _is_live(self, reports: Sequence[Report]) -> bool:
+        # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
+        if len(reports) <= _RECORD_REPORTS // 10:
+            return True
+        return (
+            len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < _LIVE_S
+        )
+
     async def _store(self, sender: Sender, reports: Sequence[Report]) -> dict[str, str]:
         refused: dict[str, str] = {}
-        age_s = self._clock() - max([report.time for report in reports])
-        # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
-        if len(reports) <= (_RECORD_REPORTS if age_s < _LIVE_S else _RECORD_REPORTS // 10):
+        lane = self._backlog
+        if self._is_live(reports):
             (piece,) = self._enqueue(self._live, sender, reports)
             refused, reports = await piece.done, piece.unsure
+            if len({report.time // 60 for report in reports}) <= _LOOK_UP_MINUTES:
+                lane = self._look_up
         if reports:
-            pieces = self._enqueue(self._backlog, sender, reports)
+            pieces = self._enqueue(lane, sender, reports)
             for causes in await asyncio.gather(*(piece.done for piece in pieces)):
                 refused |= causes
         return refused
@@ -228,7 +223,9 @@ class Intake:
             with self._census.admitting([(piece.sender, piece.reports) for piece in group]) as admission:
                 for piece, refused in zip(group, admission.refused, strict=True):
                     piece.refuse(refused)
-                outcome = await self._commit(group, admission, look_up=lane is self._backlog)
+                outcome = await self._commit(group, admission, lane)
+            if outcome.reports is not None:
+                self._charge(outcome.reports, lane)
             for piece in group:
                 if not piece.done.done():
                     piece.done.set_result(piece.refused | _refused_by_ledger(outcome, piece.sender))
@@ -238,6 +235,12 @@ class Intake:
         finally:
             _fail(group, "this node is stopping")
 
+    def _charge(self, stored: Table, lane: _Lane) -> None:
+        live = stored[stored["array_time_s"] > self._clock() - _LIVE_S] if lane is self._backlog else stored
+        names = self._replica.ledger.roster.arrays.names
+        for gate, reports in ((self._whole_gate, stored), (self._live_gate, live)):
+            gate.charge(Counter([names[array] for array in reports["array"].tolist()]), time.monotonic())
+
     async def _bar_here(self, group: list[_Piece]) -> None:
         """Judge the tokens by all that any node knows, since during an upgrade the ledger does not."""
         await self._replica.barrier()
@@ -245,7 +248,7 @@ class Intake:
             arrays = {report.array for report in piece.reports}
             piece.refuse(self._replica.ledger.barred(piece.sender.name, arrays))
 
-    async def _commit(self, group: list[_Piece], admission: Admission, look_up: bool) -> Outcome:
+    async def _commit(self, group: list[_Piece], admission: Admission, lane: _Lane) -> Outcome:
         replica, num_absent = self._replica, admission.num_absent
         reports = [report for piece in group for report in piece.reports]
         draft, names = draft_reports(reports, replica.ledger.roster.kinds.names)
@@ -262,9 +265,10 @@ class Intake:
         checked_id = replica.ledger.state.next_report_id
         new, unsure = verdicts == NEW, np.flatnonzero(verdicts == UNSURE)
         num_settled = len(draft)
-        if len(unsure) and look_up:
+        if len(unsure) and lane is not self._live:
             await replica.archiver.flush()
-            new[unsure] = ~await replica.archiver.read(Archive.holds, numbered[unsure], slow=True)
+            slow = lane is self._backlog
+            new[unsure] = ~await replica.archiver.read(Archive.holds, numbered[unsure], slow=slow)
         elif len(unsure):
             owners = [(piece, report) for piece in group for report in piece.reports]
             for piece, report in (owners[row] for row in unsure):

@@ -1,0 +1,67 @@
+"""Reports that are sent again, and who waits for whom, on nodes in virtual time."""
+
+import contextlib
+
+import pytest
+
+from soundfix.cluster.errors import Overloaded
+from soundfix.model.calibration import Calibration
+from tests.cluster.simulation import Cluster
+from tests.store.ledgers import START_S, report
+
+YESTERDAY_S = START_S - 86_400
+
+
+@pytest.fixture
+def cluster(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        yield cluster
+
+
+def submit(cluster, reports):
+    node = cluster.nodes[0]
+    return cluster.call(node, node.service.submit(reports))
+
+
+def backlog(array, seqs):
+    return [report(array, seq=seq, time=YESTERDAY_S + seq) for seq in seqs]
+
+
+def test_a_request_that_is_sent_again_whole_passes_once_each_array_has_waited(cluster):
+    for array, count in (("ash", 9900), ("oak", 10_000)):
+        submit(cluster, backlog(array, range(count)))
+    submit(cluster, backlog("oak", range(10_000, 11_000)))
+    mixed = backlog("ash", range(9900, 10_400)) + backlog("oak", range(11_000, 11_500))
+    # The two are over their limits for 10 s and 4 s, and then the first for 5 s more.
+    for _ in range(17):
+        with contextlib.suppress(Overloaded):
+            submit(cluster, mixed)
+            break
+        cluster.run(1)
+    else:
+        pytest.fail("the resends keep each other's arrays over the limit")
+    assert cluster.nodes[0].gauge("stored_reports") == 21_900
+
+
+def test_repeats_use_up_no_allowance(cluster):
+    for _ in range(4):
+        assert submit(cluster, backlog("oak", range(6000))) == {}
+
+
+def test_an_arrays_backlog_does_not_use_up_the_allowance_of_its_live_reports(cluster):
+    for start in (0, 10_000):
+        submit(cluster, backlog("oak", range(start, start + 10_000)))
+    with pytest.raises(Overloaded, match="oak"):
+        submit(cluster, backlog("oak", range(20_000, 21_000)))
+    assert submit(cluster, [report("oak", seq=30_000, time=cluster.wall_s)]) == {}
+
+
+def test_live_reports_of_a_clock_that_was_set_back_overtake_a_backlog(cluster):
+    node = cluster.nodes[0]
+    submit(cluster, [report("stepped", seq=seq, time=START_S - 100 + seq) for seq in range(400)])
+    waiting = [node.loop.create_task(node.service.submit(backlog(name, range(10_000)))) for name in "abc"]
+    assert submit(cluster, [report("stepped", seq=400, time=cluster.wall_s)]) == {}
+    assert not any(task.done() for task in waiting)
+    cluster.until(waiting[-1].done)
+    assert node.gauge("stored_reports") == 30_401
