@@ -175,12 +175,12 @@ def test_a_machine_with_a_wrong_clock_keeps_the_others_time(new_cluster, skew_s)
 
 def test_a_flooding_array_waits_and_its_neighbours_do_not(cluster):
     node = cluster.nodes[0]
-    flood = [report("flood", seq=seq) for seq in range(10_000)]
-    cluster.call(node, node.service.submit(flood))
-    cluster.call(node, node.service.submit(flood))
+    flood = [report("flood", seq=seq) for seq in range(20_000)]
+    cluster.call(node, node.service.submit(flood[:10_000]))
+    cluster.call(node, node.service.submit(flood[10_000:]))
     with pytest.raises(Overloaded, match="flood"):
-        cluster.call(node, node.service.submit([report("flood", seq=10_000), report("calm")]))
-    assert [line["array"] for line in stored_reports(cluster, node)][9_999:] == ["flood", "calm"]
+        cluster.call(node, node.service.submit([report("flood", seq=20_000), report("calm")]))
+    assert [line["array"] for line in stored_reports(cluster, node)][19_999:] == ["flood", "calm"]
 
 
 def test_live_reports_overtake_a_backlog_and_its_queue_is_bounded(cluster):
