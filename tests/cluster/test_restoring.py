@@ -175,7 +175,8 @@ def test_a_disk_that_fails_from_any_step_on_leaves_the_old_history_or_the_new(on
 
 
 @pytest.mark.parametrize("command", ["backup", "restore", "recover"])
-def test_a_full_disk_gets_a_message_and_leaves_no_part_of_a_file(one, tmp_path, command):
+def test_a_full_disk_gets_a_message_and_leaves_no_part_of_a_file(one, tmp_path, command, monkeypatch):
+    monkeypatch.setattr("sys.dont_write_bytecode", True)  # The limit would cut that short too.
     one.backup = ("backup", tmp_path / "second", "--dir", one.dir)
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (40_000, limits[1]))
