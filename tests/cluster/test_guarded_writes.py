@@ -75,7 +75,9 @@ def held_up(cluster, node, coroutine, meanwhile):
     append, held = node.log.append, []
 
     async def hold(entry):
-        if any(not isinstance(record, Beat) for record in decode_entry(entry)):
+        # The set of ties in force is copied first, which changes nothing.
+        others = (record for record in decode_entry(entry) if not isinstance(record, Beat))
+        if any(getattr(record, "key", "") != "ties/0" for record in others):
             held.append(entry)
         else:
             await append(entry)
@@ -139,9 +141,7 @@ def test_a_change_that_is_on_its_way_does_not_outlive_its_token(cluster, change)
         before.update(other.service._replica.ledger.settings)
 
     assert isinstance(held_up(cluster, node, CHANGES[change](node.service, Caller(secret)), revoke), Revoked)
-    assert node.service._replica.ledger.settings.items() - before.items() <= {
-        ("ties/0", node.service._replica.ledger.setting("ties/0"))
-    }
+    assert node.service._replica.ledger.settings == before
 
 
 @pytest.mark.parametrize("cause", [REVOKED, NOT_ITS_ARRAY])

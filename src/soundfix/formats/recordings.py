@@ -4,6 +4,7 @@ import array
 import heapq
 import io
 import itertools
+import re
 import statistics
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -14,7 +15,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.errors import InputError
-from soundfix.model.report import MAX_ARRAYS, REPORT, Roster, parse_reports, tabulate
+from soundfix.model.report import MAX_ARRAYS, REPORT, Rejection, Roster, parse_reports, tabulate
 from soundfix.site.recording import Recording
 from soundfix.site.repeats import first_copies
 
@@ -29,6 +30,8 @@ _FEWEST_ARRAYS = 3  # a tiny site has to make do
 # A report this far ahead of that clock is the first after a silence. It waits a few lines for the clock.
 _AHEAD_S = 8.0
 _WAIT_LINES = 4 * _CLOCK_ARRAYS
+# As an export marks a report. No string can hold these quotes bare.
+_WITHDRAWN = re.compile(rb'"withdrawn"\s*:\s*true')
 
 
 def read_recording(lines: Iterable[bytes]) -> Recording:
@@ -45,9 +48,13 @@ def write_recording(lines: Iterable[bytes], file: IO[bytes]) -> Recording:
     for first_line in itertools.count(1, _CHUNK_LINES):
         if not (chunk := list(itertools.islice(stream, _CHUNK_LINES))):
             break
+        withdrawn = [row for row, line in enumerate(chunk) if _WITHDRAWN.search(line)]
+        for row in withdrawn:
+            chunk[row] = b""
         parsed, line_numbers, refused = parse_reports(chunk, first_line)
+        refused += [Rejection(first_line + row, "an admin has withdrawn this report") for row in withdrawn]
         reports = tabulate(parsed, roster)
-        rejected += refused
+        rejected += sorted(refused, key=lambda rejection: rejection.line)
         if len(roster.arrays) > MAX_ARRAYS:
             raise InputError(f"the recording has more than {MAX_ARRAYS} arrays, which is the limit")
         if stamped is None and len(reports):

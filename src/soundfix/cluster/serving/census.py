@@ -84,8 +84,12 @@ class Census:
             self._epoch = epoch
 
     def retired(self) -> Mask:
-        """Return, by array, whether it has been retired and has not reported since."""
-        heard_s = self._ledger.last_heard["received_s"]
+        """Return, by array, whether it has been retired, and any report since is withdrawn."""
+        heard_s = self._ledger.last_heard["received_s"].copy()
+        for each in self.withdrawals:
+            applies = each.column == "array" and each.number != _NOBODY and not each.cancelled
+            if applies and each.since_s <= heard_s[each.number] < each.until_s:
+                heard_s[each.number] = each.since_s
         return np.asarray(_padded(self._retired_s, len(heard_s), -np.inf) >= heard_s)
 
     def absent(self) -> Mask:
