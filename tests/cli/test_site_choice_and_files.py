@@ -70,3 +70,19 @@ def test_what_a_replay_shows_of_the_arrays_is_private(tmp_path):
     ResultFolder(tmp_path, SimpleNamespace(rejected=[], roster=None)).close()
     for path in (old, tmp_path / "steps.jsonl", tmp_path / "locations.jsonl"):
         assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_kinds_add_up(sites, tmp_path):
+    live = sites["live"]
+    live.publish(*(live.line(kind=kind) for kind in ("gunshot", "chainsaw", "thunder")))
+    rows = run(
+        "export", "events", "--kind", "gunshot", "--kind", "chainsaw", "--dir", tmp_path / "live"
+    ).stdout
+    assert ["gunshot" in rows, "chainsaw" in rows, "thunder" in rows] == [True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("command", "option"), [(["withdraw"], "--of-array"), (["token", "issue", "viewer"], "--label")]
+)
+def test_any_other_option_that_is_given_twice_is_refused(command, option):
+    assert f"{option} can be given only once" in run(*command, option, "a", f"{option}=b").stderr

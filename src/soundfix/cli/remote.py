@@ -93,7 +93,12 @@ def filter_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add --kind, --bbox and --frame, which reach the command under those names."""
     command = click.option("--frame", help="Makes --bbox metres in this frame.")(command)
     command = click.option("--bbox", help="West,south,east,north in degrees.")(command)
-    return click.option("--kind", help="Only these kinds, separated by commas.")(command)
+    return click.option(
+        "--kind",
+        multiple=True,
+        callback=lambda _context, _option, kinds: ",".join(kinds) or None,
+        help="Only these kinds, separated by commas; repeat for more.",
+    )(command)
 
 
 def plain(text: str) -> str:
