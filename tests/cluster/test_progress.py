@@ -1,5 +1,6 @@
 """A calibrator that is killed again and again during a cold start, over a real archive."""
 
+import contextlib
 import io
 import json
 
@@ -13,6 +14,7 @@ from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State
 from soundfix.model.report import parse_reports
 from soundfix.simulator.truth import make_world
+from soundfix.store.archive import Archive
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.records import CALIBRATOR, CalibrationPart
 from tests.store.ledgers import START_S, Store
@@ -32,11 +34,12 @@ def reports(tmp_path_factory):
     return [parse_reports(second.getvalue().splitlines())[0] for second in seconds]
 
 
-def cold_start(folder, reports, *, killed=False, before_commit=False, damage=None):
+def cold_start(folder, reports, *, killed=False, before_commit=False, damage=None, floor=0):
     """Return each epoch's bytes, and how many arrays the last has calibrated."""
     folder.mkdir()
     store, epochs, due_s = Store(folder / "archive.sqlite"), [], 0.0
     prepare = Prepare(str(store.path), CalibratorOptions(), 1, True, Exclude([], b""))
+    store.state.revision_floor = floor
     store.flush()
     host = CalibratorHost(prepare)
     for second, batch in enumerate(reports, 1):
@@ -85,3 +88,10 @@ def test_a_calibrator_that_is_killed_after_every_round_still_makes_its_map(repor
 )
 def test_damaged_progress_is_passed_over(reports, tmp_path, damage):
     assert cold_start(tmp_path / "node", reports, damage=damage)[1] >= 54
+
+
+def test_frames_that_are_named_after_a_restore_pass_any_that_it_lost(reports, tmp_path):
+    cold_start(tmp_path / "node", reports, floor=36_000)
+    with contextlib.closing(Archive(tmp_path / "node/archive.sqlite")) as archive:
+        frames = archive.calibration(archive.state().stored_epoch).frames
+    assert min(int(frame.name[1:]) for frame in frames) > 36_000

@@ -25,6 +25,8 @@ class CalibratorOptions:
 
     thermometer_error_c: float = THERMOMETER_ERROR_C
     """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""
+    frame_floor: int = 0
+    """New frames are numbered above this, since a history that a restore lost may have used those below."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

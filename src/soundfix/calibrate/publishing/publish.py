@@ -50,7 +50,7 @@ class Publisher:
         self, chart: Chart, intake: Intake, roster: Roster, previous: Calibration, options: CalibratorOptions
     ) -> None:
         self._chart, self._intake, self._last = chart, intake, previous
-        self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c)
+        self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c, options.frame_floor)
         # The published rows, with their ids.
         self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
         self._placements["id"], self._clocks["id"] = chart.placements["id"], chart.clocks["id"]

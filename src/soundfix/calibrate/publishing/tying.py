@@ -56,13 +56,18 @@ class Tying:
     """Holds the ties, and the axes last given to each frame."""
 
     def __init__(
-        self, chart: Chart, roster: Roster, previous: Sequence[Frame], thermometer_error_c: float
+        self,
+        chart: Chart,
+        roster: Roster,
+        previous: Sequence[Frame],
+        thermometer_error_c: float,
+        frame_floor: int = 0,
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
         self._ties: list[Tie] = []
         self._fitters: defaultdict[int, TieFitter] = defaultdict(TieFitter)
         self._last_number = max(
-            (int(frame.name[1:]) for frame in previous if frame.name[1:].isdigit()), default=0
+            [frame_floor, *(int(frame.name[1:]) for frame in previous if frame.name[1:].isdigit())]
         )
         self._motions = {index: tying_of(frame) for index, frame in enumerate(previous)}
 

@@ -156,7 +156,8 @@ class SurveyMap:
         arrays["state"][placed] = np.where(timed, State.CALIBRATED, State.SUSPECT)
         arrays["reason"][placed] = np.where(timed, Reason.NONE, Reason.RESIDUALS)
         number = int(last.frames[0].name.removeprefix(_FRAME_PREFIX)) if last.frames else 0
-        number += not last.frames or origin != last.frames[0].origin_lat_lon or moved_m > _SAME_AXES_M
+        if not last.frames or origin != last.frames[0].origin_lat_lon or moved_m > _SAME_AXES_M:
+            number = max(number, self._options.frame_floor) + 1
         regions = last.regions
         if len(regions) != (count := int(everywhere["region"].max()) + 1):
             regions, self._air = self._still_air(count, now_s), None

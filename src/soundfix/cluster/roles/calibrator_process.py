@@ -1,5 +1,6 @@
 """The child process that runs the calibrator. It reads reports from the node's archive, at low priority."""
 
+import dataclasses
 import math
 import os
 from dataclasses import dataclass
@@ -80,7 +81,9 @@ class CalibratorHost:
             since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
             next_id = max(self._archive.first_id_since(since_s, next_id), next_id - _MOST_REREAD)
         self._workers.roster = listed.roster
-        calibrator = calibrator_for(listed.roster, listed.previous, prepare.options, self._workers)
+        # A restore's floor for revisions rises faster than frames can be named, so it serves for them too.
+        options = dataclasses.replace(prepare.options, frame_floor=state.revision_floor)
+        calibrator = calibrator_for(listed.roster, listed.previous, options, self._workers)
         absent = np.flatnonzero(prepare.exclude.absent_mask())
         return _Work(roster, listed, calibrator, next_id, absent, stored, stored)
 
