@@ -20,8 +20,9 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
 from soundfix.site.repeats import Repeats
 from soundfix.store.archive import CHUNK_REPORTS, Archive
-from soundfix.store.archive_events import find_events, find_incidents, revisions_of
+from soundfix.store.archive_events import revisions_of
 from soundfix.store.archive_files import check_archive
+from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import pack_table
 from soundfix.store.ledger import Ledger

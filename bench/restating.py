@@ -29,7 +29,7 @@ from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
 from soundfix.site.restating import LEAST_SHARED, Passage, Survey
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_events, find_incidents
+from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.queries import Query

@@ -11,7 +11,7 @@ from soundfix.cluster.serving import historian
 from soundfix.cluster.serving.historian import Historian
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_events
+from soundfix.store.archive_search import find_events
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.queries import Page, Query
 from tests.cluster.logs import DEADLINE_S

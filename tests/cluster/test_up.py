@@ -7,6 +7,7 @@ import signal
 import sys
 from pathlib import Path
 
+from soundfix.cluster.ports import Ports
 from tests.cluster.logs import PATIENT_MS
 from tests.cluster.sites import eventually, group_is_gone
 
@@ -71,3 +72,16 @@ def test_three_nodes_keep_every_report_through_a_pause_a_power_cut_and_lost_disk
     site.report(n1)
     site.assert_every_report_is_kept_once()
     assert int(json.loads(eventually(lambda: site.call(n3, "/v1/status", "viewer")))["cursor"]) > int(cursor)
+
+
+def test_the_status_gives_the_addresses_that_up_has_chosen(site):
+    site.up("--nodes", "3")
+    first_urls = [node["url"] for node in site.nodes]
+    site.launcher.send_signal(signal.SIGINT)
+    assert site.launcher.wait() == 0
+    with Ports() as taken:
+        taken.claim("127.0.0.1", int(first_urls[0].rpartition(":")[2]))
+        site.up()
+    urls = [node["url"] for node in site.nodes]
+    assert eventually(lambda: json.loads(site.call(site.nodes[1], "/v1/status", "viewer")))["urls"] == urls
+    assert urls != first_urls

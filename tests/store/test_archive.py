@@ -16,8 +16,9 @@ from soundfix.model.report import Report, parse_reports
 from soundfix.model.tables import recast
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_events, find_incidents, lines_between, revisions_between
+from soundfix.store.archive_events import lines_between, revisions_between
 from soundfix.store.archive_files import check_archive, export_archive, restore_archive
+from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
 from soundfix.store.queries import Query

@@ -3,8 +3,8 @@ import random
 import pytest
 
 from soundfix.store.queries import Line
-from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
-from tests.web.scripted import Author, region
+from soundfix.web.filters import FeedFilter, FilterIndex, Shortlists
+from tests.web.scripted import Author
 
 
 def naive_passes(wanted, revisions):
@@ -30,7 +30,7 @@ def random_filter(rng):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_index_agrees_with_trying_every_filter(seed):
-    rng, author, index = random.Random(seed), Author(), FilterIndex(RegionExtents())
+    rng, author, index = random.Random(seed), Author(), FilterIndex()
     filters = list(dict.fromkeys(random_filter(rng) for _ in range(400)))
     for wanted in filters:
         index.add(wanted)
@@ -53,11 +53,11 @@ def test_the_index_agrees_with_trying_every_filter(seed):
         assert passed == {wanted for wanted in filters[100:] if naive_passes(wanted, revisions)}
 
 
-def test_a_delayed_line_from_before_the_node_knew_its_region_is_hidden_from_no_area():
-    extents, elsewhere = RegionExtents(), FeedFilter(box=(5000, 5000, 6000, 6000), frame="f1")
-    extents.learn([region(published=100.0)])
-    assert extents.touches(Author().line(status="delayed", published=99.0), elsewhere)
-    assert not extents.touches(Author().line(status="delayed", published=100.0), elsewhere)
+def test_a_delayed_line_that_gives_no_box_is_hidden_from_no_area():
+    index, elsewhere = FilterIndex(), FeedFilter(box=(5000, 5000, 6000, 6000), frame="f1")
+    index.add(elsewhere)
+    old, new = (Author().line(status="delayed", region_bbox_m=box) for box in (None, (0, 0, 1000, 1000)))
+    assert [index.passed_by(Line(1, b"", line)) for line in (old, new)] == [{elsewhere}, set()]
 
 
 def test_a_shortlist_holds_the_lines_in_the_area():

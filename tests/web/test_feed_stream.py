@@ -71,7 +71,9 @@ def test_a_delayed_line_matches_by_its_region_even_once_that_has_gone(node):
     node.publish(regions=[region("r1", "degraded"), region("r2", "degraded", (5000, 0, 6000, 1000))])
     query = "bbox=0,0,100,100&frame=f1&keepalive=0.2&after=0"
     live = node.follow(query)
-    near, far = node.publish(node.line(status="delayed"), node.line(status="delayed", region="r2"))
+    near, far = node.publish(
+        *(node.line(status="delayed", region=r.region, region_bbox_m=r.bbox_m) for r in node.service.regions)
+    )
     node.publish(regions=[region("r3")])
     located, last = node.publish(
         node.line(900, 900, revises=near), node.line(revises=far, status="retracted")

@@ -40,9 +40,10 @@ def test_a_note_typed_after_a_verdict_is_kept_whatever_a_second_ranger_taps(node
     first.fill("#note", "two men")
     first.click(leave) if leave.startswith("#") else first.press("#note", leave)
     wait_for(lambda: notes(node, line) == ["two men"])
+    assert incident(node, line)["mark"]["verdict"] == "confirmed"
     second.click("#verdicts [value=seen]")
     expect(second.locator("#facts")).to_contain_text("Seen")
-    assert [each["verdict"] for each in incident(node, line)["marks"]] == ["confirmed", "confirmed", "seen"]
+    assert [each["verdict"] for each in incident(node, line)["marks"]] == ["confirmed", "seen", "seen"]
     second.reload()
     rows(second).click()
     expect(second.locator("#marks")).to_contain_text("two men")

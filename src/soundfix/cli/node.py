@@ -24,8 +24,15 @@ from soundfix.web.front import WebFront
 @click.option("--port", type=click.IntRange(1, 65535), help="In place of the node's `port`.")
 @click.option("--etcd", help="In place of `log.etcd`.")
 @click.option("--port-fd", type=int, hidden=True, help="The port, as `up` has opened it.")
+@click.option("--site-url", "urls", multiple=True, hidden=True, help="Of each node, as `up` has chosen it.")
 def node(
-    path: Path, name: str, host: str | None, port: int | None, etcd: str | None, port_fd: int | None
+    path: Path,
+    name: str,
+    host: str | None,
+    port: int | None,
+    etcd: str | None,
+    port_fd: int | None,
+    urls: tuple[str, ...],
 ) -> None:
     """Run one node, in the foreground, until Ctrl-C or SIGTERM.
 
@@ -44,6 +51,6 @@ def node(
     # Each feed client holds a socket, and the usual soft limit is 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    front = WebFront(settings, own)
+    front = WebFront(settings, own, urls)
     inherited = None if port_fd is None else socket.socket(fileno=port_fd)
     run_until_signalled(run_node(settings, replace(own, port=port or own.port), front, inherited))

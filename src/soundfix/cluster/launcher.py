@@ -143,6 +143,9 @@ def _entries(
         entries.append(
             NodeEntry(node.name, settings.http.url(reached_at, port), None, str(node.dir), command)
         )
+    for entry in entries:
+        assert entry.command is not None
+        entry.command.extend(f"--site-url={each.url}" for each in entries)
     return entries
 
 

@@ -39,7 +39,8 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Report
 from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_events, find_incidents, list_incidents, read_incident, restate
+from soundfix.store.archive_events import read_incident, restate
+from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
@@ -163,6 +164,11 @@ class Service(SendersDesk):
     def regions(self) -> list[RegionState]:
         """As last given to listeners."""
         return self._state.regions
+
+    @property
+    def num_token_changes(self) -> int:
+        """Rises as a token is issued or revoked, before listeners hear of any later line."""
+        return self._feed.num_token_changes
 
     def now_s(self) -> float:
         """Return the time on the service's clock."""

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 
 MAX_TIES = 5000
 _REQUIRED = ("array", "lat", "lon", "accuracy_m")
+_HEADER = ",".join(_REQUIRED)
 _OPTIONAL = ("time", "alt_m", "heading_deg")
 _SYNONYMS = {
     "latitude": "lat",
@@ -38,6 +39,7 @@ _MAX_TITLE_LINES = 20
 _MAX_ACCURACY_M = 10_000.0
 _ALTITUDES_M = (-1000.0, 9000.0)
 _MAX_NAME_CHARS = 64
+_DEGREES = re.compile(r'[\s"]*[-+\N{MINUS SIGN}]?\d+[.,]\d+[°\s"]*')
 # Wider than any site, so two fixes farther apart than this cannot both be right.
 _SITE_SPAN_DEG = 1.0
 
@@ -50,6 +52,8 @@ def parse_ties(data: bytes) -> list[Tie]:
         raise InputError(
             f"the ties are not UTF-8 text (byte {error.start}): save them as CSV UTF-8"
         ) from None
+    if text.lstrip().startswith("<"):
+        raise InputError(f"the ties must be CSV, not GPX or other XML: save them with the columns {_HEADER}")
     ties: dict[int, Tie] = {}
     for line, cells in _rows(io.StringIO(text, newline="").readlines()):
         if len(ties) == MAX_TIES:
@@ -98,13 +102,23 @@ def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
         if not missing:
             if twice := [name for name in (*_REQUIRED, *_OPTIONAL) if columns.count(name) > 1]:
                 raise InputError(f"line {above + 1}: the header has `{twice[0]}` twice")
+            if rows := [
+                n for n, line in enumerate(lines[:above], 1) if _is_row(line.split(delimiter), columns)
+            ]:
+                raise InputError(f"line {rows[0]}: a tie is above the header, which must come first")
             return above + reader.line_num, delimiter, columns
-    raise InputError(f"the header must be {','.join(_REQUIRED)}, but {', '.join(missing)} cannot be found")
+    raise InputError(f"the header must be {_HEADER}, but {', '.join(missing)} cannot be found")
 
 
 def _is_tie(row: list[str], columns: list[str]) -> bool:
     cells = {name: cell.strip().strip('"') for name, cell in zip(columns, row, strict=False)}
     return all(re.search(r"\d", cells.get(name, "")) for name in ("lat", "lon"))
+
+
+def _is_row(row: list[str], columns: list[str]) -> bool:
+    """Unlike a title, which may have a date or a number in it, a row has two bare numbers."""
+    cells = dict(zip(columns, row, strict=False))
+    return all(_DEGREES.fullmatch(cells.get(name, "")) for name in ("lat", "lon"))
 
 
 def _column(heading: str) -> str:

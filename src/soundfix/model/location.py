@@ -80,6 +80,10 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
+    region_bbox_m: tuple[float, float, float, float] | None = None
+    """Only with the status `delayed`: its region's `bbox_m` at the time."""
+    region_bbox: tuple[float, float, float, float] | None = None
+    """The same in degrees, once tied."""
     as_published: Position | None = None
     """In history only: what the feed gave, if later ties or a later map put the sound otherwise."""
     heard_by: int | None = None

@@ -57,7 +57,7 @@ def summarise(events: Sequence[Location]) -> Incident:
     summary = Incident(
         incident=newest.incident,
         status="located" if located else "retracted",
-        kind=max(engines, key=lambda event: int(event.cursor), default=newest).kind,
+        kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=newest).kind,
         events=len(located),
         first_time=min(times),
         last_time=max(times),
@@ -78,8 +78,19 @@ def summarise(events: Sequence[Location]) -> Incident:
     return _place(msgspec.structs.replace(summary, sort=runs[-1].sort), placed)
 
 
+def _agree(one: Location, other: Location) -> bool:
+    assert one.ellipse and other.ellipse
+    apart_m = math.dist(*((each.x or 0.0, each.y or 0.0) for each in (one, other)))
+    return apart_m <= math.hypot(one.ellipse.semi_major_m, other.ellipse.semi_major_m)
+
+
 def _place(summary: Incident, events: list[Location]) -> Incident:
-    """Add the weighted mean position, with a typical event's ellipse widened by the events' spread."""
+    """Add the weighted mean position, with a typical event's ellipse widened by the events' spread.
+
+    A source may move on in small steps, so only the events that agree with the latest count.
+    """
+    latest = max(events, key=lambda event: event.time or 0.0)
+    events = [event for event in events if _agree(event, latest)]
     xyz_m = np.array([(event.x, event.y, event.z) for event in events], float)
     covariances_m2 = np.array([event.ellipse.covariance() for event in events if event.ellipse])
     sizes_m2 = covariances_m2[:, 0] + covariances_m2[:, 2]

@@ -18,6 +18,7 @@ from soundfix.site.history import Head, Revision
 from soundfix.site.labels import Labels
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
+from soundfix.site.regions import region_boxes
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
@@ -55,9 +56,11 @@ class Pen:
         event = old.event if old else make_id("e", self._cursor)
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
-        x_m = y_m = z_m = lat = lon = ellipse = None
+        x_m = y_m = z_m = lat = lon = ellipse = box_m = box = None
         delayed = True
-        if fix is not None:
+        if fix is None:
+            box_m, box = region_boxes(solved).get(proposal.region, (None, None))
+        else:
             x_m, y_m, z_m = round(fix.x_m, 2), round(fix.y_m, 2), round(fix.z_m, 2)
             lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
             ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
@@ -85,6 +88,8 @@ class Pen:
             lat=lat,
             lon=lon,
             ellipse=ellipse,
+            region_bbox_m=box_m,
+            region_bbox=box,
             heard_by=len(proposal.report_ids),
             reports=self._labels.of(proposal.report_ids),
             cursor=str(self._cursor),

@@ -1,5 +1,7 @@
 """Each region's published state, from the calibration and from which arrays are reachable."""
 
+from functools import lru_cache
+
 import numpy as np
 
 from soundfix.model.arrays import Floats, Mask
@@ -29,14 +31,7 @@ class Regions:
             RegionReason[Reason(fault).name].value if fault else None
             for fault in calibration.regions["fault"]
         ]
-        self._lows_m = np.full((len(self._sizes), 2), np.inf)
-        self._highs_m = -self._lows_m
-        np.minimum.at(self._lows_m, self._rows, placements["position_m"][:, :2])
-        np.maximum.at(self._highs_m, self._rows, placements["position_m"][:, :2])
-        self._boxes = {
-            row: _boxes(self._lows_m[row], self._highs_m[row], epoch.region_frames[row])
-            for row in np.flatnonzero(self._sizes).tolist()
-        }
+        self._boxes = region_boxes(epoch)
 
     def states(self, reachable: Mask, now_s: float, present: Mask) -> list[RegionState]:
         """Return every region's state. It is degraded while most of its `present` arrays are unreachable."""
@@ -90,6 +85,20 @@ def is_news(states: list[RegionState], published: list[RegionState]) -> bool:
 
 
 _Box = tuple[float, float, float, float]
+
+
+@lru_cache(maxsize=2)
+def region_boxes(epoch: Epoch) -> dict[int, tuple[_Box, _Box | None]]:
+    """Return the box of each region that has arrays, by row: in metres, and in degrees once it is tied."""
+    calibration = epoch.calibration
+    placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
+    rows, lows_m = placements["region"], np.full((len(calibration.regions), 2), np.inf)
+    highs_m = -lows_m
+    np.minimum.at(lows_m, rows, placements["position_m"][:, :2])
+    np.maximum.at(highs_m, rows, placements["position_m"][:, :2])
+    return {
+        row: _boxes(lows_m[row], highs_m[row], epoch.region_frames[row]) for row in np.unique(rows).tolist()
+    }
 
 
 def _boxes(low_m: Floats, high_m: Floats, frame: Frame) -> tuple[_Box, _Box | None]:

@@ -25,7 +25,7 @@ from soundfix.store.archive import (
     naming_damage,
     unpack_reports_block,
 )
-from soundfix.store.archive_events import to_microseconds
+from soundfix.store.archive_events import INDEX_COLUMNS, index_values
 from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
 from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
@@ -54,14 +54,13 @@ CREATE INDEX events_by_time ON events (time_us);
 CREATE INDEX events_by_incident ON events (incident, time_us);
 COMMIT;
 """
-_EVENT_COLUMNS = ["time_us", "retracted", "kind", "incident", "frame", "region", "x", "y", "lat", "lon"]
 # One statement for all the lines: a call for each would contend with the event loop for Python's lock.
 _INDEX_EVENTS = f"""
-INSERT INTO events (id, revisions, {", ".join(_EVENT_COLUMNS)})
-SELECT {", ".join(f"json_extract(value, '$[{column}]')" for column in range(2 + len(_EVENT_COLUMNS)))}
+INSERT INTO events (id, revisions, {", ".join(INDEX_COLUMNS)})
+SELECT {", ".join(f"json_extract(value, '$[{column}]')" for column in range(2 + len(INDEX_COLUMNS)))}
 FROM json_each(?) WHERE true
 ON CONFLICT (id) DO UPDATE SET revisions = revisions || excluded.revisions,
-{", ".join(f"{column} = excluded.{column}" for column in _EVENT_COLUMNS)}
+{", ".join(f"{column} = excluded.{column}" for column in INDEX_COLUMNS)}
 """
 _INDEX_TIMES = "INSERT OR IGNORE INTO report_times SELECT value, ? FROM json_each(?)"
 # The write-ahead file is cut back to this after a long read has made it grow.
@@ -229,15 +228,4 @@ def _event_rows(lines: Sequence[Committed]) -> list[tuple[object, ...]]:
         event = number_of(line.location.event)
         revisions[event] = f"{revisions.get(event, '')}{line.cursor - event} "
         newest[event] = line.location
-    return [
-        (
-            event,
-            revisions[event],
-            None if at.time is None else to_microseconds(at.time),
-            at.status == "retracted",
-            at.kind,
-            at.incident and number_of(at.incident),
-            *(at.frame, at.region, at.x, at.y, at.lat, at.lon),
-        )
-        for event, at in newest.items()
-    ]
+    return [(event, revisions[event], *index_values(at)) for event, at in newest.items()]

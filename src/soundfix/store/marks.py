@@ -12,7 +12,6 @@ from typing import Literal
 
 import msgspec
 
-from soundfix.model.ids import number_of
 from soundfix.store.queries import StoredIncident
 from soundfix.store.state import Setting
 
@@ -34,11 +33,16 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
     cursor: str | None = None
     """The incident's, as the ranger saw it. The mark covers the sounds that were on the feed by then."""
 
+    @property
+    def is_note(self) -> bool:
+        """Whether it covers no sound at all, and so gives no verdict."""
+        return self.cursor == "0"
+
     def covers(self, incident: StoredIncident) -> bool:
         """Return whether no sound has joined the incident since."""
         if self.cursor is None:
             return incident.last_time is None or incident.last_time <= self.time
-        return incident.last_event is None or number_of(incident.last_event) <= int(self.cursor)
+        return int(incident.joined_cursor or 0) <= int(self.cursor)
 
 
 decode_mark = msgspec.msgpack.Decoder(Mark).decode
@@ -72,17 +76,22 @@ def marks_of(settings: Mapping[str, Setting], incident: str) -> list[Mark]:
     return [mark for _, mark in keyed_marks(settings, incident)]
 
 
+def marked_incidents(settings: Mapping[str, Setting]) -> list[str]:
+    """Return the incidents that have a mark."""
+    return list(dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(_PREFIX)))
+
+
 def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
     """Return the marks made from a time on. Those of each incident are oldest first."""
-    incidents = dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(_PREFIX))
-    marks = (mark for incident in incidents for mark in marks_of(settings, incident))
+    marks = (mark for incident in marked_incidents(settings) for mark in marks_of(settings, incident))
     return [mark for mark in marks if mark.time >= since_s]
 
 
 def standing_mark(marks: Sequence[Mark], incident: StoredIncident) -> Mark | None:
-    """Return the newest mark that covers all of the incident's sounds.
+    """Return the newest of the incident's own verdicts that covers all of its sounds.
 
     One with no cursor also covers sounds that were located late, so it stands only until another is made.
     """
-    current = [mark for mark in marks if mark.cursor is not None or mark is marks[-1]]
+    own = [mark for mark in marks if mark.incident == incident.incident and not mark.is_note]
+    current = [mark for mark in own if mark.cursor is not None or mark is own[-1]]
     return next((mark for mark in reversed(current) if mark.covers(incident)), None)

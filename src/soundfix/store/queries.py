@@ -60,6 +60,8 @@ class StoredIncident(Incident, frozen=True, omit_defaults=True, kw_only=True):
     """Where its lines on the feed put it, if a later calibration has restated any of them."""
     last_event: str | None = None
     """Of its located events, the one that was the last to be published for the first time."""
+    joined_cursor: str | None = None
+    """That of the line by which the last of its located events joined it."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -33,9 +33,11 @@ class Condition(msgspec.Struct):
 
     working: int
     silent: dict[str, float]
-    """The calibrated arrays that are not, each with the time of its last report."""
+    """The calibrated arrays that are not, or all if `all_quiet`, each with the time of its last report."""
     all_quiet: bool
     """Whether that is because no array at all has reported for a minute."""
+    absent: list[str]
+    """The arrays of the calibration that are retired or have lapsed, which nobody need look at."""
     past: list[_Sample]
     """Times, and the count from each on, as this node saw it in the last six hours: null if it could not."""
 
@@ -87,10 +89,11 @@ async def _condition(service: Service) -> Condition:
     epoch = await service.calibration()
     assert epoch is not None
     heard_s, unreachable = service.last_heard()
-    states = epoch.calibration.arrays["state"][: len(heard_s)]
-    calibrated = np.flatnonzero((states == State.CALIBRATED) & ~service.census.absent()[: len(states)])
+    arrays, absent = epoch.calibration.arrays[: len(heard_s)], service.census.absent()[: len(heard_s)]
+    calibrated = np.flatnonzero((arrays["state"] == State.CALIBRATED) & ~absent[: len(arrays)])
     all_quiet = bool(len(heard_s) and service.now_s() - heard_s.max() > ALL_QUIET_S)
-    silent = calibrated if all_quiet else np.intersect1d(calibrated, unreachable)
+    silent = np.flatnonzero(~absent) if all_quiet else np.intersect1d(calibrated, unreachable)
     names = service.roster.arrays.names
     since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
-    return Condition(len(calibrated) - len(silent), since, all_quiet, [])
+    gone = [names[array] for array in np.flatnonzero(absent[: len(arrays)] & (arrays["boot"] >= 0)).tolist()]
+    return Condition(len(np.setdiff1d(calibrated, silent)), since, all_quiet, gone, [])

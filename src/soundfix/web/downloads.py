@@ -1,6 +1,8 @@
 """Answers that are too long to hold in memory."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -23,6 +25,7 @@ async def download(
     response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{filename}"'})
     response.content_type, response.charset = media_type, "utf-8"
     try:
+        _reset_on_close(request, True)
         await response.prepare(request)
         await response.write(first)
         async for piece in pieces:
@@ -30,7 +33,15 @@ async def download(
             async with while_client_reads(request.transport):
                 await response.write(piece)
             await asyncio.sleep(0)  # The live feed comes first.
+        _reset_on_close(request, False)
     except (Revoked, Unavailable, ConnectionError, TimeoutError):
         if request.transport is not None:
             request.transport.abort()
     return response
+
+
+def _reset_on_close(request: web.Request, reset: bool) -> None:
+    """By HTTP/1.0 an orderly close ends the body, and the kernel makes one even for a node that is killed."""
+    if request.transport is not None and not request.transport.is_closing():
+        linger = struct.pack("ii", reset, 0)
+        request.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)

@@ -11,9 +11,9 @@ from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.web import params
-from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer
+from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
-from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_event, region_events
+from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_event
 from soundfix.web.pacing import while_client_reads
 
 MAX_STREAMS = 5000
@@ -70,6 +70,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
         raise Overloaded(f"this node already has {MAX_STREAMS} feed clients")
     if not service.ready or request.transport is None:
         raise Unavailable("this node is not ready")
+    check_token(request)
     stream = Stream(request.transport, bearer(request), request[TOKEN].role, wanted, framing)
     stream.cursor = cursor
     response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
@@ -90,10 +91,9 @@ async def feed(request: web.Request) -> web.StreamResponse:
 
 
 async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hub) -> None:
-    loop = asyncio.get_running_loop()
-    stream.regions = hub.region_states
-    stream.write(region_events({}, stream.regions) + stream.framing.keepalive(stream.cursor), loop.time())
-    index = FilterIndex(hub.extents)
+    hub.tell_regions(stream)
+    stream.write(stream.framing.keepalive(stream.cursor), asyncio.get_running_loop().time())
+    index = FilterIndex()
     index.add(stream.wanted)
     while not stream.ended and not stream.transport.is_closing():
         if stream.cursor == service.cursor:
@@ -109,7 +109,11 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
     """Send one batch of past lines. Batches end at round numbers, so that clients read the same ones."""
     await asyncio.sleep(0)  # Live clients come first.
     lines = await service.lines_after(stream.cursor, BATCH_LINES - stream.cursor % BATCH_LINES)
+    hub.check_tokens()
+    if stream.ended:
+        return
     stream.cursor = lines[-1].cursor if lines else service.cursor
+    hub.tell_regions(stream)
     shortlist, now_s = hub.shortlists.of(lines, stream.wanted), asyncio.get_running_loop().time()
     events = b"".join(location_event(line, stream.role) for line in shortlist if index.passed_by(line))
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:

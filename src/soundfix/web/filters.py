@@ -5,7 +5,6 @@ was sent, so it gives the same answer live, after a resume, and on any node.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -13,7 +12,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.kinds import kind_key
-from soundfix.model.location import Location, RegionState
+from soundfix.model.location import Location
 from soundfix.store.queries import Box, Line, halves, holds, overlap
 
 _MIN_CELL = 1e-4  # degrees or metres; only keeps a box with no area from making cells of no size
@@ -29,37 +28,6 @@ class FeedFilter(NamedTuple):
     frame: str | None = None
 
 
-class RegionExtents:
-    """Where each region has been. A `delayed` line has no position, so it matches by its region.
-
-    Regions change shape, but a line that matched once must match for ever. So every box that a region
-    has had counts, and a line from before this node knew its region matches every area.
-    """
-
-    def __init__(self) -> None:
-        self._since_s: dict[tuple[str | None, str | None], float] = {}
-        self._boxes: dict[tuple[str | None, str | None], set[tuple[Box | None, Box | None]]] = defaultdict(
-            set
-        )
-
-    def learn(self, regions: Sequence[RegionState]) -> None:
-        """Take note of the regions' present boxes."""
-        for region in regions:
-            self._since_s.setdefault((region.frame, region.region), region.published)
-            self._boxes[region.frame, region.region].add((region.bbox_m, region.bbox))
-
-    def touches(self, delayed: Location, wanted: FeedFilter) -> bool:
-        """Whether the line's region may overlap the filter's box."""
-        assert wanted.box is not None
-        if wanted.frame not in (None, delayed.frame):
-            return False
-        key = (delayed.frame, delayed.region)
-        if delayed.published < self._since_s.get(key, math.inf):
-            return True
-        boxes = (box_m if wanted.frame else box_deg for box_m, box_deg in self._boxes[key])
-        return any(box and overlap(box, wanted.box) for box in boxes)
-
-
 class FilterIndex:
     """A set of filters that finds those a line passes without trying each.
 
@@ -67,8 +35,7 @@ class FilterIndex:
     cells. A position is looked up once in each grid that is in use.
     """
 
-    def __init__(self, extents: RegionExtents) -> None:
-        self._extents = extents
+    def __init__(self) -> None:
         self._anywhere: set[FeedFilter] = set()
         self._boxed: set[FeedFilter] = set()
         self._grids: dict[tuple[str | None, float], dict[tuple[float, float], set[FeedFilter]]] = {}
@@ -102,7 +69,7 @@ class FilterIndex:
     def _covering(self, revision: Location) -> Iterator[FeedFilter]:
         yield from self._anywhere
         if revision.status == "delayed":
-            yield from (wanted for wanted in self._boxed if self._extents.touches(revision, wanted))
+            yield from (wanted for wanted in self._boxed if _touches(revision, wanted))
             return
         for (frame, size), cells in self._grids.items():
             east, north = (revision.x, revision.y) if frame else (revision.lon, revision.lat)
@@ -138,6 +105,15 @@ class Shortlists:
         for west_end, south_end, east_end, north_end in halves(wanted.box):
             near |= (west_end <= east) & (east <= east_end) & (south_end <= north) & (north <= north_end)
         return [lines[int(each)] for each in dict.fromkeys(row[near].tolist())]
+
+
+def _touches(delayed: Location, wanted: FeedFilter) -> bool:
+    """Return whether a line with no position may be in the box. If it gives no region's, it may be in any."""
+    assert wanted.box is not None
+    if wanted.frame not in (None, delayed.frame):
+        return False
+    box = delayed.region_bbox_m if wanted.frame else delayed.region_bbox
+    return delayed.region_bbox_m is None or (box is not None and overlap(box, wanted.box))
 
 
 def _cells(wanted: FeedFilter) -> Iterator[tuple[tuple[str | None, float], tuple[float, float]]]:

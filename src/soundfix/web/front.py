@@ -6,7 +6,7 @@ out of date, so each token is judged again before its uplinks are stored.
 
 import contextlib
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from aiohttp import web
@@ -28,7 +28,9 @@ from soundfix.web.calls import TOKEN, Call, bearer
 class WebFront:
     """A node's `Front`. Raises `InputError` if a broker's files are wrong."""
 
-    def __init__(self, settings: Settings, node: NodeSettings) -> None:
+    def __init__(self, settings: Settings, node: NodeSettings, urls: Sequence[str] = ()) -> None:
+        """`urls` are those of all the nodes, if they are not as the settings give them."""
+        self._urls = urls or [settings.http.url(each.host, each.port) for each in settings.nodes]
         self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
         self._radios = Radios(node.name, node.dir, settings.mqtt)
         self._archived: Mapping[str, Setting] = {}
@@ -38,8 +40,7 @@ class WebFront:
 
     def app(self, service: Service) -> web.Application:
         settings = self._settings
-        urls = [settings.http.url(each.host, each.port) for each in settings.nodes]
-        return create_app(service, self._radios, settings.http.basemap, settings.alerts, urls)
+        return create_app(service, self._radios, settings.http.basemap, settings.alerts, self._urls)
 
     def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
         with (

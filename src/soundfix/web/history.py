@@ -14,7 +14,7 @@ from soundfix.model.location import Location, RegionState
 from soundfix.store.marks import Mark, Verdict, standing_mark
 from soundfix.store.queries import Page, Query, StoredIncident
 from soundfix.web import params
-from soundfix.web.calls import SERVICE, TOKEN, Calls, read_json, reply
+from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
@@ -34,7 +34,7 @@ class MarkedIncident(StoredIncident, frozen=True, omit_defaults=True, kw_only=Tr
     mark: Mark | None = None
     """The newest of `marks` that covers all its sounds."""
     marks: list[Mark]
-    """All of them, oldest first."""
+    """All of them, oldest first. One that names another incident was made before its sound moved to this."""
 
 
 class Events(msgspec.Struct):
@@ -125,7 +125,7 @@ async def put_mark(request: web.Request) -> web.Response:
     incident, by = await _incident(request), request[TOKEN].label
     cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
     mark = Mark(incident.incident, wish.verdict, wish.note, by, round(service.now_s(), 3), str(cursor))
-    return reply(await service.marks.add(mark))
+    return reply(await service.marks.add(mark, request[CALLER]))
 
 
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})
@@ -157,7 +157,7 @@ async def _incident(request: web.Request) -> StoredIncident:
 
 
 async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list[MarkedIncident]:
-    marks = await service.marks.of([incident.incident for incident in incidents])
+    marks = await service.marks.of(incidents)
     return [
         MarkedIncident(**msgspec.structs.asdict(incident), mark=standing_mark(own, incident), marks=own)
         for incident, own in zip(incidents, marks, strict=True)
@@ -186,8 +186,9 @@ async def _export(request: web.Request, name: str, columns: Sequence[str], rows:
     service, suffix = request.app[SERVICE], request.query["format"]
     query = dataclasses.replace(params.history_query(request), limit=_EXPORT_PAGE)
     if suffix == "gpx":
-        await service.barrier()
-        if not any(region.bbox for region in service.regions):
+        epoch = await service.calibration()
+        assert epoch is not None
+        if not any(frame.origin_lat_lon for frame in epoch.calibration.frames):
             raise InputError(
                 "GPX needs latitude and longitude, and the map is not tied yet: add ties, or use CSV"
             )

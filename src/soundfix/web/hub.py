@@ -13,12 +13,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
 from soundfix.store.queries import Line
 from soundfix.store.settings import Role
-from soundfix.web.filters import FeedFilter, FilterIndex, RegionExtents, Shortlists
+from soundfix.web.filters import FeedFilter, FilterIndex, Shortlists
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
@@ -56,7 +55,9 @@ class Stream:
         self.cursor = 0
         """The last line that it was offered. The hub's own cursor stands for it while it is live."""
         self.regions: dict[str, RegionState] = {}
-        """As it last heard of them; likewise."""
+        """As it last heard of them."""
+        self.region_bytes = 0
+        """Their changes since it last took a batch. Past a limit, only the sum is sent, with the next."""
         self.wrote_s = 0.0
         self.ended = False
         self.left = asyncio.Event()
@@ -100,26 +101,37 @@ class Hub:
         self._service = service
         self._loop = asyncio.get_running_loop()
         self.streams: set[Stream] = set()
-        self.extents = RegionExtents()
         self.shortlists = Shortlists()
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
-        self._index = FilterIndex(self.extents)
+        self._index = FilterIndex()
+        self._num_token_changes = 0
         self.regions(service.regions)
 
     def lines(self, lines: Sequence[Line]) -> None:
         """Send the next lines. Those that were committed together share a write."""
+        self.check_tokens()
         for start in range(0, len(lines) if self._live else 0, BATCH_LINES):
             self._send(lines[start : start + BATCH_LINES])
 
     def regions(self, regions: Sequence[RegionState]) -> None:
-        """Send the changes."""
-        self.extents.learn(regions)
+        """Send the changes to every stream. One that is catching up hears of them ahead of its lines."""
+        self.check_tokens()
         before, self.region_states = self.region_states, {region.region: region for region in regions}
         events, now_s = region_events(before, self.region_states), self._loop.time()
-        for streams in self._live.values():
-            for stream in streams:
+        for stream in (each for each in self.streams if not each.ended):
+            live = stream in self._live.get(stream.wanted, ())
+            stream.region_bytes += len(events)
+            if live or (stream.regions is before and stream.region_bytes <= _BEHIND_BYTES):
                 stream.write(events, now_s)
+                stream.regions = self.region_states
+
+    def tell_regions(self, stream: Stream) -> None:
+        """Send what a stream has not heard of the regions: all at first, then what it had no room for."""
+        stream.region_bytes = 0
+        if stream.regions is not self.region_states:
+            stream.write(region_events(stream.regions, self.region_states), self._loop.time())
+            stream.regions = self.region_states
 
     def cut_off(self) -> None:
         """End every stream, so that its client moves to another node."""
@@ -128,7 +140,7 @@ class Hub:
     def go_live(self, stream: Stream) -> None:
         """Take over a stream that has been offered every line so far."""
         assert stream.cursor == self._service.cursor
-        stream.write(region_events(stream.regions, self.region_states), self._loop.time())
+        self.tell_regions(stream)
         stream.left.clear()
         if stream.wanted not in self._live:
             self._index.add(stream.wanted)
@@ -142,7 +154,7 @@ class Hub:
             if not peers:
                 del self._live[stream.wanted]
                 self._index.remove(stream.wanted)
-            stream.regions = self.region_states
+            stream.region_bytes = 0
             stream.left.set()
 
     async def keep_alive(self) -> None:
@@ -157,16 +169,21 @@ class Hub:
                     self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
 
     async def watch_tokens(self) -> None:
-        """End the streams of revoked tokens."""
+        """End the streams of revoked tokens, also while nothing is written."""
         while True:
             await asyncio.sleep(_TOKEN_CHECK_S)
-            for secret in {stream.secret for stream in self.streams}:
-                try:
-                    valid = await self._service.authenticate(secret) is not None
-                except Unavailable:
-                    valid = False
-                if not valid:
-                    self._end(stream for stream in self.streams if stream.secret == secret)
+            self._end_revoked()
+
+    def check_tokens(self) -> None:
+        """End the streams of revoked tokens. Call it before writing, so that they get nothing later."""
+        if self._num_token_changes != self._service.num_token_changes:
+            self._num_token_changes = self._service.num_token_changes
+            self._end_revoked()
+
+    def _end_revoked(self) -> None:
+        secrets = {stream.secret for stream in self.streams}
+        revoked = {secret for secret in secrets if self._service.token_of(secret) is None}
+        self._end(stream for stream in self.streams if stream.secret in revoked)
 
     def _end(self, streams: Iterable[Stream]) -> None:
         for stream in streams:

@@ -1,10 +1,14 @@
 """The ties, and their earlier sets. Only an admin may see them, since each shows where an array is."""
 
+import re
+from collections.abc import Container
+
 import msgspec
 from aiohttp import web
 
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
+from soundfix.model.tie import Tie
 from soundfix.store.tie_sets import TieSet
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
@@ -52,6 +56,7 @@ async def get_ties(request: web.Request) -> web.Response:
 async def put_ties(request: web.Request) -> web.Response:
     """Replace the ties with those of a CSV file. The earlier set is kept."""
     stored, ties = request.app[SERVICE].ties, parse_ties(await read_body(request))
+    ties = [_as_reported(tie, request.app[SERVICE].roster.arrays.index) for tie in ties]
     meant = params.choice_of(request, "empty", ("false", "true")) == "true"
     if not (ties or meant) and (await stored.in_force()).ties:
         raise InputError(
@@ -74,6 +79,13 @@ async def restore_ties(request: web.Request) -> web.Response:
     wish, seen = await read_json(request, Restore), params.count_of(request, "if_version")
     stored, by = request.app[SERVICE].ties, request[TOKEN].label
     return _answer(request, await stored.restore(wish.version, by, seen, request[CALLER], wish.undo))
+
+
+def _as_reported(tie: Tie, heard: Container[str]) -> Tie:
+    """A radio server shows a device's EUI in capitals, but its reports come under that in lower case."""
+    name = tie.array.lower()
+    is_eui = tie.array not in heard and name in heard and re.fullmatch("[0-9a-f]{16}", name)
+    return msgspec.structs.replace(tie, array=name) if is_eui else tie
 
 
 def _answer(request: web.Request, ties: TieSet) -> web.Response:

@@ -17,7 +17,8 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_events import lines_between, revisions_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.queries import Line
-from soundfix.store.records import Record
+from soundfix.store.records import Put, Record
+from soundfix.store.settings import TOKEN_PREFIX
 from soundfix.store.state import Committed
 
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
@@ -44,6 +45,7 @@ class FeedTail:
     def __init__(self, replica: Replica, presence: Presence, archive: Archive, metrics: Metrics) -> None:
         """`archive` is the event loop's own, for the rare revision of an event that has left memory."""
         self.listeners: list[Listener] = []
+        self.num_token_changes = 0
         self._replica = replica
         self._state = replica.ledger.state
         self._archive = archive
@@ -86,7 +88,8 @@ class FeedTail:
         revisions = await self._replica.archiver.read(revisions_of, [event])
         return revisions[event][-1] if event in revisions else None
 
-    def _observe(self, _: Record, outcome: Outcome) -> None:
+    def _observe(self, record: Record, outcome: Outcome) -> None:
+        self.num_token_changes += isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
         if outcome.regions is not None:
             for listener in list(self.listeners):
                 listener.regions(outcome.regions)

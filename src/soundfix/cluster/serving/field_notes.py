@@ -5,6 +5,7 @@ after a lost answer, takes effect once.
 """
 
 import contextlib
+import heapq
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -20,12 +21,15 @@ from soundfix.store.marks import (
     Mark,
     decode_mark,
     keyed_marks,
+    marked_incidents,
     marks_of,
     marks_since,
     next_mark_key,
 )
+from soundfix.store.queries import StoredIncident
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY
+from soundfix.store.succession import heirs_of
 from soundfix.store.tie_sets import TieSet, author_setting, tie_set, tie_set_key, tie_sets, ties_in_force
 
 _MAX_TIES_BYTES = 900_000  # they must fit one record
@@ -39,10 +43,19 @@ class Marks:
     def __init__(self, replica: Replica, presence: Presence) -> None:
         self._replica, self._settings, self._presence = replica, replica.ledger.settings, presence
 
-    async def of(self, incidents: Sequence[str]) -> list[list[Mark]]:
-        """Return the marks of each incident, oldest first."""
+    async def of(self, incidents: Sequence[StoredIncident]) -> list[list[Mark]]:
+        """Return each incident's marks, oldest first, with those of any that it has taken over from."""
         await self._replica.barrier()
-        return [marks_of(self._settings, incident) for incident in incidents]
+        heirs: dict[str, set[str]] = {}
+        if incidents and (marked := marked_incidents(self._settings)):
+            times_s = [time_s or 0.0 for each in incidents for time_s in (each.first_time, each.last_time)]
+            heirs = await self._replica.archiver.read(heirs_of, marked, min(times_s), max(times_s), slow=True)
+        marks = []
+        for name in (each.incident for each in incidents):
+            names = [name, *(former for former in heirs if name in heirs[former])]
+            own = (marks_of(self._settings, each) for each in names)
+            marks.append(list(heapq.merge(*own, key=lambda mark: mark.time)))
+        return marks
 
     async def since(self, since_s: float) -> list[Mark]:
         """Return the marks made from a time on."""

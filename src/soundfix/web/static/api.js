@@ -2,9 +2,11 @@
 // only in a header, which is why the feed is read with fetch: EventSource cannot send one.
 
 const TOKEN_KEY = "soundfix-token";
+const SIGN_IN_KEY = "soundfix-sign-in";
 const KEEPALIVE_S = 1;
 // A phone's link may stall briefly, so several keep-alives must be missed before the feed counts as lost.
 const SILENCE_MS = 4000;
+const BEHIND_S = 5;
 const RETRY_MS = 1000;
 const CALL_TIMEOUT_MS = 60000;
 
@@ -16,8 +18,31 @@ export class Refusal extends Error {
 }
 
 export const hasToken = () => localStorage.getItem(TOKEN_KEY) !== null;
-export const keepToken = (token) => localStorage.setItem(TOKEN_KEY, token);
-export const forgetToken = () => localStorage.removeItem(TOKEN_KEY);
+/** Changes whenever the token does, and gives nothing of it away. */
+export const signInId = () => localStorage.getItem(SIGN_IN_KEY);
+// crypto.randomUUID needs HTTPS.
+export const randomKey = () => crypto.getRandomValues(new Uint32Array(6)).join("-");
+
+export function forgetToken() {
+  localStorage.removeItem(TOKEN_KEY);
+  localStorage.setItem(SIGN_IN_KEY, randomKey());
+}
+
+/** Keep a token, without the quotes and unseen characters that come with pasting.
+ *
+ * It replaces another only once the node has accepted it. Return whether it is kept.
+ */
+export async function keepToken(pasted) {
+  const token = pasted.replace(/[^!-~]|["'`]/g, "");
+  if (token === localStorage.getItem(TOKEN_KEY)) return true;
+  if (hasToken()) {
+    const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(SILENCE_MS) };
+    if (!(await fetch("v1/nodes", options).catch(() => null))?.ok) return false;
+  }
+  forgetToken();
+  localStorage.setItem(TOKEN_KEY, token);
+  return true;
+}
 
 let clockOffsetS = 0;
 
@@ -27,6 +52,8 @@ export const nowS = () => Date.now() / 1000 + clockOffsetS;
 // Where calls go. The first is in use. A page that came through a proxy knows only that way in.
 let bases = [""];
 const waiting = new Set();
+/** Whether some node has said that it cannot serve, and none has served since. */
+export let isUnavailable = false;
 
 /** Turn to the next node if this one is still in use, and give up the calls that wait on it. */
 function leave(base) {
@@ -37,21 +64,23 @@ function leave(base) {
 
 async function ask(path, options, connection) {
   const base = bases[0];
-  const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
+  const headers = { ...options.headers, Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
   waiting.add(connection);
   const response = await fetch(base + path, { ...options, headers, signal: connection.signal })
     .finally(() => waiting.delete(connection))
-    .catch((error) => {
+    .catch(() => {
       if (!connection.signal.aborted) leave(base);
-      throw error;
+      throw new Error("the site did not answer");
     });
+  isUnavailable = response.status === 503;
   if (response.status === 503) leave(base);
   return response;
 }
 
 export async function call(path, query = {}, options = {}, connection = new AbortController()) {
   const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
-  const response = await ask(`v1/${path}?${new URLSearchParams(given)}`, options, connection);
+  const search = given.length ? `?${new URLSearchParams(given)}` : "";
+  const response = await ask(`v1/${path}${search}`, options, connection);
   if (response.ok) return response;
   const failure = await response.json().catch(() => ({ error: response.statusText }));
   const refusal = new Refusal(response.status, failure.error);
@@ -59,9 +88,11 @@ export async function call(path, query = {}, options = {}, connection = new Abor
   throw refusal;
 }
 
-async function exchange(path, query, options) {
+/** A change with a `key` takes effect once, however often it is sent. */
+async function exchange(path, query, { key, timeoutMs = CALL_TIMEOUT_MS, ...options } = {}) {
+  if (key) options.headers = { "Idempotency-Key": key };
   const connection = new AbortController();
-  const timeout = setTimeout(() => connection.abort(), CALL_TIMEOUT_MS);
+  const timeout = setTimeout(() => connection.abort(), timeoutMs);
   try {
     return await (await call(path, query, options, connection)).json();
   } finally {
@@ -70,7 +101,8 @@ async function exchange(path, query, options) {
 }
 
 export const get = (path, query) => exchange(path, query);
-export const put = (path, body, query = {}) => exchange(path, query, { method: "PUT", body });
+export const put = (path, body, query = {}, options = {}) =>
+  exchange(path, query, { ...options, method: "PUT", body });
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {
@@ -83,9 +115,12 @@ export async function status() {
 
 /** Follows the feed from a cursor until stopped, resuming by itself. */
 export class Feed {
-  live = false;
+  isConnected = false;
   wasLive = false;
+  /** The time up to which it has had every line. */
   heardS = nowS();
+  /** Where the feed is known to have reached. While catching up, a keep-alive has an earlier cursor. */
+  end = 0;
   #stopped = false;
   #connection = null;
 
@@ -93,6 +128,10 @@ export class Feed {
   constructor(after, kind, listener) {
     this.after = after;
     this.#run(kind, listener);
+  }
+
+  get live() {
+    return this.isConnected && nowS() - this.heardS < BEHIND_S;
   }
 
   stop() {
@@ -113,7 +152,7 @@ export class Feed {
         failures = 0;
         listener.connected();
         for await (const events of batches(response)) {
-          [this.live, this.wasLive, this.heardS, heardMs] = [true, true, nowS(), performance.now()];
+          [this.isConnected, this.wasLive, heardMs] = [true, true, performance.now()];
           for (const event of events) this.#take(event, listener);
         }
       } catch (error) {
@@ -121,7 +160,7 @@ export class Feed {
       }
       clearInterval(watchdog);
       connection.abort();
-      this.live = false;
+      this.isConnected = false;
       if (!this.#stopped) leave(base);
       if (++failures >= bases.length) await sleep(RETRY_MS);
     }
@@ -131,11 +170,14 @@ export class Feed {
     const [head, data] = event.split("\ndata: ");
     if (head.startsWith(": cursor ")) {
       this.after = head.slice(": cursor ".length);
+      if (Number(this.after) >= this.end) this.heardS = nowS();
     } else if (head === "event: region") {
       listener.region(JSON.parse(data));
     } else if (head.startsWith("id: ")) {
       this.after = head.slice("id: ".length);
-      listener.location(JSON.parse(data));
+      const line = JSON.parse(data);
+      this.heardS = line.published;
+      listener.location(line);
     }
   }
 }

@@ -2,11 +2,12 @@
 
 import * as api from "./api.js";
 import { ENOUGH_ARRAYS } from "./coverage.js";
-import { byId, capital, duration, element, fill, say } from "./dom.js";
+import { byId, capital, duration, element, fill, plural, say } from "./dom.js";
 import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
 import { Ranger } from "./ranger.js";
 import { warningsOf } from "./regions.js";
+import { unsentMarks } from "./unsent.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
 const RENDER_MS = 500;
@@ -14,6 +15,9 @@ const POLL_MS = 5000;
 const OPERATOR_POLL_MS = 2000;
 const FAILURE_S = 8;
 const FIRST_CONNECTION_S = 4;
+// A page that is this far behind reads history again, which has the newest incidents first.
+const RELOAD_BEHIND_S = 30;
+const SIGN_OUT_MS = 3000;
 
 class Page {
   #map = new SiteMap(byId("map"), (thing) => this.#tapped(thing));
@@ -40,6 +44,11 @@ class Page {
     };
     byId("space").onchange = ({ target }) => this.#showSite(target.value);
     byId("fit").onclick = () => this.#showSite(null);
+    byId("sign-out").onclick = async () => {
+      await Promise.race([this.#ranger.marking.saveNote(), api.sleep(SIGN_OUT_MS)]);
+      api.forgetToken();
+      location.reload();
+    };
     setInterval(() => this.render(), RENDER_MS);
     this.#poll(firstTab);
   }
@@ -92,6 +101,10 @@ class Page {
           throw error;
         });
         if (first) this.#welcome(firstTab);
+        if (this.#feed) {
+          this.#feed.end = Number(this.#status.cursor);
+          this.#loadDue ||= this.#feed.isConnected && api.nowS() - this.#feed.heardS > RELOAD_BEHIND_S;
+        }
         if (this.#loadDue || (await this.#restated())) await this.#load();
         await this.#ranger.refresh();
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
@@ -204,7 +217,8 @@ class Page {
     Object.assign(byId("link"), { textContent: text, className: `pill ${tone}` });
     document.body.classList.toggle("lost", lost);
     const age = feed ? `What you see is ${duration(quietS)} old.` : "Nothing has been loaded.";
-    say(byId("lost"), lost && `The feed is lost. ${age} Trying again…`);
+    const cause = api.isUnavailable ? " The site has no majority of its nodes, or is starting." : "";
+    say(byId("lost"), lost && (feed?.isConnected ? `The page is catching up. ${age}` : `The feed is lost.${cause} ${age} Trying again…`));
     const degraded = regions.filter((region) => region.state === "degraded");
     say(byId("degraded"), warningsOf(degraded).join(" "));
     say(byId("notice"), api.nowS() < this.#failure.untilS ? this.#failure.text : this.#notice());
@@ -243,18 +257,16 @@ class Page {
 
 function signIn(cause) {
   api.forgetToken();
-  say(byId("sign-in-error"), cause);
+  const { length } = unsentMarks();
+  const unsent = length ? `Not saved: ${plural(length, "mark")}, which you can send after signing in.` : "";
+  say(byId("sign-in-error"), `${cause} ${unsent}`.trim());
   if (!byId("sign-in").open) byId("sign-in").showModal();
 }
 
 byId("sign-in").oncancel = (event) => event.preventDefault();
-byId("sign-in-form").onsubmit = (event) => {
+byId("sign-in-form").onsubmit = async (event) => {
   event.preventDefault();
-  api.keepToken(byId("token").value.trim());
-  location.reload();
-};
-byId("sign-out").onclick = () => {
-  api.forgetToken();
+  await api.keepToken(byId("token").value);
   location.reload();
 };
 addEventListener("unauthorised", () => signIn("That token is unknown or has been revoked."));
@@ -262,7 +274,7 @@ addEventListener("hashchange", () => location.reload());
 
 // A link may carry the token after its #, which browsers never send. It is taken out of the address at once.
 const link = new URLSearchParams(location.hash.slice(1));
-if (link.has("token")) api.keepToken(link.get("token"));
 history.replaceState(null, "", location.pathname);
-if (api.hasToken()) new Page(link.get("view"));
-else signIn("");
+const isRefused = link.has("token") && !(await api.keepToken(link.get("token")));
+const page = api.hasToken() ? new Page(link.get("view")) : signIn("");
+if (isRefused) page.report(Promise.reject(new Error("the link's token is unknown, so yours is kept.")));

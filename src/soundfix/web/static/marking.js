@@ -1,84 +1,99 @@
 // Marking the incident on show. Every mark is added to the earlier ones, and a typed note is never dropped.
 
-import { call } from "./api.js";
-import { byId, capital, fill, item, moment } from "./dom.js";
+import { byId, capital, element, fill, item, moment } from "./dom.js";
+import { isNote, NOTE } from "./store.js";
+import { discard, Sender, unsentMarks } from "./unsent.js";
 
 const TONES = { seen: "other", confirmed: "good", false: "silent" };
+// A mark that takes longer than this is shown as not saved.
+const PATIENCE_MS = 3000;
+
+const titleOf = (mark) => (isNote(mark) ? "Note" : capital(mark.verdict));
 
 export class Marking {
   #id = null;
-  /** The marks that this page has made, and the notes that it failed to save, by incident. */
-  #own = new Map();
-  #unsaved = new Map();
-  #sending = Promise.resolve();
   #hasTapped = false;
   #ranger;
-  #page;
+  #sender;
 
-  /** `ranger` has the `store`. `page` has render() and report(promise). */
+  /** `ranger` has the `store`. `page` has render(). */
   constructor(ranger, page) {
-    [this.#ranger, this.#page] = [ranger, page];
-    for (const button of byId("verdicts").children) button.onclick = () => this.#send(button.value);
+    this.#ranger = ranger;
+    this.#sender = new Sender((mark) => {
+      ranger.store.addMark(mark);
+      page.render();
+    });
+    const verdicts = byId("verdicts");
+    for (const button of verdicts.children) button.onclick = () => this.#add(button.value);
     byId("note-form").onsubmit = (event) => {
       event.preventDefault();
-      this.#saveNote();
+      this.saveNote();
     };
-    // Before any verdict, the field is most likely being left to tap one.
-    byId("note").onchange = () => this.#hasTapped && this.#saveNote();
-    document.addEventListener("visibilitychange", () => document.hidden && this.#saveNote());
-    addEventListener("pagehide", () => this.#saveNote());
+    // A note goes with the verdict that is tapped next, so reaching for one is not leaving the field.
+    verdicts.onmousedown = (event) => event.preventDefault();
+    byId("note").onblur = (event) => this.#hasTapped && !verdicts.contains(event.relatedTarget) && this.saveNote();
+    document.addEventListener("visibilitychange", () => document.hidden && this.saveNote());
+    addEventListener("pagehide", () => this.saveNote());
   }
 
   /** Turn to another incident, or with null to none. */
   select(id) {
-    this.#saveNote();
+    this.saveNote();
     [this.#id, this.#hasTapped] = [id, false];
-    byId("note").value = this.#unsaved.get(id) ?? "";
-    this.#unsaved.delete(id);
+  }
+
+  /** Resolves once what has been typed is saved, with every mark before it. */
+  saveNote() {
+    if (this.#id !== null && byId("note").value.trim()) this.#add();
+    return this.#sender.send();
   }
 
   render() {
     const { store } = this.#ranger;
     const [incident, standing] = [store.incidents.get(this.#id), store.standingMark(this.#id)];
     for (const button of byId("verdicts").children) button.ariaPressed = button.value === standing?.verdict;
+    const tagOf = (mark) =>
+      mark.incident !== this.#id
+        ? `made on ${mark.incident}`
+        : incident && !isNote(mark) && !incident.isCoveredBy(mark) && "new sounds since";
     const row = (mark) =>
       item({
         tone: TONES[mark.verdict],
-        title: capital(mark.verdict),
-        tags: [incident && !incident.isCoveredBy(mark) && "new sounds since"],
+        title: titleOf(mark),
+        tags: [tagOf(mark)],
         aside: moment(mark.time),
         text: [mark.by, mark.note].filter(Boolean).join(": "),
       });
     fill(byId("marks"), store.marksOf(this.#id).map(row).reverse());
   }
 
-  #saveNote() {
-    if (this.#id !== null && byId("note").value.trim()) this.#send();
+  /** Say which marks are not saved, for as long as they are not. */
+  renderUnsent() {
+    fill(
+      byId("unsent"),
+      unsentMarks().map((unsent) => this.#unsentRow(unsent)),
+    );
   }
 
-  /** With no verdict, the note is added under the one that stands, and covers no more than that did. */
-  #send(verdict) {
-    const [id, note] = [this.#id, byId("note").value.trim()];
-    const cursor = this.#ranger.store.incidents.get(id)?.cursor;
+  #unsentRow(unsent) {
+    const { wish, about, held, madeMs } = unsent;
+    const what = `${titleOf(wish)} on ${about}${wish.note && `, "${wish.note}"`}`;
+    const cause = this.#sender.failure || (Date.now() - madeMs > PATIENCE_MS && "the site has not answered");
+    if (!held && !cause) return element("li", "banner", `Saving: ${what}`);
+    if (!held) return element("li", "banner bad", `Not saved yet, as ${cause}: ${what}. Trying again…`);
+    const button = (text, act) => Object.assign(element("button", "", text), { value: unsent.key, onclick: act });
+    const choices = [button("Send", () => this.#sender.release(unsent)), button("Discard", () => discard(unsent))];
+    return element("li", "banner bad", `Not saved, as ${held}: ${what}. `, ...choices);
+  }
+
+  /** With no verdict it is only a note, which leaves the verdict as it is. */
+  #add(verdict) {
+    const incident = this.#ranger.store.incidents.get(this.#id);
+    const wish = { ...(verdict ? { verdict, cursor: incident?.cursor } : NOTE), note: byId("note").value.trim() };
+    const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
+    this.#sender.add(this.#id, about, wish);
     byId("note").value = "";
     this.#hasTapped = true;
-    const sent = this.#sending.then(async () => {
-      const earlier = verdict ? undefined : (this.#ranger.store.standingMark(id) ?? this.#own.get(id));
-      const wish = {
-        verdict: verdict ?? earlier?.verdict ?? "seen",
-        note,
-        cursor: earlier?.cursor ?? cursor,
-      };
-      const options = { method: "PUT", body: JSON.stringify(wish), keepalive: true };
-      const mark = await (await call(`incidents/${id}/mark`, {}, options)).json();
-      this.#own.set(id, mark);
-      this.#ranger.store.addMark(mark);
-      this.#page.render();
-    });
-    this.#sending = sent.catch(() => {
-      if (id === this.#id) byId("note").value = `${note} ${byId("note").value}`.trim();
-      else this.#unsaved.set(id, note);
-    });
-    this.#page.report(sent);
+    this.renderUnsent();
   }
 }

@@ -63,12 +63,14 @@ export class Operator {
       get("overlay"),
       this.#ties.refresh(),
     ]);
-    const silent = (each) => Object.keys(each?.silent ?? {}).join();
+    const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
     if (isDue) [this.#fetched, this.#changes] = [{ epoch: status.epoch, atS: nowS() }, groupChanges(lines)];
     if (isDue || silent(condition) !== silent(this.#condition)) {
-      this.#arrays = lines.map((line) =>
-        Object.hasOwn(condition.silent, line.array) ? { ...line, state: "silent" } : line,
-      );
+      const byName = new Map(lines.map((line) => [line.array, line]));
+      for (const array of Object.keys(condition.silent))
+        byName.set(array, { ...byName.get(array), array, state: "silent" });
+      for (const array of condition.absent) byName.delete(array);
+      this.#arrays = [...byName.values()];
       this.placed = this.#arrays.filter((array) => array.frame);
       this.coverage = coverageOf(this.placed, status.hearing_range_m);
     }
@@ -92,9 +94,9 @@ export class Operator {
     fill(byId("figures"), this.#figures(total));
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
-    this.#renderTrouble();
+    this.#renderTrouble(total);
     this.#renderChanges();
-    this.#ties.render(this.#arrays);
+    this.#ties.render(this.#lines);
   }
 
   #figures(total) {
@@ -134,7 +136,7 @@ export class Operator {
     byId("progress-from").textContent = `${duration(untilS - fromS)} ago`;
   }
 
-  #renderTrouble() {
+  #renderTrouble(total) {
     const trouble = URGENCY.flatMap((state) => this.#arrays.filter((array) => array.state === state));
     const row = (array) =>
       item({
@@ -146,8 +148,14 @@ export class Operator {
           array.frame &&
           (() => this.#page.goTo(this.placed.find((each) => each.array === array.array) ?? array)),
       });
-    byId("trouble-count").textContent = trouble.length ? plural(trouble.length, "array") : "none";
-    fill(byId("trouble"), trouble.slice(0, MAX_TROUBLE_ROWS).map(row));
+    // An array that has reported has no line until the next epoch.
+    const numNew = Math.max(0, total - this.#arrays.length);
+    const rows = trouble.slice(0, MAX_TROUBLE_ROWS).map(row);
+    const title = plural(numNew, "new array");
+    if (numNew) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
+    const count = trouble.length + numNew;
+    byId("trouble-count").textContent = count ? plural(count, "array") : "none";
+    fill(byId("trouble"), rows);
   }
 
   #whyOf({ array, state, reason }) {

@@ -12,6 +12,7 @@ import {
   metres,
   moment,
   plural,
+  say,
   toneOf,
 } from "./dom.js";
 import { Marking } from "./marking.js";
@@ -21,7 +22,8 @@ const ALERT_KINDS = ["gunshot", "chainsaw"];
 const PAGE = 200;
 const ROWS = 50;
 const MAX_UNLOCATED_ROWS = 10;
-const MAX_REFRESHES = 10;
+// With more summaries in doubt than this, it is quicker to load them all again.
+const MAX_REFRESHES = 20;
 const [DUSK_HOUR, DAWN_HOUR] = [18, 6];
 // A mark can be committed a little after its own time, so each poll reaches back this far.
 const MARKS_OVERLAP_S = 60;
@@ -31,17 +33,17 @@ export class Ranger {
   /** The incidents that pass the filters, newest first. */
   shown = [];
   selected = null;
-  #span = chosenSpan();
+  #span = chosenSpan() ?? { lastS: 0 };
   #next = null;
   #rows = ROWS;
   #listed = [];
   #marksSinceS = 0;
-  #marking;
+  marking;
   #page;
 
   /** `page` has goTo(place), reload(), render() and report(promise), which shows a failure. */
   constructor(page) {
-    [this.#page, this.#marking] = [page, new Marking(this, page)];
+    [this.#page, this.marking] = [page, new Marking(this, page)];
     for (const id of ["span", "since", "until", "filters"]) byId(id).onchange = () => page.reload();
     byId("export").onchange = () => page.report(this.#export());
     byId("more").onclick = () => page.report(this.#more());
@@ -63,7 +65,7 @@ export class Ranger {
   /** Fetch the history that the filters ask for. Call the result to put it on show. */
   async load() {
     byId("custom").hidden = byId("span").value !== "custom";
-    const [span, store, askedS] = [chosenSpan(), new Store(), nowS()];
+    const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
     const query = { ...timesOf(span), ...this.kinds, order: "newest", limit: PAGE };
     const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
     for (const summary of page.incidents) store.addSummary(summary);
@@ -83,15 +85,20 @@ export class Ranger {
   /** Fetch other rangers' marks, and the summaries that are in doubt or on show. */
   async refresh() {
     const [{ store }, askedS] = [this, nowS()];
+    if (store.stale.size > MAX_REFRESHES) return this.#page.reload();
     if (this.selected) store.stale.add(this.selected);
-    for (const id of [...store.stale].slice(0, MAX_REFRESHES)) {
+    for (const id of [...store.stale]) {
+      // A line that comes meanwhile puts it in doubt again.
+      store.stale.delete(id);
       try {
         store.addSummary(await get(`incidents/${id}`));
       } catch (error) {
-        if (error.status !== 404) throw error;
-        store.dropSummary(id);
+        if (error.status === 404) store.dropSummary(id);
+        else {
+          store.stale.add(id);
+          throw error;
+        }
       }
-      store.stale.delete(id);
     }
     const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S });
     for (const mark of marks) store.addMark(mark);
@@ -100,20 +107,24 @@ export class Ranger {
 
   select(id) {
     [this.selected, this.#listed] = [id, []];
-    this.#marking.select(id);
+    this.marking.select(id);
     byId("incidents").scrollTop = 0;
     this.#page.render();
     if (id !== null) this.#page.report(this.refresh());
   }
 
   render() {
+    const backward = chosenSpan() === null;
+    say(byId("span-error"), backward && "From must be before Until.");
+    byId("export").disabled = byId("found").hidden = backward;
+    this.marking.renderUnsent();
     const wanted = ({ id, kind }) =>
       byId(toneOf(kind)).checked &&
       (byId("show-false").checked || this.store.standingMark(id)?.verdict !== "false");
     const bounded = this.live && this.#rows === ROWS;
     const all = this.store.newestSince(timesOf(this.#span).since ?? -Infinity, bounded, this.selected);
     const selected = this.store.incidents.get(this.selected);
-    this.shown = all.filter((incident) => wanted(incident) || incident === selected);
+    this.shown = all.filter((incident) => (!backward && wanted(incident)) || incident === selected);
     if (selected && !this.shown.includes(selected)) this.shown.push(selected);
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
@@ -142,7 +153,7 @@ export class Ranger {
 
   #row(incident) {
     const { id, kind, place, count } = incident;
-    const [standing, last] = [this.store.standingMark(id), this.store.marksOf(id).at(-1)];
+    const [standing, last] = [this.store.standingMark(id), this.store.verdictsOf(id).at(-1)];
     return item({
       tone: toneOf(kind),
       title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
@@ -168,7 +179,7 @@ export class Ranger {
       : "Its sounds have been retracted, or now belong to another incident.";
     const text = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== text) byId("coordinates").value = text;
-    this.#marking.render();
+    this.marking.render();
     const rows = Object.entries(incident ? facts(incident, mark) : {}).filter(([, value]) => value);
     fill(
       byId("facts"),
@@ -191,7 +202,7 @@ export class Ranger {
   async #export() {
     const format = byId("export").value;
     byId("export").value = "";
-    const response = await call("incidents", { ...timesOf(this.#span), ...this.kinds, format });
+    const response = await call("incidents", { ...timesOf(chosenSpan()), ...this.kinds, format });
     const link = element("a", "");
     Object.assign(link, {
       href: URL.createObjectURL(await response.blob()),
@@ -202,7 +213,7 @@ export class Ranger {
   }
 }
 
-/** Either {lastS}, a window that moves with the clock, or {since, until}. */
+/** Either {lastS}, a window that moves with the clock, or {since, until}, or null if those are backward. */
 function chosenSpan() {
   const choice = byId("span").value;
   if (choice !== "night" && choice !== "custom") return { lastS: Number(choice) };
@@ -212,7 +223,8 @@ function chosenSpan() {
   const dawn = new Date(nowS() * 1000).setHours(DAWN_HOUR, 0, 0, 0);
   if (choice === "night") return { since: dusk / 1000, until: dawn / 1000 };
   const chosen = (id, otherwise) => (byId(id).value ? new Date(byId(id).value) / 1000 : otherwise);
-  return { since: chosen("since", dusk / 1000), until: chosen("until", nowS()) };
+  const [since, until] = [chosen("since", dusk / 1000), chosen("until", nowS())];
+  return since < until ? { since, until } : null;
 }
 
 const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - span.lastS });

@@ -7,6 +7,13 @@ const MAX_LIVE = 3000;
 // Events farther apart than this are never one incident.
 const APART_M = 150;
 
+/** A mark that covers no sound is only a note. */
+export const NOTE = { verdict: "seen", cursor: "0" };
+export const isNote = (mark) => mark.cursor === NOTE.cursor;
+
+/** An event's id is the cursor of its first line. */
+const idNumber = (id) => parseInt(id.slice(1), 36);
+
 class Incident {
   summary = null;
   events = new Map();
@@ -15,33 +22,37 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS, count, delayed, cursor and lastEvent. */
+  /** Work out kind, place, firstS, lastS, count, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
-    const sharper = (a, b) =>
-      b.frame !== a.frame || b.ellipse.semi_major_m < a.ellipse.semi_major_m ? b : a;
+    // A source may move on in small steps, so a later event that lies elsewhere replaces a sharper one.
+    const agree = (a, b) =>
+      Math.hypot(a.x - b.x, a.y - b.y) <= Math.hypot(a.ellipse.semi_major_m, b.ellipse.semi_major_m);
+    const sharper = (a, b) => (b.ellipse.semi_major_m < a.ellipse.semi_major_m ? b : a);
     // A vehicle is where it was last heard.
     const later = (a, b) => (b.time >= (a.time ?? a.last_time) ? b : a);
-    const better = (a, b) => (a.sort === "moving" || b.sort === "moving" ? later : sharper)(a, b);
+    const isStill = (a, b) => a.sort !== "moving" && b.sort !== "moving" && agree(a, b);
+    const better = (a, b) => (b.frame !== a.frame ? b : (isStill(a, b) ? sharper : later)(a, b));
     const times = newer.map((event) => event.time);
     this.place = [...(summary ? [summary] : []), ...newer].reduce(better);
-    this.kind = this.place.kind;
+    // As in the service, a saw is not renamed by the sounds that its detectors took for something else.
+    this.kind = [summary, ...newer].some((each) => each?.kind === "chainsaw") ? "chainsaw" : this.place.kind;
     this.firstS = Math.min(summary?.first_time ?? Infinity, ...times);
     this.lastS = Math.max(summary?.last_time ?? -Infinity, ...times);
-    this.count = (summary?.events ?? 0) + times.filter((time) => !summary || time > summary.last_time).length;
+    const isNew = (event) => !summary || idNumber(event.event) > Number(summary.cursor);
+    this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
       summary ?? newer[0],
     ).cursor;
-    const ids = [summary?.last_event ?? "e0", ...events.map((event) => event.event)];
-    this.lastEvent = ids.reduce((last, id) => Math.max(last, parseInt(id.slice(1), 36)), 0);
+    this.joined = Math.max(Number(summary?.joined_cursor ?? 0), ...newer.map((event) => event.joined));
   }
 
-  /** Whether no sound has joined since the mark was made. An event's id is the cursor of its first line. */
+  /** Whether no sound has joined since the mark was made. */
   isCoveredBy(mark) {
-    return mark.cursor === undefined ? this.lastS <= mark.time : this.lastEvent <= Number(mark.cursor);
+    return mark.cursor === undefined ? this.lastS <= mark.time : this.joined <= Number(mark.cursor);
   }
 }
 
@@ -61,16 +72,23 @@ export class Store {
     return this.#marks.get(id) ?? [];
   }
 
-  /** The newest mark that covers all of an incident's sounds. One with no cursor stands only while it is alone. */
+  /** Those of its marks that are verdicts, and were made on the incident itself. */
+  verdictsOf(id) {
+    return this.marksOf(id).filter((mark) => mark.incident === id && !isNote(mark));
+  }
+
+  /** The newest verdict that covers all of an incident's sounds. One with no cursor stands only until the next. */
   standingMark(id) {
-    const marks = this.marksOf(id).filter((mark, _, all) => mark.cursor !== undefined || all.length === 1);
+    const marks = this.verdictsOf(id).filter((mark, _, all) => mark.cursor !== undefined || mark === all.at(-1));
     return marks.findLast((mark) => this.incidents.get(id)?.isCoveredBy(mark));
   }
 
-  addMark(mark) {
-    const marks = this.marksOf(mark.incident);
+  addMark(mark, id = mark.incident) {
+    const marks = this.marksOf(id);
     if (marks.some((each) => JSON.stringify(each) === JSON.stringify(mark))) return;
-    this.#marks.set(mark.incident, [...marks, mark]);
+    // They may come in any order, and the service's own is fetched with the summary.
+    this.#marks.set(id, marks.toSpliced(marks.findLastIndex((each) => each.time <= mark.time) + 1, 0, mark));
+    if (marks.length && this.incidents.has(id)) this.stale.add(id);
   }
 
   /** Take an incident over from the store that this one replaces, unless it has it already. */
@@ -79,7 +97,7 @@ export class Store {
     if (!incident || this.incidents.has(id)) return;
     this.incidents.set(id, incident);
     for (const event of incident.events.keys()) this.#incidentOf.set(event, id);
-    for (const mark of earlier.marksOf(id)) this.addMark(mark);
+    for (const mark of earlier.marksOf(id)) this.addMark(mark, id);
     this.stale.add(id);
   }
 
@@ -88,7 +106,7 @@ export class Store {
     // The service's order is the one that counts, and its list lacks only marks that are newer still.
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
-    for (const mark of known) this.addMark(mark);
+    for (const mark of known) this.addMark(mark, incident.id);
     const leftNoEvents = summary.status === "retracted";
     if (!leftNoEvents && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
@@ -105,13 +123,12 @@ export class Store {
     const after = line.status === "located" ? this.#incident(line.incident) : undefined;
     this.unlocated.delete(line.event);
     if (line.status === "delayed") this.unlocated.set(line.event, line);
+    line.joined = (before === after && before?.events.get(line.event).joined) || Number(line.cursor);
+    if (line.revision > 1) this.#doubtSummariesOf(line, before);
     if (before && before !== after) {
       before.events.delete(line.event);
       this.#incidentOf.delete(line.event);
-      if (before.summary) this.stale.add(before.id);
       this.#settle(before);
-    } else if (!before && line.revision > 1) {
-      this.#doubtSummariesOf(line);
     }
     if (after) {
       after.events.set(line.event, line);
@@ -144,12 +161,21 @@ export class Store {
     else this.incidents.delete(incident.id);
   }
 
-  /** An event from before the page was loaded has changed, and may have been in any summary near it. */
-  #doubtSummariesOf(line) {
-    for (const { id, summary } of this.incidents.values()) {
-      const during = summary && summary.first_time - 1 <= line.time && line.time <= summary.last_time + 1;
-      const near = during && Math.hypot(summary.x - line.x, summary.y - line.y) < APART_M;
-      if (summary && (near || id === line.incident)) this.stale.add(id);
+  /** An event has changed. Unless its incident is `known`, it may have been in any summary near it. */
+  #doubtSummariesOf(line, known) {
+    for (const incident of known ? [known] : [...this.incidents.values()]) {
+      const { id, summary } = incident;
+      if (!summary || Number(line.cursor) <= Number(summary.cursor)) continue;
+      if (summary.events === 1 && summary.last_event === line.event) {
+        // It was of this event alone.
+        if (id === line.incident && line.status === "located") line.joined = Number(summary.joined_cursor);
+        incident.summary = null;
+        if (id !== line.incident || line.status !== "located") this.#settle(incident);
+      } else if (idNumber(line.event) <= Number(summary.cursor)) {
+        const during = summary.first_time - 1 <= line.time && line.time <= summary.last_time + 1;
+        const near = during && Math.hypot(summary.x - line.x, summary.y - line.y) < APART_M;
+        if (known || near || id === line.incident) this.stale.add(id);
+      }
     }
   }
 }

@@ -16,6 +16,8 @@ export class Ties {
   #set = { version: 0, ties: [], unheard: [], undo: null };
   /** The rows as they stood before the removals that are under way, and those that are going. */
   #held = null;
+  /** The form as it was last sent, until that has been stored. */
+  #adding = null;
   #edits = Promise.resolve();
   #page;
 
@@ -83,13 +85,23 @@ export class Ties {
     const [array, lat, lon, accuracy] = ["array", "lat", "lon", "accuracy"].map(
       (name) => byId(`tie-${name}`).value,
     );
-    const [form, button] = [byId("tie-form"), byId("tie-add")];
+    const [button, typed] = [byId("tie-add"), () => [...byId("tie-form").elements].map((each) => each.value).join()];
     // A fix taken today belongs to the array's present placement, even if it has been moved.
-    const line = lineOf({ array, lat, lon, accuracy_m: accuracy, time: Math.round(nowS()) });
+    if (this.#adding?.typed !== typed()) this.#adding = { typed: typed(), time: Math.round(nowS()) };
+    const adding = this.#adding;
+    const line = lineOf({ array, lat, lon, accuracy_m: accuracy, time: adding.time });
+    // An earlier try may have been stored, though its answer was lost.
+    const isStored = (tie) => adding.isUnsure && tie.array === array.trim() && tie.time === adding.time;
     button.disabled = true;
     this.#queue(async () => {
-      const set = await rewrite((lines) => [...lines, line]).finally(() => (button.disabled = false));
-      form.reset();
+      const set = await rewrite((ties) => [...ties.filter((tie) => !isStored(tie)).map(lineOf), line])
+        .catch((error) => {
+          adding.isUnsure ||= isUnsure(error);
+          throw error;
+        })
+        .finally(() => (button.disabled = false));
+      if (typed() === adding.typed) byId("tie-form").reset();
+      this.#adding = null;
       return set;
     });
   }
@@ -101,7 +113,7 @@ export class Ties {
     held.going.add(line);
     held.untilMs = Infinity;
     this.#queue(() =>
-      rewrite((lines) => lines.filter((each) => each !== line))
+      rewrite((ties) => ties.map(lineOf).filter((each) => each !== line))
         .catch((error) => {
           held.going.delete(line);
           throw error;
@@ -118,12 +130,17 @@ export class Ties {
         say(byId("tie-error"), "");
       } catch (error) {
         const overtaken = "somebody else has just changed the ties. Look at them, and try again.";
-        say(byId("tie-error"), `Not saved: ${error.status === CONFLICT ? overtaken : error.message}`);
+        const cause = error.status === CONFLICT ? overtaken : error.message;
+        const unsure = `Not sure whether that was saved, as ${cause}. Look at the ties before you try again.`;
+        say(byId("tie-error"), isUnsure(error) ? unsure : `Not saved: ${cause}`);
+        byId("tie-error").scrollIntoView({ block: "nearest" });
       }
       this.#page.render();
     });
   }
 }
+
+const isUnsure = (error) => error.status === undefined || error.status >= 500;
 
 function lineOf(tie) {
   return COLUMNS.map((name) => `"${String(tie[name] ?? "").replaceAll('"', '""')}"`).join(",");
@@ -132,10 +149,12 @@ function lineOf(tie) {
 async function rewrite(change) {
   for (let attempt = 1; ; attempt++) {
     const { ties, version } = await get("ties");
-    const lines = change(ties.map(lineOf));
+    const lines = change(ties);
     try {
       return await put("ties", [COLUMNS.join(), ...lines].join("\n"), { if_version: version, empty: true });
     } catch (error) {
+      // The file is the page's own, so its lines mean nothing to the operator.
+      error.message = error.message.replace(/^line \d+: | on line \d+/g, "");
       if (error.status !== CONFLICT || attempt === ATTEMPTS) throw error;
     }
   }

@@ -1,0 +1,55 @@
+"""Which incident has taken over from one that has no located event left, so that its marks can follow.
+
+An event leaves its incident when it proves to be of another kind or source, when it is merged into another,
+or when it is retracted and its sound is located anew.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from soundfix.model.ids import make_id, number_of
+from soundfix.store.archive import Archive, as_json
+from soundfix.store.archive_events import founder_of, revisions_between, revisions_of
+from soundfix.store.records import decode_report_ids
+
+_SAME_SOUND_S = 2.0  # two solutions from the same reports differ by less
+# An event that was dated by a wrong clock may be merged into one this much earlier or later.
+_MISDATED_S = 3600.0
+
+
+def heirs_of(
+    archive: Archive, incidents: Sequence[str], since_s: float, until_s: float
+) -> dict[str, set[str]]:
+    """Return, for those of the incidents that have ended, the ones that now have their sounds.
+
+    Only the sounds of about this span of time are followed.
+    """
+    sql = """SELECT value FROM json_each(?)
+        WHERE NOT EXISTS (SELECT 1 FROM events WHERE incident = value AND NOT retracted)"""
+    ended = archive.select(sql, as_json([number_of(name) for name in incidents]))
+    span_us = 1e6 * (since_s - _MISDATED_S), 1e6 * (until_s + _MISDATED_S)
+    sql = "SELECT id FROM events WHERE (incident = ? OR id = ?) AND +time_us BETWEEN ? AND ?"
+    return {
+        make_id("i", incident): {
+            heir
+            for (event,) in archive.select(sql, incident, founder_of(archive, incident), *span_us)
+            for heir in _holders(archive, make_id("e", event))
+        }
+        for (incident,) in ended
+    }
+
+
+def _holders(archive: Archive, event: str) -> Iterator[str]:
+    """Yield the incident that has an event's sound now, if any has."""
+    lines = revisions_of(archive, [event])[event]
+    newest = lines[-1].location
+    if newest.merged_into:
+        yield from _holders(archive, newest.merged_into)
+    elif newest.status != "retracted":
+        yield from filter(None, [newest.incident])
+    elif newest.time is not None:
+        entries = archive.entries([line.cursor for line in lines]).values()
+        own = {number for entry in entries for number in decode_report_ids(entry.report_ids)}
+        for other in revisions_between(archive, newest.time - _SAME_SOUND_S, newest.time + _SAME_SOUND_S):
+            shared = len(own.intersection(other.report_ids))
+            if other.location.incident and 2 * shared > min(len(own), len(other.report_ids)):
+                yield other.location.incident

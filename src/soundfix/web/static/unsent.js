@@ -1,0 +1,68 @@
+// Marks that the service has not confirmed. Each is in the browser's storage before it is sent, so it outlives
+// a lost link, the page and a signing out. Each has a key, so sending it again adds nothing.
+
+import { put, randomKey, signInId, sleep } from "./api.js";
+
+const PREFIX = "soundfix-mark/";
+const TIMEOUT_MS = 10000;
+const RETRY_MS = 2000;
+// Any other refusal is of the mark itself, and would be the same again.
+const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
+
+/** Oldest first. One that is `held` has the reason why it waits for the ranger's word. */
+export function unsentMarks() {
+  return Object.keys(localStorage)
+    .filter((name) => name.startsWith(PREFIX))
+    .map((name) => JSON.parse(localStorage.getItem(name)))
+    .map((each) => (each.signIn === signInId() ? each : { ...each, held: "it was made with another token" }))
+    .sort((a, b) => a.number - b.number);
+}
+
+const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringify(unsent));
+export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
+
+export class Sender {
+  /** Why the last try failed, until one succeeds. */
+  failure = "";
+  #sending = null;
+  #onSaved;
+
+  constructor(onSaved) {
+    this.#onSaved = onSaved;
+    this.send();
+  }
+
+  /** `wish` is the request's body, and `about` names the incident for the ranger. */
+  add(incident, about, wish) {
+    const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
+    this.release({ key: randomKey(), number, madeMs: Date.now(), incident, about, wish });
+  }
+
+  /** Send a mark with the present token. */
+  release(unsent) {
+    keep({ ...unsent, held: undefined, signIn: signInId() });
+    this.send();
+  }
+
+  /** Resolves once every mark is saved or held. They go one at a time, since their order counts. */
+  send() {
+    return (this.#sending ??= this.#sendAll().finally(() => (this.#sending = null)));
+  }
+
+  async #sendAll() {
+    for (let unsent; (unsent = unsentMarks().find((each) => !each.held)); ) {
+      const options = { key: unsent.key, keepalive: true, timeoutMs: TIMEOUT_MS };
+      try {
+        const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
+        discard(unsent);
+        this.failure = "";
+        this.#onSaved(mark);
+      } catch (error) {
+        if (PASSING(error.status)) {
+          this.failure = error.message;
+          await sleep(RETRY_MS);
+        } else keep({ ...unsent, held: error.message });
+      }
+    }
+  }
+}

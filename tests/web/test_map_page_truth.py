@@ -1,0 +1,260 @@
+"""A ranger's mark is kept or plainly said not to be, and the page shows what the service knows."""
+
+import re
+import time
+
+import pytest
+from playwright.sync_api import expect
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.model.calibration import State
+from tests.web.maps import Axes, beat, calibration
+from tests.web.scripted import region, wait_for
+from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.web.test_map_page_edges import OPERATOR, notes
+from tests.web.test_marks_ties_and_kinds import incident, mark, tied
+
+# ruff: noqa: F811
+MARK, TIES = re.compile(r"/mark$"), re.compile(r"/v1/ties\?.")
+
+
+def opened(node, visit, **device):
+    (line,) = node.publish(node.line(), regions=[region()])
+    page = visit(node.url, **device)
+    rows(page).click()
+    return line, page
+
+
+def words(node, line):
+    return [(each["verdict"], each["note"]) for each in incident(node, line)["marks"]]
+
+
+def lose_answer(route):
+    route.fetch()
+    route.abort()
+
+
+def until(page, condition):
+    """Playwright serves routes only while it is called."""
+    wait_for(lambda: page.evaluate("true") and condition())
+
+
+def enter_tie(page, array="a1", lat="54.01"):
+    for field, value in {"array": array, "lat": lat, "lon": "-2", "accuracy": "8"}.items():
+        page.fill(f"#tie-{field}", value)
+    page.click("#tie-add")
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [lambda route: None, lambda route: route.abort(), lose_answer],
+    ids=["hung", "down", "unanswered"],
+)
+def test_a_mark_that_is_not_confirmed_says_so_and_is_saved_once_by_the_next_page(node, visit, fault):
+    line, page = opened(node, visit)
+    page.route(MARK, fault)
+    page.fill("#note", "two men")
+    page.click("#verdicts [value=confirmed]")
+    expect(page.locator("#unsent")).to_contain_text(re.compile("Not saved yet.*Confirmed.*two men"))
+    page.reload()
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    mark(node, line, "seen", token="admin")
+    page.unroute(MARK)
+    expect(page.locator("#unsent li")).to_have_count(0)
+    assert sorted(words(node, line)) == [("confirmed", "two men"), ("seen", "")]
+
+
+def test_signing_out_saves_a_typed_note(node, visit):
+    line, page = opened(node, visit)
+    page.fill("#note", "tracks")
+    page.click("#sign-out")
+    expect(page.locator("#sign-in")).to_be_visible()
+    assert notes(node, line) == ["tracks"]
+
+
+def test_a_mark_that_was_unsent_at_signing_out_is_not_filed_under_the_next_token_unasked(node, visit):
+    line, page = opened(node, visit)
+    page.route(MARK, lambda route: route.abort())
+    page.click("#verdicts [value=false]")
+    page.click("#sign-out")
+    expect(page.locator("#sign-in-error")).to_contain_text("Not saved: 1 mark")
+    page.unroute(MARK)
+    page.fill("#token", "admin")
+    page.press("#token", "Enter")
+    expect(page.locator("#unsent")).to_contain_text("another token")
+    assert words(node, line) == []
+    page.click("#unsent button:text('Send')")
+    wait_for(lambda: words(node, line) == [("false", "")])
+
+
+def test_a_note_leaves_the_verdict_that_another_ranger_has_just_corrected(node, visit):
+    line, page = opened(node, visit)
+    mark(node, line, "false", token="admin")
+    expect(page.locator("#facts")).to_contain_text("False")
+    page.route(re.compile(r"/v1/(marks\?|incidents/\w+$)"), lambda route: route.abort())
+    mark(node, line, "confirmed", token="admin")
+    page.fill("#note", "tracks")
+    page.press("#note", "Enter")
+    until(page, lambda: notes(node, line) == ["tracks"])
+    assert incident(node, line)["mark"]["verdict"] == "confirmed"
+
+
+@pytest.mark.parametrize("device", [{}, PHONE], ids=["desktop", "phone"])
+def test_a_note_goes_with_the_verdict_that_is_tapped_next(node, visit, device):
+    line, page = opened(node, visit, **device)
+    tap = page.tap if device else page.click
+    tap("#verdicts [value=false]")
+    page.fill("#note", "it was real")
+    tap("#verdicts [value=confirmed]")
+    wait_for(lambda: len(words(node, line)) > 1)
+    assert words(node, line) == [("false", ""), ("confirmed", "it was real")]
+
+
+def test_an_earlier_mark_that_the_page_hears_of_late_does_not_override_its_own(node, visit):
+    line, page = opened(node, visit)
+    polls = re.compile(r"/v1/(marks\?|incidents/\w+$)")
+    page.route(polls, lambda route: route.abort())
+    mark(node, line, "false", token="admin")
+    page.click("#verdicts [value=confirmed]")
+    expect(page.locator("#facts")).to_contain_text("Confirmed")
+    page.click("#back")
+    page.unroute(polls)
+    for _ in range(2):
+        with page.expect_response(re.compile(r"/v1/marks\?")):
+            pass
+    assert "confirmed" in page.text_content("#list")
+
+
+def test_a_false_mark_does_not_hide_an_earlier_sound_that_joins_later(node, visit):
+    hidden, seen = node.publish(node.line(kind="other"), node.line(), regions=[region()])
+    mark(node, seen, "false")
+    page = visit(node.url)
+    expect(page.locator("#link")).to_have_text("Live")
+    node.publish(node.line(revises=hidden, kind="gunshot", incident=seen.incident))
+    expect(rows(page)).to_contain_text([re.compile("2.*new since false")])
+
+
+def test_retractions_of_loaded_incidents_need_no_further_call(node, visit):
+    lines = node.publish(*(node.line() for _ in range(45)), regions=[region()])
+    page = visit(node.url)
+    expect(rows(page)).to_have_count(45)
+    page.route(re.compile(r"/v1/incidents"), lambda route: route.abort())
+    node.publish(*(node.line(revises=line, status="retracted") for line in lines))
+    expect(rows(page)).to_have_count(0)
+
+
+@pytest.mark.parametrize("num_sounds", [1, 2])
+def test_a_vaguer_revision_replaces_the_one_that_was_loaded(node, visit, num_sounds):
+    first = node.line()
+    lines = node.publish(first, *(node.line(incident=first.incident) for _ in range(num_sounds - 1)))
+    page = visit(node.url)
+    expect(page.locator("#link")).to_have_text("Live")
+    wide = type(first.ellipse)(60.0, 30.0, 0.0)
+    node.publish(*(node.line(505, 500, revises=each, ellipse=wide, time=each.time + 1) for each in lines))
+    expect(rows(page)).to_contain_text([re.compile("within 6[01] m")])
+    assert page.text_content("#list b") == ["Gunshot", "Gunshot \N{MULTIPLICATION SIGN}2"][num_sounds - 1]
+
+
+def test_a_shot_that_has_moved_on_is_shown_where_it_was_last_heard(node, visit):
+    (first,) = node.publish(node.line(100, 100), regions=[region()])
+    page = visit(node.url)
+    expect(rows(page)).to_contain_text(["54.00100"])
+    node.publish(node.line(100, 200, incident=first.incident))
+    expect(rows(page)).to_contain_text(["54.00200"])
+
+
+def test_a_page_that_is_being_sent_old_lines_does_not_say_live(node, visit):
+    page = visit(node.url)
+    expect(page.locator("#link")).to_have_text("Live")
+
+    def is_catching_up():
+        node.publish(node.line(published=time.time() - 20))
+        return "catching up" in page.text_content("#lost") and page.text_content("#link") == "Not live"
+
+    wait_for(is_catching_up)
+    expect(page.locator("#link")).to_have_text("Live")
+
+
+def test_a_page_that_opens_with_no_majority_says_so(node, visit, monkeypatch):
+    async def cut_off():
+        raise Unavailable("no majority")
+
+    monkeypatch.setattr(node.service._replica, "barrier", cut_off)
+    expect(visit(node.url).locator("#lost")).to_contain_text("no majority")
+
+
+def test_times_that_run_backward_are_refused(node, visit):
+    node.publish(node.line(), regions=[region()])
+    page = visit(node.url)
+    expect(rows(page)).to_have_count(1)
+    page.select_option("#span", "custom")
+    page.fill("#until", "2020-01-01T00:00")
+    expect(page.locator("#span-error")).to_have_text("From must be before Until.")
+    expect(page.locator("#list")).to_be_hidden()
+    expect(page.locator("#export")).to_be_disabled()
+
+
+def test_a_pasted_token_may_have_quotes_and_an_old_link_wipes_no_good_token(node, visit):
+    page = visit(node.url, "")
+    page.fill(
+        "#token", "\N{LEFT DOUBLE QUOTATION MARK}ad\N{ZERO WIDTH SPACE}min\N{RIGHT DOUBLE QUOTATION MARK}"
+    )
+    page.press("#token", "Enter")
+    expect(page.locator("#tabs")).to_be_visible()
+    page.goto(f"{node.url}/#token=revoked")
+    expect(page.locator("#notice")).to_contain_text("unknown")
+    expect(page.locator("#tabs")).to_be_visible()
+
+
+def test_arrays_are_listed_before_the_first_epoch_and_when_none_reports(node, visit):
+    beat(node)
+    page = visit(node.url, OPERATOR)
+    expect(page.locator("#trouble")).to_contain_text("25 new arrays")
+    node.service._replica.ledger.last_heard["received_s"] -= 300
+    expect(page.locator("#trouble li")).to_have_count(25)
+    expect(page.locator("#trouble")).to_contain_text("No array is reporting")
+
+
+def test_a_retired_array_leaves_the_list(node, visit):
+    beat(node)
+    silent = calibration(Axes("f1"))
+    silent.arrays["state"][3] = State.SILENT
+    node.calibrate(silent)
+    page = visit(node.url, OPERATOR)
+    expect(page.locator("#trouble li")).to_contain_text(["a3"])
+    assert node.ask("POST", "/v1/retired", '{"arrays":["a3"]}').status < 300
+    expect(page.locator("#trouble-count")).to_have_text("none")
+
+
+def test_a_tie_whose_answer_is_lost_is_not_called_unsaved_nor_stored_twice(node, visit):
+    page = visit(node.url, OPERATOR)
+    page.route(TIES, lose_answer, times=1)
+    enter_tie(page)
+    expect(page.locator("#tie-error")).to_contain_text("Not sure")
+    page.click("#tie-add")
+    expect(page.locator("#tie-array")).to_have_value("")
+    assert tied(node) == ["a1"]
+
+
+def test_the_next_tie_may_be_typed_while_one_is_saved(node, visit):
+    page, held = visit(node.url, OPERATOR), []
+    page.route(TIES, lambda route: held.append(route))
+    enter_tie(page)
+    until(page, lambda: held)
+    page.fill("#tie-array", "a2")
+    held[0].continue_()
+    expect(page.locator("#ties li")).to_have_count(1)
+    expect(page.locator("#tie-add")).to_be_enabled()
+    assert page.input_value("#tie-array") == "a2"
+
+
+def test_the_cause_of_a_refused_tie_is_in_view_and_cites_no_line(node, visit):
+    beat(node)
+    node.ask(
+        "PUT", "/v1/ties", "array,lat,lon,accuracy_m\n" + "".join(f"a{n},54.0{n},-2,8\n" for n in range(9))
+    )
+    page = visit(node.url, OPERATOR, **PHONE)
+    expect(page.locator("#ties li")).to_have_count(9)
+    enter_tie(page, lat="north")
+    expect(page.locator("#tie-error")).to_contain_text("Not saved: `lat`")
+    expect(page.locator("#tie-error")).to_be_in_viewport()
