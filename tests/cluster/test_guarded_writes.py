@@ -13,7 +13,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
 from soundfix.store.marks import Mark
-from soundfix.store.records import Beat, GuardedPut, Put, decode_entry, encode_entry, encode_record
+from soundfix.store.records import Beat, GuardedPut, Put, Reports, decode_entry, encode_entry, encode_record
 from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.settings import hash_token
 from soundfix.web.app import CALLS
@@ -285,6 +285,50 @@ def test_tokens_are_recorded_soon_after_the_last_old_node_has_gone_for_good(unst
     cluster.run(0.1)
     cluster.call(node, node.service.submit([report()], Sender("gateway")))
     assert [each["token"] for each in stored_reports(cluster, node)] == ["gateway"]
+
+
+def test_an_old_node_that_was_off_cannot_read_past_a_report_whose_token_it_would_drop(cluster):
+    node = cluster.nodes[0]
+    cluster.call(node, node.service.submit([report()], Sender("gateway")))
+    holding = (e for e in cluster.records if any(isinstance(record, Reports) for record in decode_entry(e)))
+    assert {entry[0] for entry in holding} == {2}
+
+
+@pytest.mark.xfail(strict=True, reason="beside an earlier release a token is judged one write early")
+def test_two_admins_who_revoke_each_other_during_an_upgrade_leave_one(unstarted):
+    cluster = unstarted
+    beside_old_node(cluster, 5, knows_senders=False)
+    one, two, _ = cluster.nodes
+    second, secret = issue(cluster, "admin")
+    together(
+        cluster,
+        (one, one.service.revoke_token(second.id, Caller("first"))),
+        (two, two.service.revoke_token(two.service.token_of("first").id, Caller(secret))),
+    )
+    assert len(cluster.call(one, one.service.tokens())) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger counts only names that are new to the site")
+def test_retired_names_that_return_to_every_node_at_once_do_not_pass_a_quota(cluster):
+    names, one = [f"a{number}" for number in range(3)], cluster.nodes[0]
+    cluster.call(one, one.service.submit([report(array=name) for name in names]))
+    cluster.call(one, one.service.retire(names))
+    cluster.run(0.1)
+    sender = Sender("gateway", max_unplaced=1)
+    returns = [
+        (node, node.service.submit([report(array=name, seq=99)], sender))
+        for node, name in zip(cluster.nodes, names, strict=True)
+    ]
+    assert together(cluster, *returns).count({}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a report keeps only the first token that brought it")
+def test_a_report_that_an_honest_token_brought_too_outlasts_the_other_s_withdrawal(cluster):
+    node = cluster.nodes[0]
+    for name in ("stolen", "honest"):
+        cluster.call(node, node.service.submit([report()], Sender(name)))
+    cluster.call(node, node.service.withdraw("stolen", None, 0.0, None, "Ada"))
+    assert [each.get("withdrawn") for each in stored_reports(cluster, node)] == [None]
 
 
 def test_an_entry_with_a_guarded_record_has_a_format_that_earlier_releases_refuse():
