@@ -53,7 +53,7 @@ TLS 1.3 refuses a client's certificate only after the client has finished its ha
 The radio servers do not resend, so a node holds what the log cannot take. A queue on disk would survive a restart too, but
 would be a second store with its own format and its own full disk, for a case that needs the majority lost **and** every
 node restarted. A shared MQTT subscription would save the repeats, but gives each uplink to one node, which may be the one
-that is dying.
+that is dying. (The queue on disk came later: see [held-uplinks](held-uplinks.md).)
 
 At QoS 1 the broker does resend, but aiomqtt acknowledges on receipt, so a node that crashed lost what it held. The library
 under it, paho, can acknowledge later, and the node now does so in order, once the reports are durable. That alone would have

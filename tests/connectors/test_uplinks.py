@@ -18,6 +18,7 @@ import aiomqtt
 import paho.mqtt.publish
 import pytest
 from msgspec.structs import replace
+from paho.mqtt.client import Client as PahoClient
 
 from bench.replicas import tools_path
 from soundfix.cluster.errors import Unavailable
@@ -322,6 +323,9 @@ def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, m
 
     # So that nothing but the reset can end the first connection.
     monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
+    reading, loop_read = threading.Event(), PahoClient.loop_read
+    reading.set()
+    monkeypatch.setattr(PahoClient, "loop_read", lambda client: reading.wait() and loop_read(client))
     topic = b"v3/forest/devices/oak/up"
     uplinks = [len(topic).to_bytes(2) + topic + things_stack(frame(seq)).encode() for seq in range(50)]
     with socket.create_server(("127.0.0.1", 0)) as server:
@@ -334,8 +338,11 @@ def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, m
                 link.sendall(b"\x20\x02\x00\x00")
                 link.sendall(b"\x90\x03" + link.recv(1024)[2:4] + b"\x00")
                 until_connected(node, "raw")
+                reading.clear()
+                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 link.sendall(b"".join(packet(0x30, uplink) for uplink in uplinks))
+            reading.set()
             server.accept()[0].close()
             assert metric(node, "mqtt_connected", name="raw") == 0
 
