@@ -15,7 +15,6 @@ from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.web import ingest
 from soundfix.web.app import CALLS
 from soundfix.web.basemap import read_basemap
-from tests.web.maps import GRID_M, Axes, calibration
 from tests.web.scripted import ROLES, region
 
 # The outside contract, written out apart from the declarations that it checks.
@@ -206,7 +205,6 @@ def test_a_secret_is_shown_once_and_the_last_admin_stays(node):
 @pytest.mark.parametrize("suffix", ["geojson", "gpx", "csv"])
 @pytest.mark.parametrize("what", ["events", "incidents"])
 def test_an_export_holds_every_page(node, what, suffix):
-    node.calibrate(calibration(Axes("f1"), grid_m=GRID_M[:0]))
     lines = node.publish(*(node.line() for _ in range(230)), regions=[region()])
     answer = node.ask("GET", f"/v1/{what}?format={suffix}", token="viewer")
     assert f"{what}.{suffix}" in answer.headers["Content-Disposition"]

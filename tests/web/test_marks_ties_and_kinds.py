@@ -14,7 +14,6 @@ from click.testing import CliRunner
 
 from soundfix.cli.main import main
 from soundfix.store.records import Put
-from tests.web.maps import GRID_M, Axes, calibration
 from tests.web.scripted import region
 
 HEADER = "array,lat,lon,accuracy_m\n"
@@ -105,7 +104,6 @@ def test_a_mark_of_an_earlier_release_does_not_return_once_it_is_overruled(node)
 
 @pytest.mark.parametrize("form", ["csv", "gpx", "geojson"])
 def test_marked_incidents_are_exported_with_every_note(node, form):
-    node.calibrate(calibration(Axes("f1"), grid_m=GRID_M[:0]))
     (line,) = node.publish(node.line(), regions=[region()])
     mark(node, line, "confirmed", "two men & a <dog>")
     mark(node, line, "seen", token="admin")

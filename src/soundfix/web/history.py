@@ -182,16 +182,23 @@ def _is_export(request: web.Request) -> bool:
     return params.choice_of(request, "format", ("json", *FORMATS)) != "json"
 
 
+async def _check_tied(service: Service) -> None:
+    """A frame outlives its regions, which go when their arrays are retired."""
+    await service.barrier()
+    if any(region.bbox for region in service.regions):
+        return
+    epoch = await service.calibration()
+    if not (epoch and any(frame.origin_lat_lon for frame in epoch.calibration.frames)):
+        raise InputError(
+            "GPX needs latitude and longitude, and the map is not tied yet: add ties, or use CSV"
+        )
+
+
 async def _export(request: web.Request, name: str, columns: Sequence[str], rows: _Rows) -> web.StreamResponse:
     service, suffix = request.app[SERVICE], request.query["format"]
     query = dataclasses.replace(params.history_query(request), limit=_EXPORT_PAGE)
     if suffix == "gpx":
-        epoch = await service.calibration()
-        assert epoch is not None
-        if not any(frame.origin_lat_lon for frame in epoch.calibration.frames):
-            raise InputError(
-                "GPX needs latitude and longitude, and the map is not tied yet: add ties, or use CSV"
-            )
+        await _check_tied(service)
     pieces = _pieces(FORMATS[suffix], columns, service, query, rows)
     return await download(request, pieces, FORMATS[suffix].media_type, f"{name}.{suffix}")
 
