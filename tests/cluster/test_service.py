@@ -62,7 +62,7 @@ def test_a_read_on_any_node_shows_what_another_has_acknowledged(cluster):
     cluster.call(one, one.service.marks.add(Mark("i1", "confirmed", "two men", "", 0.0)))
     two.paused = False
     assert cluster.call(two, two.service.ties.in_force()).ties == [Tie("a1", 54.3, -2.4, 8.0)]
-    assert cluster.call(two, two.service.marks.of(["i1"]))[0][0].note == "two men"
+    assert cluster.call(two, two.service.marks.since(0.0))[0].note == "two men"
     assert len(stored_reports(cluster, two)) == 1
 
 
@@ -75,7 +75,7 @@ def test_marks_and_ties_written_at_once_through_different_nodes_are_all_kept(clu
     tasks = [node.loop.create_task(write(node)) for node in cluster.nodes]
     cluster.until(lambda: all(task.done() for task in tasks))
     answers = [
-        (cluster.call(node, node.service.marks.of(["i1"])), cluster.call(node, node.service.ties.history()))
+        (cluster.call(node, node.service.marks.since(0.0)), cluster.call(node, node.service.ties.history()))
         for node in cluster.nodes
     ]
     assert answers[0] == answers[1] == answers[2]
