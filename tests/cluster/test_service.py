@@ -79,7 +79,7 @@ def test_marks_and_ties_written_at_once_through_different_nodes_are_all_kept(clu
         for node in cluster.nodes
     ]
     assert answers[0] == answers[1] == answers[2]
-    (marks,), sets = answers[0]
+    marks, sets = answers[0]
     assert (
         sorted(mark.by for mark in marks) == sorted(tie.array for each in sets for tie in each.ties) == names
     )

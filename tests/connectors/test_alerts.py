@@ -51,7 +51,7 @@ class Site:
 
     @property
     def event(self):
-        (event,) = self.ranger.events.values()
+        (event,) = self.ranger.all
         return event
 
 
@@ -127,7 +127,7 @@ def test_a_tool_that_hangs_holds_up_no_other_and_a_new_leader_makes_no_duplicate
     for receiver in (site.first, site.second):
         opened = [name for news, name in receiver.news if news == "incident.opened"]
         assert opened == [shot.incident, later.incident]
-    assert 540 in [each["data"]["x"] for each in site.first.by_id.values()]
+    assert 540 in [each["data"]["x"] for each in site.first.all]
     assert (site.ranger.num_creations, len(site.tak.items)) == (2, 4)
 
 
@@ -150,7 +150,7 @@ def test_five_like_shots_all_stay_on_a_tak_map(site):
         until_placed(node)
         node.publish(*(node.line(300 * n, 100) for n in range(5)))
         wait_for(lambda: count(node, "tak", "opened") == 5)
-    callsigns = {event.find("detail/contact").get("callsign") for event in site.tak.items.values()}
+    callsigns = {event.find("detail/contact").get("callsign") for event in list(site.tak.items.values())}
     assert len(site.tak.items) == len(callsigns) == 10
 
 
@@ -164,7 +164,7 @@ def test_a_retracted_marker_is_not_replayed_to_a_ranger_who_connects_later(site,
         node.publish(node.line(revises=ghost, status="retracted"))
         wait_for(lambda: count(node, "tak", "retracted"))
     assert len(site.tak.replayed) == 2
-    for stale_s, callsign in site.tak.replayed.values():
+    for stale_s, callsign in list(site.tak.replayed.values()):
         assert stale_s <= time.time() + lasts_s and callsign.startswith("RETRACTED")
 
 
@@ -176,7 +176,7 @@ def test_retry_after_is_honoured_as_seconds_or_as_a_date(site, header, wait_s):
     async def send():
         tool = open_tool(load_settings(site.folder / "soundfix.toml").alerts[0])
         try:
-            await tool.send(Alert("opened", summarise([Author().line()]), 1))
+            await tool.send(Alert("opened", summarise([Author().line()]), 1, time.time()))
         finally:
             await tool.aclose()
 
@@ -201,7 +201,7 @@ def test_an_alert_delayed_ten_minutes_has_not_expired(site):
         node.publish(node.line(time=time.time() - 600, delayed=True))
         wait_for(lambda: site.counts() == (1, 1, 1, 2))
     assert "late" in site.event["title"]
-    for event in site.tak.items.values():
+    for event in list(site.tak.items.values()):
         assert datetime.fromisoformat(event.get("stale")).timestamp() > time.time() + 4 * 3600 - 300
 
 

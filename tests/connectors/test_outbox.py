@@ -13,14 +13,15 @@ from tests.web.scripted import Author
 
 
 class Run(Author):
-    def __init__(self, cursor=0):
+    def __init__(self, cursor=0, repeats=False):
         super().__init__(cursor)
+        self.repeats = repeats
         self.now_s, self.feed, self.newest, self.sent = 0.0, [], {}, []
         self.stored = Place(cursor)
         self.take_over()
 
     def take_over(self):
-        self.outbox = Outbox(self.stored, self.cursor, ALERT_KINDS)
+        self.outbox = Outbox(self.stored, self.cursor, ALERT_KINDS, repeats=self.repeats)
 
     def publish(self, *arguments, **fields):
         line = self.line(*arguments, published=self.now_s, **fields)
@@ -28,6 +29,20 @@ class Run(Author):
         self.feed.append(Line(self.cursor, b"", line, earlier))
         self.newest[line.event] = line
         return line
+
+    def retie(self, lat):
+        """Give every sound another latitude, or none, with no line on the feed."""
+        for event, line in self.newest.items():
+            if line.status == "located":
+                self.newest[event] = msgspec.structs.replace(line, lat=lat, frame=f"f{lat}")
+        self.correct()
+
+    def correct(self):
+        self.outbox.correct(list(dict.fromkeys(line.incident for line in self.newest.values())), 1)
+        self.stored = self.outbox.place()
+
+    def told(self, line):
+        return [alert for alert in self.sent if alert.incident.incident == line.incident]
 
     def incident(self, name):
         return summarise([line for line in self.newest.values() if line.incident == name])
@@ -38,8 +53,11 @@ class Run(Author):
             outbox.read(
                 [line for line in self.feed if line.cursor > outbox.cursor][: outbox.room], self.now_s
             )
+            if outbox.take_corrections(self.now_s):
+                self.stored = outbox.place()
             for name in outbox.due(self.now_s, limit):
-                if alert := outbox.draft(self.incident(name), self.cursor, self.now_s):
+                incident = self.incident(name)
+                if alert := outbox.draft(incident, self.cursor, self.now_s, shown=incident.lat is not None):
                     self.sent += [alert] * arrives
                     (outbox.delivered if arrives and acknowledged else outbox.failed)(alert, self.now_s)
             self.now_s += 1
@@ -142,3 +160,101 @@ def test_an_incident_that_began_with_another_kind_is_opened_when_it_proves_a_saw
     run.publish(kind="chainsaw", incident="i1")
     run.wait(2)
     assert [(alert.news, alert.incident.kind) for alert in run.sent] == [("opened", "chainsaw")]
+
+
+def test_a_retraction_and_a_correction_do_not_wait_for_a_lull():
+    run = Run()
+    moved, ghost = run.publish(), run.publish()
+    run.wait(5)
+    run.retie(1.0)
+    run.publish(revises=ghost, status="retracted")
+    for _ in range(3):
+        for _ in range(12):
+            run.publish()
+        run.wait(1, limit=8)
+    assert (run.told(moved)[-1].incident.lat, run.told(ghost)[-1].news) == (1.0, "retracted")
+
+
+def test_updates_that_wait_their_turn_hold_up_no_correction():
+    run = Run()
+    moved, *busy = [run.publish() for _ in range(400)]
+    for wait_s in (4, 4, 16, 1):
+        for line in busy:
+            run.publish(incident=line.incident)
+        run.wait(wait_s, limit=1000)
+    assert len(run.outbox) == len(busy)
+    run.outbox.correct([moved.incident], 1)
+    run.newest[moved.event] = msgspec.structs.replace(moved, x=0.0)
+    run.wait(1)
+    assert run.told(moved)[-1].incident.x == 0.0
+
+
+def test_corrections_that_keep_starting_anew_still_reach_the_oldest():
+    run = Run()
+    oldest, *_ = [run.publish() for _ in range(600)]
+    run.wait(1, limit=1000)
+    for step in range(1, 12):
+        run.retie(float(step))
+        run.wait(1, limit=1000)
+    assert len(run.told(oldest)) > 1
+
+
+def test_a_ghost_that_returns_while_untied_is_sent_once_there_are_ties():
+    run = Run()
+    ghost = run.publish(revises=run.publish(tied=False), status="retracted")
+    run.wait(5)
+    run.publish(incident=ghost.incident, tied=False)
+    run.wait(5)
+    assert run.sent == []
+    run.retie(1.0)
+    run.wait(1)
+    assert [(alert.news, alert.incident.lat) for alert in run.sent] == [("opened", 1.0)]
+
+
+def test_without_a_fault_nothing_is_repeated():
+    run = Run(repeats=True)
+    run.publish()
+    run.wait(400)
+    assert len(run.sent) == 1
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_tool_that_shows_the_last_write_ends_with_the_truth_though_writes_land_late(seed):
+    run, draw, landings, lat = Run(repeats=True), random.Random(seed), [], 1.0
+
+    def wait(seconds, *, late=False, **options):
+        for _ in range(seconds):
+            run.wait(1, limit=8, **options)
+            landings.extend((run.now_s + late * draw.uniform(0, 280), alert) for alert in run.sent)
+            run.sent.clear()
+
+    for _ in range(120):
+        live, luck = [line for line in run.newest.values() if line.status == "located"], draw.random()
+        place = {"x": 100 * run.cursor, "lat": lat, "frame": f"f{lat}"}
+        if luck < 0.15 or not live:
+            run.publish(**place)
+        elif luck < 0.25:
+            run.publish(**place, incident=draw.choice(run.feed).location.incident)
+        elif luck < 0.45:
+            run.publish(**place, revises=draw.choice(live), status=draw.choice(["located", "retracted"]))
+        elif luck < 0.5:
+            run.retie(lat := draw.choice([None, 1.0, 2.0]))
+        elif luck < 0.6:
+            run.stored = run.outbox.place()
+        elif luck < 0.67:
+            wait(1, late=True)  # The leader is paused in the middle of its calls.
+            run.take_over()
+            if not run.stored.epoch:
+                run.correct()
+        elif luck < 0.75:
+            wait(1, late=True, acknowledged=False)
+        else:
+            wait(draw.choice([1, 1, 20]))
+    wait(700)
+    shown = {
+        alert.incident.incident: alert.incident for _, alert in sorted(landings, key=lambda each: each[0])
+    }
+    truth = [run.incident(name) for name in {line.incident for line in run.newest.values()}]
+    assert {(each.incident, each.events, each.lat) for each in shown.values() if each.lat} == {
+        (each.incident, each.events, each.lat) for each in truth if each.lat
+    }

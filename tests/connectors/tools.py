@@ -35,7 +35,7 @@ class Server:
 
 
 class HttpServer(Server):
-    """With `answering` clear it acts on each request and then hangs. With `status` set it only says that."""
+    """With `answering` clear it acts on each request and then hangs. With `status` set a proxy says that."""
 
     def __init__(self):
         self.answering, self.status, self.num_requests = threading.Event(), None, 0
@@ -56,7 +56,8 @@ class HttpServer(Server):
                 if owner.retry_after:
                     self.send_header("Retry-After", owner.retry_after)
                 self.end_headers()
-                self.wfile.write(json.dumps({"data": data, "status": {"code": status}}).encode())
+                envelope = {"data": data, "status": {"code": status}}
+                self.wfile.write(b"<h1>No</h1>" if owner.status else json.dumps(envelope).encode())
 
             do_POST = do_PATCH = do_GET
 
@@ -88,8 +89,12 @@ class Receiver(HttpServer):
         return 200, None
 
     @property
+    def all(self):
+        return list(self.by_id.values())
+
+    @property
     def news(self):
-        return [(each["type"], each["data"]["incident"]) for each in list(self.by_id.values())]
+        return [(each["type"], each["data"]["incident"]) for each in self.all]
 
 
 class EarthRanger(HttpServer):
@@ -123,8 +128,16 @@ class EarthRanger(HttpServer):
         route = self.EVENT.fullmatch(path)
         if not route or route[1] not in self.events:
             return 404, None
-        self.events[route[1]].update(given)
-        return 200, self.events[route[1]]
+        event = self.events[route[1]]
+        # `Event.save`: an event that is edited while it is new becomes active.
+        if given and event["state"] == given.get("state", "new") == "new":
+            given["state"] = "active"
+        event.update(given)
+        return 200, event
+
+    @property
+    def all(self):
+        return list(self.events.values())
 
 
 class Tak(Server):

@@ -145,11 +145,11 @@ def test_recent_incidents_are_corrected_in_rangers_tools(site):  # noqa: F811
     def everywhere(axes):
         lat, _ = axes.degrees(TRUE_M)
         marker = site.tak.items.get(f"soundfix-{line.incident}")
-        newest = max(site.first.by_id.values(), key=lambda each: int(each["data"]["revision"]))
+        newest = max(site.first.all, key=lambda each: int(each["data"]["revision"]))
         return (
             marker is not None
             and float(marker.find("point").get("lat")) == newest["data"].get("lat") == lat
-            and [event["location"]["latitude"] for event in site.ranger.events.values()] == [lat]
+            and [event["location"]["latitude"] for event in site.ranger.all] == [lat]
         )
 
     with site.node() as node:

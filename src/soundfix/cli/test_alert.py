@@ -60,7 +60,7 @@ def _made_up(lat: float, lon: float) -> Alert:
         ellipse=Ellipse(30.0, 15.0, 45.0),
         cursor="0",
     )
-    return Alert("test", incident, 0)
+    return Alert("test", incident, 0, now_s)
 
 
 async def _try(settings: AlertSettings, alert: Alert) -> bool:

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NoReturn
@@ -37,9 +37,10 @@ from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
+from soundfix.site.incidents import Incident
 from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import read_incident, restate
+from soundfix.store.archive_events import read_incident, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
@@ -238,6 +239,16 @@ class Service(SendersDesk):
         if not is_id(incident, "i"):
             return None
         return await self._archiver.read(read_incident, number_of(incident))
+
+    async def incidents_of_kinds(
+        self, names: list[str], kinds: Collection[str]
+    ) -> tuple[int, list[Incident]]:
+        """Return a number that rises with each change, and the incidents as they stood at it.
+
+        One with no located event of these kinds is given as retracted.
+        """
+        await self.until_archived()
+        return await self._archiver.read(read_incidents_of_kinds, names, kinds)
 
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""

@@ -19,6 +19,8 @@ class Alert:
     incident: Incident
     revision: int
     """The feed's end plus the epoch, when the incident was read. Of two alerts, the higher is the newer."""
+    time_s: float
+    """When it was read, by the service's clock. The machine's may be wrong."""
 
     @property
     def title(self) -> str:
@@ -47,7 +49,9 @@ class Tool(Protocol):
     """Somewhere that alerts go. Sending one twice must not make two incidents there."""
 
     needs_ties: bool
-    """Whether it can only show a latitude and longitude."""
+    """Whether it can only show a latitude and longitude. An alert without them takes its position back."""
+    keeps_newest: bool
+    """Whether it goes by `revision`. Otherwise a write that lands late replaces a newer one."""
 
     async def send(self, alert: Alert) -> None:
         """Return once the tool has the alert, or raise `Undelivered`."""

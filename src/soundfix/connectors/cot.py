@@ -7,7 +7,6 @@ the server has read the alert.
 
 import asyncio
 import contextlib
-import time
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from soundfix.cluster.files.settings import CotSettings
@@ -37,6 +36,7 @@ class CotTool:
     """One TAK server's streaming input."""
 
     needs_ties = True
+    keeps_newest = False
 
     def __init__(self, settings: CotSettings) -> None:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
@@ -49,7 +49,7 @@ class CotTool:
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(self._host, self._port, ssl=self._tls)
                 with contextlib.closing(writer):
-                    writer.write(render(alert, time.time(), self._stale_s))
+                    writer.write(render(alert, self._stale_s))
                     await writer.drain()
                     await _linger(reader)
         except TimeoutError:
@@ -72,11 +72,11 @@ async def _linger(reader: asyncio.StreamReader) -> None:
             raise Undelivered("it closed the connection: check `tls`, `certificate` and `key`")
 
 
-def render(alert: Alert, now_s: float, stale_s: float) -> bytes:
-    """Return the events. They go stale counting from now, so a late alert still shows for the whole time."""
-    name = alert.incident.incident
+def render(alert: Alert, stale_s: float) -> bytes:
+    """Return the events, dated by the alert: clients then ignore one that has been overtaken."""
+    name, now_s = alert.incident.incident, alert.time_s
     marker, area = f"soundfix-{name}", f"soundfix-{name}-ellipse"
-    if alert.news == "retracted":
+    if alert.news == "retracted" or alert.incident.lat is None:
         events = [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in (marker, area)]
         events += [(_deletion(marker), stale_s), (_deletion(area), stale_s)]
     else:

@@ -15,14 +15,15 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import Alert, Tool, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Tool, Undelivered
 from soundfix.connectors.outbox import Outbox, Place
-from soundfix.site.incidents import Incident
 from soundfix.store.queries import Query
 
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
+# From reading an incident to the end of its last call, so that a node that was paused sends nothing stale.
+_ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
@@ -69,15 +70,17 @@ class Courier:
 
     async def _carry(self) -> NoReturn:
         stored = await self._load()
-        outbox = Outbox(stored, self._service.cursor, self._kinds)
+        outbox = Outbox(stored, self._service.cursor, self._kinds, repeats=not self._tool.keeps_newest)
         stored_s, has_sent, epoch = time.monotonic(), False, stored.epoch
         while True:
             busy = await self._read(outbox)
+            moved = False
             if epoch != self._service.epoch:
                 epoch = self._service.epoch
-                if await self._correct(outbox):
-                    # Were the ties undone during a takeover, a successor could not tell what is owed.
-                    await self._store(stored := outbox.place())
+                moved = await self._correct(outbox)
+            if outbox.take_corrections(self._service.now_s()) or moved:
+                # Were the ties undone during a takeover, a successor could not tell what is owed.
+                await self._store(stored := outbox.place())
             if time.monotonic() >= self._rest_until_s and (
                 due := outbox.due(self._service.now_s(), _AT_ONCE)
             ):
@@ -95,7 +98,7 @@ class Courier:
         if value := await self._service.get_value(self._key):
             return msgspec.msgpack.decode(value, type=Place)
         cursor = self._service.cursor
-        await self._store(place := Place(cursor, epoch=self._service.epoch, first_cursor=cursor))
+        await self._store(place := Place(cursor, epoch=self._service.epoch, first_cursor=cursor, blank=True))
         return place
 
     async def _store(self, place: Place) -> None:
@@ -117,30 +120,31 @@ class Courier:
         return restated
 
     async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
-        service, epoch = self._service, self._service.epoch
+        service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
+        now_s = service.now_s()
+        revision, incidents = await service.incidents_of_kinds(names, self._kinds)
         alerts = []
-        for name in names:
-            # An incident has no events left if each has been found to be of another kind.
-            incident = await service.incident(name) or Incident(
-                incident=name,
-                status="retracted",
-                events=0,
-                published=service.now_s(),
-                cursor=str(outbox.cursor),
-            )
-            if self._tool.needs_ties and incident.status == "located" and incident.lat is None:
-                self._note("untied", "its map has no ties yet, so an incident has no latitude and longitude")
-                outbox.drop(name)
-            elif alert := outbox.draft(incident, service.cursor + epoch, service.now_s()):
+        for incident in incidents:
+            untied = self._tool.needs_ties and incident.status == "located" and incident.lat is None
+            if alert := outbox.draft(incident, revision, now_s, shown=not untied):
                 alerts.append(alert)
+            elif untied:
+                self._note("untied", "its map has no ties yet, so an incident has no latitude and longitude")
+        if alerts and outbox.blank:
+            outbox.blank = False
+            await self._store(outbox.place())
         async with asyncio.TaskGroup() as tasks:
-            sendings = [tasks.create_task(self._send(outbox, alert)) for alert in alerts]
+            sendings = [tasks.create_task(self._send(outbox, alert, deadline_s)) for alert in alerts]
         if sendings and not any(sending.result() for sending in sendings):
             self._rest(_REST_AFTER_FAILURE_S)
 
-    async def _send(self, outbox: Outbox, alert: Alert) -> bool:
+    async def _send(self, outbox: Outbox, alert: Alert, deadline_s: float) -> bool:
         try:
-            await self._tool.send(alert)
+            try:
+                async with asyncio.timeout_at(deadline_s):
+                    await self._tool.send(alert)
+            except TimeoutError:
+                raise Undelivered(TOO_SLOW) from None
         except Undelivered as error:
             self._rest(error.wait_s)
             self._note("failed" if outbox.failed(alert, self._service.now_s()) else "given_up", str(error))

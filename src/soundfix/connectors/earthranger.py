@@ -6,7 +6,7 @@ Its state and priority are the rangers' once it exists: only a retraction, or th
 
 import hashlib
 import uuid
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -16,17 +16,31 @@ from soundfix.connectors.alert import Alert, Undelivered
 from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
 
-_RETRACTED = "RETRACTED: "
+_RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
 _NOT_FOUND = 404
 
 
 class _Event(msgspec.Struct):
     title: str | None = None
+    state: str | None = None
+    location: dict[str, Any] | None = None
+    event_details: dict[str, Any] | None = None
 
 
-class _Envelope(msgspec.Struct):
+class _Found(msgspec.Struct):
     data: _Event
+
+
+class _Status(msgspec.Struct):
+    code: int
+
+
+class _Refusal(msgspec.Struct):
+    status: _Status
+
+
+_Envelope = TypeVar("_Envelope", _Found, _Refusal)
 
 
 def event_id(incident: str) -> uuid.UUID:
@@ -38,6 +52,7 @@ class EarthRangerTool(HttpTool):
     """One EarthRanger site."""
 
     needs_ties = True
+    keeps_newest = False
 
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)
@@ -50,10 +65,21 @@ class EarthRangerTool(HttpTool):
         own_id = event_id(alert.incident.incident)
         found = await self._ask("GET", f"event/{own_id}?include_updates=false")
         if found.status != _NOT_FOUND:
-            (await self._ask("PATCH", f"event/{own_id}", _changes(alert, _title_in(found)))).check()
-        elif alert.news != "retracted":
-            event = {"id": own_id, "event_type": self._event_type, **_as_new(alert), **_facts(alert)}
-            (await self._ask("POST", "events", event)).check()
+            await self._revise(f"event/{own_id}", _event_in(found), alert)
+        elif alert.incident.lat is None:
+            # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
+            _decode(found, _Refusal)
+        else:
+            priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
+            event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
+            (await self._ask("POST", "events", event | _facts(alert))).check()
+
+    async def _revise(self, path: str, event: _Event, alert: Alert) -> None:
+        if changes := _changes(alert, event):
+            revised = _event_in(await self._ask("PATCH", path, changes))
+            # EarthRanger makes a new event active when it is edited, as if a ranger had taken it up.
+            if (event.state, revised.state) == ("new", "active"):
+                (await self._ask("PATCH", path, {"state": "new"})).check()
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(
@@ -61,32 +87,40 @@ class EarthRangerTool(HttpTool):
         )
 
 
-def _title_in(answer: Answer) -> str:
-    answer.check()
+def _decode(answer: Answer, envelope: type[_Envelope]) -> _Envelope:
     try:
-        return msgspec.json.decode(answer.body, type=_Envelope).data.title or ""
+        return msgspec.json.decode(answer.body, type=envelope)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        raise Undelivered("its answer is not an EarthRanger event: check `url`") from None
+        raise Undelivered("its answer is not EarthRanger's: check `url`") from None
 
 
-def _changes(alert: Alert, title: str) -> dict[str, Any]:
+def _event_in(answer: Answer) -> _Event:
+    answer.check()
+    return _decode(answer, _Found).data
+
+
+def _changes(alert: Alert, event: _Event) -> dict[str, Any]:
+    """Return what to write, which is nothing if the event already says what the alert does."""
+    title = event.title or ""
+    was_retracted = title.startswith(_RETRACTED)
     if alert.news == "retracted":
-        return {"state": "resolved", "title": _RETRACTED + title.removeprefix(_RETRACTED)}
-    return _facts(alert) | (_as_new(alert) if title.startswith(_RETRACTED) else {})
-
-
-def _as_new(alert: Alert) -> dict[str, Any]:
-    return {"state": "new", "priority": _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED}
+        return {} if was_retracted else {"state": "resolved", "title": _RETRACTED + title}
+    facts, details = _facts(alert), event.event_details or {}
+    same_details = all(details.get(key, value) == value for key, value in facts["event_details"].items())
+    if (title, event.location) == (facts["title"], facts["location"]) and same_details:
+        return {}
+    return facts | ({"state": "new"} if was_retracted and event.state == "resolved" else {})
 
 
 def _facts(alert: Alert) -> dict[str, Any]:
     """EarthRanger silently drops details that the event type lacks, so the title holds the main ones too."""
     incident = alert.incident
     assert incident.ellipse and incident.first_time is not None and incident.last_time is not None
+    placed = incident.lat is not None
     return {
-        "title": alert.title,
+        "title": alert.title if placed else _UNPLACED + (incident.kind or "sound").capitalize(),
         "time": format_time(incident.first_time),
-        "location": {"latitude": incident.lat, "longitude": incident.lon},
+        "location": {"latitude": incident.lat, "longitude": incident.lon} if placed else None,
         "event_details": {
             "incident": incident.incident,
             "kind": incident.kind,

@@ -22,7 +22,8 @@ class Answer:
     """What a tool said."""
 
     status: int
-    retry_after: str
+    wait_s: float
+    """How long it asked to be left alone."""
     body: bytes
 
     def check(self) -> None:
@@ -30,15 +31,18 @@ class Answer:
         if not 200 <= self.status < 300:
             # Only a complaint about the alert is quoted. Other pages may echo the address or the token.
             quoted = self.body.decode(errors="replace")[:_QUOTED_CHARACTERS] if self.status == 400 else ""
-            wait_s = min(max(_wait_s(self.retry_after), 0.0), _MAX_RETRY_AFTER_S)
+            wait_s = min(max(self.wait_s, 0.0), _MAX_RETRY_AFTER_S)
             raise Undelivered(f"it answered {self.status}" + (f": {quoted!r}" if quoted else ""), wait_s)
 
 
-def _wait_s(retry_after: str) -> float:
-    """`Retry-After` is a number of seconds or a date. One that is neither asks for no wait."""
+def _wait_s(headers: Mapping[str, str]) -> float:
+    """`Retry-After` is a number of seconds, or a date by the tool's own clock. Anything else is no wait."""
+    retry_after = headers.get(hdrs.RETRY_AFTER, "")
     try:
-        date = parsedate_tz(retry_after)
-        return mktime_tz(date) - time.time() if date else float(int(retry_after))
+        until, now = parsedate_tz(retry_after), parsedate_tz(headers.get(hdrs.DATE, ""))
+        return (
+            mktime_tz(until) - (mktime_tz(now) if now else time.time()) if until else float(int(retry_after))
+        )
     except (ValueError, OverflowError):
         return 0.0
 
@@ -68,7 +72,7 @@ class HttpTool:
                 answer = bytearray()
                 while len(answer) < _MAX_ANSWER_BYTES and (piece := await response.content.readany()):
                     answer += piece
-                return Answer(response.status, response.headers.get(hdrs.RETRY_AFTER, ""), bytes(answer))
+                return Answer(response.status, _wait_s(response.headers), bytes(answer))
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except aiohttp.ClientConnectorError as error:

@@ -3,9 +3,14 @@
 It keeps incidents' names and never messages. An alert is made from the incident as it stands when its turn
 comes, so an hour of a saw, or of an outage, costs one entry. Invariant: every line up to `cursor` has either
 reached the tool, been found not worth telling, or has its incident in `Place.owed`.
+
+A write that failed, or that a former leader began, may still land, and replace a newer one. So a tool that
+cannot tell which is the newer is sent such an incident again, until no older write can be on its way.
 """
 
 import dataclasses
+import heapq
+import itertools
 import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
@@ -22,7 +27,7 @@ from soundfix.store.queries import Line, StoredIncident
 MAX_OWED = 4000
 """At 15 bytes each they fit one stored value. Past it the feed is not read until some are sent."""
 # Corrections are taken on a few at a time, so that there is always room for what is live.
-_MAX_OWED_WITH_CORRECTIONS = 200
+_CORRECTIONS_AT_ONCE = 200
 GIVE_UP_S = 3 * 86_400.0
 # The waits before an incident's first, second, third and later updates. A shot's position settles within
 # seconds, whereas a saw's hundredth rev is no news.
@@ -30,6 +35,8 @@ _UPDATE_GAPS_S = (3.0, 15.0, 60.0, 120.0)
 # A retraction does not wait its turn, but merges retract a saw's events all the time.
 _RETRACTION_GAP_S = 1.0
 _RETRY_GAPS_S = (1.0, 2.0, 5.0, 10.0, 30.0)
+# From a write whose fate is unknown to each repeat. Proxies and web servers give up within the last.
+_REPEAT_AFTER_S = (15.0, 60.0, 300.0)
 # A move or a change of size below this share of the ellipse would not change where a ranger goes.
 _TRIFLING = 0.25
 _REMEMBERED = 20_000
@@ -46,6 +53,8 @@ class Place(msgspec.Struct, frozen=True):
     """What the tool has been told, or is owed, is right by this epoch. With 0 it is right by none."""
     first_cursor: int = 0
     """Where the feed ended when the tool was added. It is never sent what is older."""
+    blank: bool = False
+    """Whether the tool is known never to have been sent anything."""
 
 
 @dataclass(slots=True)
@@ -53,14 +62,19 @@ class _Debt:
     opening: bool
     due_s: float
     doubtful: bool
-    """Whether the tool may have had an opening that was never acknowledged."""
+    """Whether the tool may have had a write that was never acknowledged."""
     num_failures: int = 0
+    shrank: bool = False
+    """Whether it has lost an event, and so may have to be retracted."""
+    correction: bool = False
+    repeat: bool = False
+    """Whether to send it even if the tool has been told the same."""
 
 
 @dataclass(frozen=True, slots=True)
 class _Told:
     incident: Incident | None
-    """None if it was retracted before the tool ever heard of it."""
+    """None if the tool has never heard of it."""
     next_update_s: float = 0.0
     num_alerts: int = 0
 
@@ -68,15 +82,20 @@ class _Told:
 class Outbox:
     """One tool's debts, during one leader's term."""
 
-    def __init__(self, place: Place, feed_end: int, kinds: Collection[str]) -> None:
+    def __init__(self, place: Place, feed_end: int, kinds: Collection[str], *, repeats: bool = False) -> None:
         """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
+        self.blank = place.blank
         self._corrections: list[str] = []
         """Incidents that are still to be looked at again, oldest first."""
+        self._overtaken: list[str] = []
+        """The rest of an earlier list. It goes on too, or frequent corrections would never reach them."""
         self._inherited_end = feed_end
         self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
         self._told: LRUCache[str, _Told] = LRUCache(_REMEMBERED)
+        self._repeat_after_s = _REPEAT_AFTER_S if repeats else ()
+        self._repeats_s: dict[str, list[float]] = {}
 
     def __len__(self) -> int:
         return len(self._debts)
@@ -89,12 +108,27 @@ class Outbox:
     def place(self) -> Place:
         """Return what a successor needs."""
         owed = {name: debt.opening for name, debt in self._debts.items()}
+        repeats = (name for name in reversed(self._repeats_s) if name not in self._debts)
+        owed |= dict.fromkeys(itertools.islice(repeats, max(MAX_OWED // 2 - len(owed), 0)), False)
         epoch = 0 if self._corrections else self.epoch
-        return Place(self.cursor, owed, epoch=epoch, first_cursor=self.first_cursor)
+        return Place(self.cursor, owed, epoch=epoch, first_cursor=self.first_cursor, blank=self.blank)
 
     def correct(self, names: list[str], epoch: int) -> None:
-        """A new epoch may have moved these incidents, or given them a latitude. They are oldest first."""
+        """A new epoch may have moved these incidents, or changed whether they are tied. Oldest first."""
+        self._overtaken = self._overtaken or self._corrections
         self._corrections, self.epoch = names, epoch
+
+    def take_corrections(self, now_s: float) -> bool:
+        """Return whether more corrections have become debts. The place must be stored before they go."""
+        waiting = sum(debt.correction and not debt.num_failures for debt in self._debts.values())
+        if not self._corrections or waiting > _CORRECTIONS_AT_ONCE // 4 or self.room < _CORRECTIONS_AT_ONCE:
+            return False
+        for names in (self._corrections, self._overtaken):
+            for _ in range(min(len(names), _CORRECTIONS_AT_ONCE // 2)):
+                self._owe_correction(names.pop(), now_s)
+        if not self._corrections:
+            self._overtaken = []
+        return True
 
     def read(self, lines: Iterable[Line], now_s: float) -> None:
         """Take the next lines of the feed."""
@@ -103,35 +137,53 @@ class Outbox:
             if now_s - new.published > GIVE_UP_S:
                 continue
             for revision in (new, *line.earlier[-1:]):
-                if revision.incident and kind_key(revision.kind) in self._kinds:
-                    shrank = new.status != "located" or new.incident != revision.incident
-                    self._owe(revision.incident, line.cursor, shrank, now_s)
+                if revision.incident and self._concerns(revision.incident, revision.kind):
+                    left = (new.incident, new.kind) != (revision.incident, revision.kind)
+                    self._owe(revision.incident, line.cursor, left or new.status != "located", now_s)
 
     def due(self, now_s: float, limit: int) -> list[str]:
-        """Return the incidents to look at now: openings first, and the newest first, ahead of any backlog."""
-        while self._corrections and len(self._debts) < _MAX_OWED_WITH_CORRECTIONS:
-            self._owe_correction(self._corrections.pop(), now_s)
-        names = [name for name, debt in self._debts.items() if debt.due_s <= now_s]
-        return sorted(names, key=lambda name: (not self._debts[name].opening, -number_of(name)))[:limit]
+        """Return the incidents to look at now.
 
-    def draft(self, incident: Incident, revision: int, now_s: float) -> Alert | None:
-        """Return the alert for an incident that is due. With None, nothing is to be sent now."""
-        name = incident.incident
+        Openings go first, and the newest first, ahead of any backlog. But half of the places are kept for
+        what would put the tool right: retractions, then corrections, then what has waited longest.
+        """
+        self._owe_repeats(now_s)
+        due = {name: debt for name, debt in self._debts.items() if debt.due_s <= now_s}
+        mending = heapq.nsmallest(
+            limit // 2,
+            (name for name, debt in due.items() if not debt.opening),
+            key=lambda name: (
+                not due[name].shrank,
+                not due[name].correction,
+                due[name].due_s,
+                -number_of(name),
+            ),
+        )
+        newest = heapq.nsmallest(limit, due, key=lambda name: (not due[name].opening, -number_of(name)))
+        return list(dict.fromkeys(mending + newest))[:limit]
+
+    def draft(self, incident: Incident, revision: int, now_s: float, *, shown: bool = True) -> Alert | None:
+        """Return the alert for an incident that is due. With None, nothing is to be sent now.
+
+        `shown` is whether the tool can show it where it is. If not, it can only take back what it has.
+        """
+        name, shown = incident.incident, shown and incident.status == "located"
         debt, told = self._debts[name], self._told.get(name)
-        if incident.status == "retracted":
-            if debt.opening and not debt.doubtful:
-                self._told[name] = _Told(None)
-            elif not (told and told.incident and told.incident.status == "retracted"):
-                return Alert("retracted", incident, revision)
+        known = None if debt.repeat or not told else told.incident
+        if not shown and (self.blank or (debt.opening and not debt.doubtful)):
+            self._told[name] = _Told(None)
+        elif incident.status == "retracted":
+            if not (known and known.status == "retracted"):
+                return Alert("retracted", incident, revision, now_s)
         elif debt.opening:
-            return Alert("opened", incident, revision)
-        elif not (told and told.incident and told.incident.status == "located"):
-            return Alert("updated", incident, revision)
+            return Alert("opened", incident, revision, now_s)
+        elif not (told and known and known.status == "located"):
+            return Alert("updated", incident, revision, now_s)
         elif now_s < told.next_update_s:
-            debt.due_s = told.next_update_s
+            debt.due_s, debt.shrank = told.next_update_s, False
             return None
-        elif _differs(told.incident, incident):
-            return Alert("updated", incident, revision)
+        elif _differs(known, incident) if shown else known.lat is not None:
+            return Alert("updated", incident, revision, now_s)
         del self._debts[name]
         return None
 
@@ -139,6 +191,8 @@ class Outbox:
         """The tool has the alert."""
         name = alert.incident.incident
         debt, told = self._debts.pop(name), self._told.get(name) or _Told(None)
+        if debt.doubtful and self._repeat_after_s:
+            self._repeats_s[name] = [now_s + after_s for after_s in self._repeat_after_s]
         restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
         changed = restated or int(alert.incident.cursor) != number_of(name)
         if alert.news == "opened" and debt.doubtful and changed:
@@ -156,35 +210,45 @@ class Outbox:
         debt.due_s = now_s + _RETRY_GAPS_S[min(debt.num_failures, len(_RETRY_GAPS_S) - 1)]
         debt.doubtful, debt.num_failures = True, debt.num_failures + 1
         if now_s - alert.incident.published > GIVE_UP_S:
-            self.drop(name)
+            del self._debts[name]
         return name in self._debts
 
-    def drop(self, name: str) -> None:
-        """The tool will not get this incident unless it changes again."""
-        del self._debts[name]
+    def _concerns(self, name: str, kind: str | None) -> bool:
+        """An engine's incident may gain events of other kinds."""
+        return kind_key(kind) in self._kinds or bool((told := self._told.get(name)) and told.incident)
+
+    def _owe_repeats(self, now_s: float) -> None:
+        names = [name for name, times_s in self._repeats_s.items() if times_s[0] <= now_s]
+        for name in names[: max(MAX_OWED // 2 - len(self._debts), 0)]:
+            if later_s := [time_s for time_s in self._repeats_s.pop(name) if time_s > now_s]:
+                self._repeats_s[name] = later_s
+            self._hasten(name, now_s).repeat = True
 
     def _owe_correction(self, name: str, now_s: float) -> None:
         if number_of(name) > self.cursor:
             return  # Its opening is still to be read, and will be right.
         if told := self._told.get(name):
-            if told.incident is None:
-                return
             # A ranger may be walking to the wrong place, so this does not wait its turn.
             self._told[name] = dataclasses.replace(told, next_update_s=now_s)
-        debt = self._debts.setdefault(name, _Debt(False, now_s, False))
-        debt.due_s = debt.due_s if debt.num_failures else now_s
+        self._hasten(name, now_s).correction = True
+
+    def _hasten(self, name: str, due_s: float) -> _Debt:
+        """Return an incident's debt, new or not. One that has failed still waits for its retry."""
+        told = self._told.get(name)
+        debt = self._debts.setdefault(name, _Debt(bool(told and told.incident is None), due_s, False))
+        debt.due_s = debt.due_s if debt.num_failures else min(debt.due_s, due_s)
+        return debt
 
     def _owe(self, name: str, cursor: int, shrank: bool, now_s: float) -> None:
         told = self._told.get(name)
         due_s = now_s + _RETRACTION_GAP_S if shrank else told.next_update_s if told else now_s
-        if debt := self._debts.get(name):
-            debt.due_s = debt.due_s if debt.num_failures else min(debt.due_s, due_s)
-        elif told:
-            self._debts[name] = _Debt(told.incident is None, due_s, False)
-        else:
+        if not told and name not in self._debts:
             # An incident is named after its first line, which may be of a kind that alerts nobody.
             opening = number_of(name) == cursor or number_of(name) > self._inherited_end
-            self._debts[name] = _Debt(opening, due_s, cursor <= self._inherited_end)
+            self._debts[name] = _Debt(opening, due_s, False)
+        debt = self._hasten(name, due_s)
+        debt.shrank |= shrank
+        debt.doubtful |= cursor <= self._inherited_end
 
 
 def _differs(told: Incident, now: Incident) -> bool:
@@ -192,5 +256,5 @@ def _differs(told: Incident, now: Incident) -> bool:
     assert told.x is not None and told.y is not None and now.x is not None and now.y is not None
     moved_m = math.hypot(now.x - told.x, now.y - told.y)
     resized_m = abs(now.ellipse.semi_major_m - told.ellipse.semi_major_m)
-    same_story = (told.frame, told.events, told.lat is None) == (now.frame, now.events, now.lat is None)
-    return not same_story or max(moved_m, resized_m) > _TRIFLING * told.ellipse.semi_minor_m
+    stories = {(each.frame, each.kind, each.events, each.lat is None) for each in (told, now)}
+    return len(stories) > 1 or max(moved_m, resized_m) > _TRIFLING * told.ellipse.semi_minor_m

@@ -22,6 +22,7 @@ class WebhookTool(HttpTool):
     """One endpoint."""
 
     needs_ties = False
+    keeps_newest = True
 
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)
@@ -30,7 +31,7 @@ class WebhookTool(HttpTool):
 
     async def send(self, alert: Alert) -> None:
         """Post the alert, signed afresh so that a late one is not taken for a replay."""
-        incident, now = alert.incident, datetime.now(UTC)
+        incident, now = alert.incident, datetime.fromtimestamp(alert.time_s, UTC)
         message_id = f"{incident.incident}-{'opened' if alert.news == 'opened' else alert.revision}"
         data = {**msgspec.to_builtins(incident), "revision": str(alert.revision), "title": alert.title}
         body = msgspec.json.encode(

@@ -78,6 +78,12 @@ def summarise(events: Sequence[Location]) -> Incident:
     return _place(msgspec.structs.replace(summary, sort=runs[-1].sort), placed)
 
 
+def as_retracted(incident: Incident) -> Incident:
+    """Return an incident as it would be if all its events were retracted."""
+    kept = ("incident", "kind", "first_time", "last_time", "published", "cursor")
+    return Incident(status="retracted", events=0, **{name: getattr(incident, name) for name in kept})
+
+
 def _agree(one: Location, other: Location) -> bool:
     assert one.ellipse and other.ellipse
     apart_m = math.dist(*((each.x or 0.0, each.y or 0.0) for each in (one, other)))

@@ -5,15 +5,16 @@ The feed's lines are given as published. History is given by the epoch in force:
 
 import itertools
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 import msgspec
 
 from soundfix.model.ids import make_id, number_of
+from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, Position
 from soundfix.site.history import Revision
-from soundfix.site.incidents import summarise
+from soundfix.site.incidents import Incident, as_retracted, summarise
 from soundfix.store.archive import CHUNK_LINES, Archive, as_json
 from soundfix.store.atlas import atlas_of
 from soundfix.store.queries import Line, StoredIncident
@@ -99,6 +100,21 @@ def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
         last_event=max(located, key=number_of, default=None),
         joined_cursor=str(_last_joining(archive, lines)) if located else None,
     )
+
+
+def read_incidents_of_kinds(
+    archive: Archive, names: list[str], kinds: Collection[str]
+) -> tuple[int, list[Incident]]:
+    """Return the feed's end plus the epoch, and the incidents. Only events of `kinds` keep one located."""
+    state, wanted, incidents = archive.state(), set(map(kind_key, kinds)), list[Incident]()
+    for name in names:
+        incident = read_incident(archive, number_of(name)) or Incident(
+            incident=name, status="retracted", events=0, published=0.0, cursor=str(state.cursor)
+        )
+        sql = "SELECT DISTINCT kind FROM events WHERE incident = ? AND NOT retracted"
+        own = {kind_key(kind) for (kind,) in archive.select(sql, number_of(name))}
+        incidents.append(incident if own & wanted or not own else as_retracted(incident))
+    return state.cursor + state.epoch, incidents
 
 
 def _last_joining(archive: Archive, newest: list[Line]) -> int:
