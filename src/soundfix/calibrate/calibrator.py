@@ -69,7 +69,9 @@ class Calibrator:
 
         A quiet site takes hours to hear enough for a map, so a cold start gets all that linking can use.
         """
-        begun_s = min((frame.founded_s for frame in previous.frames), default=now_s)
+        present = previous.placements[previous.placements["until_s"] == math.inf]
+        frames = set(previous.regions["frame"][present["region"]].tolist())
+        begun_s = min((previous.frames[frame].founded_s for frame in frames), default=now_s)
         return MAX_SPAN_S if now_s - begun_s < MAX_SPAN_S else cls.MEMORY_S
 
     def __init__(
@@ -126,7 +128,10 @@ class Calibrator:
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + _PAUSE_S
         if self._chart.frames():
-            self._checker.note(self._tracker.advance(now_s, effort), effort)
+            hearings = self._tracker.advance(now_s, effort)
+            for heard in (each.trusted() for each in hearings):
+                self._chart.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
+            self._checker.note(hearings, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
         """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""
@@ -161,6 +166,7 @@ class Calibrator:
         self._surveyor.welcome_newcomers(now_s, self._recruiter.behind)
 
     def _filter(self, now_s: float, effort: Effort) -> None:
+        self._chart.confine_clocks()
         if self._checker.check(now_s, not self._refiner.busy, effort):
             self._reshaped()
 

@@ -170,6 +170,30 @@ CHANGE = np.dtype(
     align=True,
 )
 
+# A time in which an array left one place for another, at a moment that nothing shows. Oldest first.
+GAP = np.dtype(
+    [
+        ("array", "i4"),
+        ("from_s", "f8"),  # site time of the last sound that bore out the old place
+        ("until_s", "f8"),  # and of the first that bore out the new; inf while there is none
+        ("rebooted_s", "f8"),  # its last reboot before that; or -inf
+    ],
+    align=True,
+)
+
+# A tie that is in use or was set aside. One that still waits for a map, or for a second tie, has no row.
+JUDGED_TIE = np.dtype(
+    [
+        ("array", "i4"),
+        ("rejection", "i4"),  # index into Calibration.rejected_ties; NO_ROW if it is in use
+        ("lat", "f8"),
+        ("lon", "f8"),
+        ("accuracy_m", "f8"),
+        ("time_s", "f8"),  # -inf without one
+    ],
+    align=True,
+)
+
 NO_ROW = -1
 # About one provisional placement in 3,000 is 50 to 110 m out, and its own ellipse allows for that. A fix does
 # not inherit it: such an array's reports misfit, and count for little.
@@ -178,6 +202,8 @@ MIRROR = np.array([1.0, -1.0, 1.0])
 """Factors on x, y and z that turn left-handed axes into right-handed ones."""
 UNKNOWN_HEADING_RAD = math.pi
 """A placement with this `heading_sigma_rad` has no known orientation, so its directions are not used."""
+FRAME_LETTER, SURVEY_LETTER, REGION_LETTER = "f", "s", "r"
+"""A name is one of these and a number."""
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
 # that is late. It is not ruled out, because site time may be a little ahead of the service's.
 _EARLY_PENALTY = 20.0
@@ -206,6 +232,11 @@ class Frame:
     founded_s: float = -math.inf
     """When it was linked. A calibrator that restarts treats a young frame as it did before."""
 
+    @property
+    def is_surveyed(self) -> bool:
+        """Whether a survey gave its placements, and not sounds."""
+        return self.name.startswith(SURVEY_LETTER)
+
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Calibration:
@@ -220,6 +251,21 @@ class Calibration:
     rejected_ties: tuple[tuple[int, str], ...] = ()
     """The array and the cause, for each tie that was set aside."""
     changes: Table = field(default_factory=lambda: np.zeros(0, CHANGE))
+    gaps: Table = field(default_factory=lambda: np.zeros(0, GAP))
+    last_numbers: dict[str, int] = field(default_factory=dict)
+    """By the letter that frames' and regions' names begin with, the highest number ever given."""
+    strayed_m: dict[str, float] = field(default_factory=dict)
+    """By frame: how far it has ever been from where it was first published, if that is more than a little."""
+    ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
+
+
+def last_numbers(calibration: Calibration) -> dict[str, int]:
+    """Return `Calibration.last_numbers` with its own names counted, which is all that an old epoch knows."""
+    numbers = dict.fromkeys((FRAME_LETTER, SURVEY_LETTER, REGION_LETTER), 0) | calibration.last_numbers
+    names = [(frame.name[0], int(frame.name[1:])) for frame in calibration.frames if frame.name[1:].isdigit()]
+    for letter, number in [*names, (REGION_LETTER, int(calibration.regions["number"].max(initial=0)))]:
+        numbers[letter] = max(numbers.get(letter, 0), number)
+    return numbers
 
 
 @inlined

@@ -2,8 +2,14 @@
 
 import functools
 import math
+from collections.abc import Sequence
 
+import numpy as np
 import pyproj
+
+from soundfix.model.arrays import Floats
+
+_GEOCENTRIC = pyproj.Transformer.from_pipeline("+proj=cart +ellps=WGS84")
 
 
 @functools.lru_cache(maxsize=64)
@@ -14,6 +20,11 @@ def projection(origin_lat_lon: tuple[float, float]) -> pyproj.Proj:
     """
     lat, lon = origin_lat_lon
     return pyproj.Proj(proj="tmerc", lat_0=lat, lon_0=lon, k_0=1, ellps="WGS84")
+
+
+def points_m(lats: Sequence[float], lons: Sequence[float]) -> Floats:
+    """Return (n, 3): points at sea level, from the Earth's centre. They know no date line and no pole."""
+    return np.column_stack(_GEOCENTRIC.transform(np.array(lons), np.array(lats), np.zeros(len(lats))))
 
 
 def true_north_deg(origin_lat_lon: tuple[float, float], lat: float, lon: float) -> float:

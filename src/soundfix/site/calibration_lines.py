@@ -34,6 +34,17 @@ class ChangeLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     turned_deg: float | None = None
 
 
+class TieLine(msgspec.Struct, omit_defaults=True, kw_only=True):
+    """A tie that is in use, or was set aside."""
+
+    lat: float
+    lon: float
+    accuracy_m: float
+    time: float | None = None
+    rejected: str | None = None
+    """Why it was set aside."""
+
+
 class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     """One array in one epoch. Fields that are not known are None."""
 
@@ -62,7 +73,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     clock_offset_s: float | None = None
     clock_drift_ppm: float | None = None
     tie_rejected: str | None = None
-    """Why this array's tie was set aside."""
+    """Why one of this array's ties was set aside."""
+    ties: list[TieLine] | None = None
     changes: list[ChangeLine] | None = None
     """Its newest few of each kind, oldest first."""
 
@@ -94,8 +106,21 @@ def calibration_lines(
     _add_placements(lines, Epoch(epoch, calibration), widened)
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)
+    _add_ties(lines, calibration)
     # A row with no boot only fills the place of a name that the calibrator was not told of.
     return [line for line in lines if line.boot != NO_ROW]
+
+
+def _add_ties(lines: list[ArrayLine], calibration: Calibration) -> None:
+    for array, rejection, lat, lon, accuracy_m, time_s in calibration.ties.tolist():
+        tie = TieLine(
+            lat=lat,
+            lon=lon,
+            accuracy_m=accuracy_m,
+            time=time_s if time_s > -math.inf else None,
+            rejected=None if rejection == NO_ROW else calibration.rejected_ties[rejection][1],
+        )
+        lines[array].ties = [*(lines[array].ties or ()), tie]
 
 
 def _add_changes(lines: list[ArrayLine], changes: Table) -> None:

@@ -35,6 +35,7 @@ _ROUNDING_RAD = math.radians(0.05)
 _TRIFLING = 0.25
 # Unix times are below this, so an array's number and a placement's start make one key that sorts by both.
 _KEY_STEP_S = 2.0**36
+_SAME_START_S = 30.0  # a placement's start moves with its frame's clocks, when that is merged into another
 
 Points = NDArray[np.complex128]
 _Covariance = tuple[float, float, float]
@@ -50,6 +51,7 @@ class Survey:
         position_m, region = placements["position_m"][order], placements["region"][order]
         self.frames = calibration.frames
         self.keys: Floats = keys[order]
+        self.lasts_s: Floats = (placements["until_s"] - placements["from_s"].clip(0))[order]
         self.xy_m: Points = position_m[:, 0] + 1j * position_m[:, 1]
         self.z_m: Floats = position_m[:, 2].astype(np.float32)
         self.shared_m2: Floats = placements["shared_covariance_m2"][order]
@@ -71,13 +73,15 @@ class Survey:
         return [row for start, stop in zip(starts, stops, strict=True) for row in range(start, stop)]
 
     def find(self, keys: Floats) -> Ints:
-        """Return for each key the same array's placement that began nearest to it, or NO_ROW."""
+        """Return for each key the same array's placement that began then, or else stood then, or NO_ROW."""
         if not len(self):
             return np.full(len(keys), NO_ROW)
         after = self.keys.searchsorted(keys).clip(max=len(self) - 1)
         before = (after - 1).clip(0)
         rows = np.where(np.abs(self.keys[before] - keys) < np.abs(self.keys[after] - keys), before, after)
-        return np.where(np.abs(self.keys[rows] - keys) < _KEY_STEP_S / 2, rows, NO_ROW)
+        since_s = keys - self.keys[before := np.where(self.keys[after] < keys, after, before)]
+        stood = (since_s >= 0) & (since_s < np.minimum(self.lasts_s[before], _KEY_STEP_S / 2))
+        return np.select([np.abs(self.keys[rows] - keys) < _SAME_START_S, stood], [rows, before], NO_ROW)
 
     def map_covariance_m2(self, row: int, xy_m: complex) -> _Covariance:
         """Return the error of the map, ties and scale for a sound beside this placement."""

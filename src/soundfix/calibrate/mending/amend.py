@@ -121,9 +121,10 @@ class Amender:
         placed["array"], placed["from_s"], placed["until_s"] = array, -np.inf, np.inf
         for name in ("region", "bending_covariance_m2", "crest_shift_m", "withheld"):
             placed[name] = neighbour[name]
-        if watched["placement"] == NO_ROW:
+        if newcomer := watched["placement"] == NO_ROW:
             chart.sheets[frame].num_newcomers += 1
-        else:
+            chart.reinstate(array)
+        if watched["placement"] != NO_ROW:
             old = chart.placements[watched["placement"]]
             same_frame = chart.regions["frame"][old["region"]] == frame
             if stayed := same_frame and _is_same_spot(old, found):
@@ -147,7 +148,7 @@ class Amender:
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
         # Errors add up from one newcomer to the next, so one beyond the solved map waits for a solve.
-        checked = neighbour["shown"] and not (neighbour["unsurveyed"] and watched["placement"] == NO_ROW)
+        checked = neighbour["shown"] and not (neighbour["unsurveyed"] and newcomer)
         chart.place(placed)
         self._write_placement(array, found, checked)
         self.retime(array, found)

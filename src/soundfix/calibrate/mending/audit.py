@@ -160,10 +160,8 @@ class _Audit:
         aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
         if change.reason == Reason.CLOCK_STEPPED or not (self._is_near(change.after) and aligned):
             return False
-        if self.young:
-            return True
         # A small move may first be taken for a step, which leaves no report from before it to compare with.
-        return not self._just_stepped and (
+        return (self.young or not self._just_stepped) and (
             change.last_before < 0 or self._diagnosis.one_placement_fits(change)
         )
 

@@ -10,6 +10,7 @@ from dataclasses import fields
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.publishing.tying import Tying
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart
 from soundfix.calibrate.state.intake import Intake
@@ -17,14 +18,17 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import (
     ARRAY,
     CLOCK,
+    FRAME_LETTER,
     MAP_FAULTS,
     NO_ROW,
     PLACEMENT,
     REGION,
+    REGION_LETTER,
     Calibration,
     Reason,
     State,
     clock_sigma_s,
+    last_numbers,
 )
 from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
@@ -50,7 +54,9 @@ class Publisher:
         self, chart: Chart, intake: Intake, roster: Roster, previous: Calibration, options: CalibratorOptions
     ) -> None:
         self._chart, self._intake, self._last = chart, intake, previous
-        self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c, options.frame_floor)
+        last_frame = max(last_numbers(previous)[FRAME_LETTER], options.frame_floor)
+        self._tying = Tying(chart, roster, previous.frames, options.thermometer_error_c, last_frame)
+        self._straying = Straying(previous)
         # The published rows, with their ids.
         self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
         self._placements["id"], self._clocks["id"] = chart.placements["id"], chart.clocks["id"]
@@ -90,14 +96,16 @@ class Publisher:
             self._clocks, clocks, lambda old, new: _clocks_differ(old, new, now_s)
         )
         urgent |= tied.frames not in ((), self._last.frames) or tied.rejected != self._last.rejected_ties
+        urgent |= not np.array_equal(tied.ties, self._last.ties)
         heard = self._intake.last_id - self._published_id > _ROUTINE_REPORTS * len(arrays)
         stale = num_placements > _STALE_SHARE * len(placements)
         stale |= num_clocks > (_STALE_SHARE if heard else _VERY_STALE_SHARE) * len(clocks)
         if not (urgent or stale or self._restatement_due(arrays, now_s)):
             return None
         noise = chart.calibration.noise
-        self._last = Calibration(
-            tied.frames or self._last.frames,  # with no frame left, the names must still not be reused
+        numbers = {FRAME_LETTER: self._tying.last_number, REGION_LETTER: chart.last_region}
+        calibration = Calibration(
+            tied.frames or self._last.frames,  # an earlier release resumes its names from these
             recast(tied.regions, REGION),
             arrays,
             recast(placements, PLACEMENT),
@@ -105,7 +113,11 @@ class Publisher:
             noise if _noise_differs(self._last.noise, noise) else self._last.noise,
             tied.rejected,
             chart.changes.table,
+            chart.gaps.table,
+            last_numbers(self._last) | numbers,
+            ties=tied.ties,
         )
+        self._last = self._straying.noted(calibration)
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()
         self._published_s, self._published_id = now_s, self._intake.last_id
         return self._last

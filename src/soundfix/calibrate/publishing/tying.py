@@ -15,16 +15,17 @@ import numpy as np
 from soundfix.calibrate.growing.scale import on_the_earth
 from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion
 from soundfix.calibrate.publishing.georeference import sigmas_m
+from soundfix.calibrate.publishing.pairing import pair_ties
 from soundfix.calibrate.publishing.tie_fit import TieFitter
 from soundfix.calibrate.publishing.unfolding import unfolded_m2
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.motion import Motion, tying_of
 from soundfix.model.arrays import Floats, Mask, Table
-from soundfix.model.calibration import Frame
+from soundfix.model.calibration import FRAME_LETTER, NO_ROW, Frame
 from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
-from soundfix.model.tie import Tie
+from soundfix.model.tie import Tie, judged
 
 _SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
 _RESTATED_TILT, _RESTATED_SCALE = 1e-3, 1e-4
@@ -39,6 +40,7 @@ class Tied:
     frames: tuple[Frame, ...]
     regions: Table
     placements: Table
+    ties: Table
     rejected: tuple[tuple[int, str], ...]
 
 
@@ -49,7 +51,8 @@ class _Axes(NamedTuple):
     stated: Frame
     added_m2: Floats
     shift_share: float
-    refused: tuple[tuple[int, str], ...] = ()
+    verdicts: dict[int, str]
+    """By index, for each tie that was judged: the cause against it, or "" if it is in use."""
 
 
 class Tying:
@@ -61,14 +64,12 @@ class Tying:
         roster: Roster,
         previous: Sequence[Frame],
         thermometer_error_c: float,
-        frame_floor: int = 0,
+        last_number: int = 0,
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
         self._ties: list[Tie] = []
         self._fitters: defaultdict[int, TieFitter] = defaultdict(TieFitter)
-        self._last_number = max(
-            [frame_floor, *(int(frame.name[1:]) for frame in previous if frame.name[1:].isdigit())]
-        )
+        self.last_number = last_number
         self._motions = {index: tying_of(frame) for index, frame in enumerate(previous)}
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
@@ -78,12 +79,15 @@ class Tying:
         """Return the shown placements, with their regions and frames."""
         chart = self._chart
         placements, frame_of = chart.placements[shown], chart.frame_of_placements()[shown]
-        regions, frames, rejected = chart.regions.copy(), [], list[tuple[int, str]]()
+        regions, frames = chart.regions.copy(), []
+        arrays = [self._roster.arrays.index.get(tie.array, NO_ROW) for tie in self._ties]
+        pairs, held = pair_ties(self._ties, arrays, chart, self._scale_sigmas())
+        verdicts = dict(held)
         for frame in np.unique(frame_of).tolist():
             own = placements[frame_of == frame]
             distortion = possible_distortion(own)
             chart.placements["tie_sigma_m"][chart.frame_of_placements() == frame] = 0.0
-            motion, stated, added_m2, shift_share, refused = self._tied(frame, own, distortion)
+            motion, stated, added_m2, shift_share, said = self._tied(frame, own, distortion, pairs)
             frames.append(self._name(frame, own, motion, stated))
             swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], shift_share)
             own = motion.placements(own)
@@ -91,16 +95,32 @@ class Tying:
             own["shared_covariance_m2"] = own["bending_covariance_m2"] + flat @ swung_m2 @ flat.T + added_m2
             placements[frame_of == frame] = own
             regions[regions["frame"] == frame] = motion.air(regions[regions["frame"] == frame])
-            rejected += refused
+            verdicts |= {index: cause for index, cause in said.items() if verdicts.get(index) != ""}
         used = np.isin(np.arange(len(regions)), placements["region"])
         placements["region"], regions = renumbering(used)[placements["region"]], regions[used]
         regions["frame"] = np.unique(regions["frame"], return_inverse=True)[1]
-        return Tied(tuple(frames), regions, placements, tuple(sorted(rejected)))
+        ties = judged((arrays[index], self._ties[index], verdicts[index]) for index in sorted(verdicts))
+        return Tied(tuple(frames), regions, placements, *ties)
 
-    def _tied(self, frame: int, own: Table, distortion: Distortion) -> _Axes:
+    def _scale_sigmas(self) -> Floats:
+        """Return each frame's relative error of scale against the Earth, before ties."""
+        speeds_mps = dict(self._chart.regions[["frame", "speed_mps"]].tolist())
+        return np.array(
+            [
+                on_the_earth(sheet.scale_sigma, speeds_mps[frame], self._thermometer_error_c)
+                if frame in speeds_mps
+                else 0.0
+                for frame, sheet in enumerate(self._chart.sheets)
+            ]
+        )
+
+    def _tied(self, frame: int, own: Table, distortion: Distortion, pairs: list[tuple[int, int]]) -> _Axes:
         """Return the axes that the ties give to a frame, or its own."""
-        chart, pairs = self._chart, self._tied_placements(own)
-        ties, rows, sheet = [tie for tie, _ in pairs], [row for _, row in pairs], chart.sheets[frame]
+        chart, sheet = self._chart, self._chart.sheets[frame]
+        indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
+        rows = find_rows(own["id"], chart.placements["id"][rows])
+        indices, rows = indices[rows != NO_ROW].tolist(), rows[rows != NO_ROW]
+        ties = [self._ties[index] for index in indices]
         speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
         scale_sigma = on_the_earth(sheet.scale_sigma, speed_mps, self._thermometer_error_c)
         scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
@@ -113,15 +133,15 @@ class Tying:
             tilt_sigma_rad=distortion.tilt_sigma_rad,
             origin=sheet.published.origin_lat_lon if sheet.published else None,
         )
-        refused = tuple((int(own["array"][rows[index]]), cause) for index, cause in refused)
+        verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
         if fit is None:
             stated = Frame("", stretch_sigma=scale_sigma, middle_m=_middle_m(own))
-            return _Axes(Motion(), stated, distortion.untied_m2, shift_share, refused)
+            return _Axes(Motion(), stated, distortion.untied_m2, shift_share, verdicts)
         self._note_agreed(ties, own[rows], [index for index, _ in fit.rejected])
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
-        return _Axes(fit.motion, stated, added_m2, shift_share, refused)
+        return _Axes(fit.motion, stated, added_m2, shift_share, verdicts)
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:
         """Leave the sound ties in the chart, for the next solve to straighten the map by."""
@@ -130,17 +150,6 @@ class Tying:
         placements["tie_sigma_m"][rows] = sigmas_m(ties)
         placements["tie_sigma_m"][rows[list(rejected)]] = 0.0
 
-    def _tied_placements(self, own: Table) -> list[tuple[Tie, int]]:
-        """Return each tie whose placement is among these, with its row."""
-        everywhere, pairs = self._chart.placements[["array", "id", "shown", "until_s"]], []
-        for tie in self._ties:
-            array = self._roster.arrays.index.get(tie.array)
-            history = everywhere[(everywhere["array"] == array) & everywhere["shown"]]
-            if tie.time is not None:
-                history = history[history["until_s"] > tie.time]
-            pairs += [(tie, row) for row in np.flatnonzero(np.isin(own["id"], history["id"][:1])).tolist()]
-        return pairs
-
     def _name(self, frame: int, own: Table, motion: Motion, stated: Frame) -> Frame:
         """Return `stated` under the name that it is due, or the frame as last published if that will do."""
         sheet, before = self._chart.sheets[frame], self._motions.get(frame, motion)
@@ -148,8 +157,8 @@ class Tying:
         old, self._motions[frame] = sheet.published, motion
         stated = replace(stated, scale_sigma=sheet.scale_sigma, founded_s=sheet.founded_s)
         if old is None or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
-            self._last_number += 1
-            sheet.published = replace(stated, name=f"f{self._last_number}")
+            self.last_number += 1
+            sheet.published = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
         else:
             sheet.published = replace(stated, name=old.name) if _differ(old, stated) else old
         return sheet.published
@@ -157,8 +166,8 @@ class Tying:
 
 def _middle_m(placements: Table) -> tuple[float, float]:
     """An untied map is laid on the ground by its present arrays, so a wrong scale spares their mean."""
-    present = placements["until_s"] == placements["until_s"].max()
-    x_m, y_m, _ = placements["position_m"][present].mean(axis=0).tolist()
+    present = placements["until_s"] == np.inf
+    x_m, y_m, _ = placements["position_m"][present | ~present.any()].mean(axis=0).tolist()
     return x_m, y_m
 
 

@@ -5,6 +5,8 @@ Invariants:
 - `shared_covariance_m2` is zero here, since an error that neighbours share does not show in residuals.
 - Placement and clock rows have rising `id`s, which outlive their row numbers.
 - Rows of `sheets` and `regions` are never removed, though they may be left with no placements.
+- A placement that its array has left is ended and kept, and the next one begins no sooner. Only one that was
+  never right is dropped. So a frame may hold ended placements alone: it is still published, for its sounds.
 - An array's present clock, if it has one, belongs to its present placement and its newest boot.
 """
 
@@ -16,6 +18,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.solve.partition import NEW, partition
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.calibrate.state.changes import ChangeLog
+from soundfix.calibrate.state.gaps import Gaps, last_reboots_s
 from soundfix.calibrate.state.motion import Motion, tying_of
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -25,10 +28,12 @@ from soundfix.model.calibration import (
     NO_ROW,
     PLACEMENT,
     REGION,
+    REGION_LETTER,
     Calibration,
     Frame,
     Reason,
     Refusal,
+    last_numbers,
 )
 from soundfix.model.report import REPORT
 from soundfix.model.sensing import SIDES, judge_sensing
@@ -148,12 +153,15 @@ class Chart:
     clocks: Table = field(default_factory=lambda: np.zeros(0, TRACKED))
     radio: Radio = field(default_factory=Radio)
     changes: ChangeLog = field(default_factory=ChangeLog)
+    gaps: Gaps = field(default_factory=Gaps)
     next_id: int = 0
+    last_region: int = 0
 
     @classmethod
     def resume(cls, previous: Calibration) -> "Chart":
         """Carry on from a published calibration."""
         chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
+        chart.gaps, chart.last_region = Gaps(previous.gaps), last_numbers(previous)[REGION_LETTER]
         chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(
@@ -176,6 +184,9 @@ class Chart:
         chart.placements["shared_covariance_m2"] = 0
         chart.placements["shown"] = chart.placements["inherited"] = True
         chart.clocks["updated_array_time_s"] = chart.clocks["reference_array_time_s"]
+        timed = chart.clocks[~chart.clocks["rough"]]
+        heard_s = np.minimum(timed["reference_array_time_s"], timed["until_array_time_s"])
+        chart.gaps.confirm(timed["array"], site_time_s(timed, heard_s))
         for name, least in _LEAST_CLOCK_SIGMAS.items():
             chart.clocks[name] = np.maximum(chart.clocks[name], least)
         for index, frame in enumerate(previous.frames):
@@ -205,6 +216,7 @@ class Chart:
                 _FIRST_STRAY_SHARE,
             )
             self.arrays = joined(self.arrays, new)
+            self.gaps.know_arrays(count)
 
     def frame_of_placements(self) -> Ints:
         return np.asarray(self.regions["frame"][self.placements["region"]], np.int64)
@@ -242,11 +254,21 @@ class Chart:
         return self._add_region(air)
 
     def place(self, placements: Table) -> None:
-        """Make `PLACED` rows their arrays' present placements, as yet without clocks."""
-        placements["id"] = self._new_ids(len(placements))
+        """Make `PLACED` rows their arrays' present placements, as yet without clocks.
+
+        A `from_s` is that of the first sound heard there, or -inf for as early as the array's past allows.
+        """
+        placements["id"], arrays = self._new_ids(len(placements)), placements["array"]
         placements["unsurveyed"] = placements["provisional"] = True
-        old = self.arrays["placement"][placements["array"]]
+        old, dated = self.arrays["placement"][arrays], placements["from_s"] > -np.inf
         self.placements["until_s"][old[old != NO_ROW]] = placements["from_s"][old != NO_ROW]
+        self.gaps.doubt(arrays[dated], placements["from_s"][dated])
+        self.gaps.open(arrays[old != NO_ROW])
+        heard_s = np.where(dated, placements["from_s"], self.arrays["last_received_s"][arrays])
+        free_s = self.gaps.newest_since_s()
+        np.maximum.at(free_s, self.placements["array"], self.placements["until_s"])
+        placements["from_s"] = np.maximum(placements["from_s"], free_s[arrays])
+        self.gaps.close(arrays, heard_s, self.changes.table)
         self.arrays["placement"][placements["array"]] = len(self.placements) + np.arange(len(placements))
         self.arrays["clock"][placements["array"]] = NO_ROW
         self.placements = joined(self.placements, placements)
@@ -282,17 +304,43 @@ class Chart:
             clocks["from_array_time_s"]
         )
         self.arrays["clock"][arrays], self.arrays["reason"][arrays] = NO_ROW, reason
+        self.gaps.doubt(arrays, until_s)
         self.begin_again(arrays, since_ids, unfit)
 
     def unplace(self, arrays: Ints, until_s: float, since_id: int, reason: Reason) -> None:
         """End these arrays' placements and clocks. New ones are sought by their reports from this id on."""
         watched, none = self.arrays, np.zeros(0, REPORT)
         self.withdraw_clocks(arrays[watched["clock"][arrays] != NO_ROW], until_s, since_id, none, reason)
-        self.void_clocks(np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays)))
-        rows = watched["placement"][arrays]
-        self.placements["until_s"][rows[rows != NO_ROW]] = until_s
-        watched["placement"][arrays], watched["reason"][arrays] = NO_ROW, reason
+        self.gaps.doubt(arrays, until_s)
+        self.vacate(arrays, reason)
         self.begin_again(arrays, since_id, none)
+
+    def vacate(self, arrays: Ints, reason: Reason = Reason.UNLINKED) -> None:
+        """End the placements of some arrays that lack clocks, each where its last clock ends."""
+        self.void_clocks(np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays)))
+        rows = self.arrays["placement"][arrays]
+        rows = rows[rows != NO_ROW]
+        until_s, clocks = self.gaps.heard_s.copy(), self.clocks[np.isin(self.clocks["placement"], rows)]
+        clocks = clocks[(clocks["until_array_time_s"] < np.inf) & ~clocks["rough"]]
+        np.maximum.at(until_s, clocks["array"], site_time_s(clocks, clocks["until_array_time_s"]))
+        ended = self.placements[rows]
+        self.placements["until_s"][rows] = np.maximum(until_s[ended["array"]], ended["from_s"])
+        self.gaps.open(ended["array"])
+        self.arrays["placement"][arrays], self.arrays["reason"][arrays] = NO_ROW, reason
+
+    def reinstate(self, array: int) -> None:
+        """Give an array back the placement that it last left, if that was shown, to go on or be succeeded."""
+        for row in np.flatnonzero(self.placements["array"] == array)[-1:]:
+            if self.placements["shown"][row]:
+                self.placements["until_s"][row], self.arrays["placement"][array] = np.inf, row
+                self.gaps.cancel(array)
+
+    def confine_clocks(self) -> None:
+        """Keep a new placement's clock from reading what its array reported from the place before."""
+        clocks, from_s = self.clocks, self.placements["from_s"][self.clocks["placement"]]
+        same_boot = last_reboots_s(self.changes.table, len(self.arrays)) <= self.gaps.newest_since_s()
+        rows = (clocks["from_array_time_s"] == -np.inf) & (from_s > -np.inf) & same_boot[clocks["array"]]
+        clocks["from_array_time_s"][rows] = array_time_s(clocks[rows], from_s[rows])
 
     def begin_again(self, arrays: Ints, since_ids: Ints | int, reports: Table) -> None:
         """Have some arrays that lack clocks sought by their reports from these ids on, among `reports`."""
@@ -348,6 +396,7 @@ class Chart:
 
     def drop(self, placements: Mask, now_s: float) -> None:
         """Remove these placements with their clocks, and any clocks that ended long ago."""
+        self.gaps.reopen(self.placements[placements & (self.placements["until_s"] == np.inf)])
         present = np.zeros(len(self.clocks) + 1, bool)
         present[self.arrays["clock"]] = True
         last_heard_s = self.clocks["updated_array_time_s"] - self.clocks["offset_s"]
@@ -425,7 +474,7 @@ class Chart:
         return clocks
 
     def _add_region(self, air: Table) -> int:
-        air["number"] = self.regions["number"].max(initial=0) + 1
+        air["number"] = self.last_region = self.last_region + 1
         self.regions = joined(self.regions, air)
         return len(self.regions) - 1
 
