@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+import resource
 import shutil
 import sqlite3
 from pathlib import Path
@@ -17,7 +18,7 @@ from soundfix.model.tables import recast
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import lines_between, revisions_between
-from soundfix.store.archive_files import check_archive, export_archive, restore_archive
+from soundfix.store.archive_files import check_archive, export_archive, restore_archive, take_over
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
@@ -245,6 +246,38 @@ def test_damage_to_any_block_is_found(tmp_path):
         path.write_bytes(sound[:length])
         with pytest.raises(ArchiveDamaged):
             check_archive(path)
+
+
+@pytest.mark.parametrize(
+    ("text", "offset", "bit"),
+    [
+        (b"KEY, count", 6, 0x01),
+        (b"CREATE TABLE reports", 8, 0x80),
+        (b"ON events (time_us)", 12, 0x01),
+        (b"SQLite format", 47, 0x08),
+        (b"SQLite format", 18, 0x04),
+    ],
+)
+def test_damage_to_the_header_or_the_schema_is_found(tmp_path, text, offset, bit):
+    data = bytearray((path := write_small_site(tmp_path / "archive.sqlite")).read_bytes())
+    assert take_over(path) == check_archive(path)
+    data[data.index(text) + offset] ^= bit
+    path.write_bytes(data)
+    with pytest.raises(ArchiveDamaged):
+        take_over(path)
+
+
+def test_a_lack_of_descriptors_fails_no_sync_and_is_no_damage(store):
+    store.submit([report()])
+    store.flush()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        store.writer.sync()
+        with pytest.raises(sqlite3.OperationalError, match="unable to open"):
+            check_archive(store.path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
 def test_a_write_that_meets_a_full_disk_can_be_made_again(store):

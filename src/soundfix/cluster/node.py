@@ -21,7 +21,6 @@ from aiohttp.typedefs import Handler
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
-from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.flushing import answer_flushes
 from soundfix.cluster.ports import listen
@@ -30,12 +29,13 @@ from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive
+from soundfix.store.archive_writer import SyncFailed
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
 from soundfix.store.settings import Role
 
 _RESTART_S = 1.0
+_FORESEEN = (Trimmed, ArchiveDamaged, SyncFailed)
 
 _logger = logging.getLogger(__name__)
 
@@ -71,13 +71,16 @@ async def run_node(
                 calibrator_processes=settings.calibration.processes,
                 start_worker=start_worker,
             )
-            folder = NodeFolder(node.dir, _inspect_archive(settings, node))
+            folder = NodeFolder(node.dir)
+            # A full disk must not silence the node: after a power cut the others wait for its answer.
+            with contextlib.suppress(sqlite3.Error, OSError):
+                folder.inspect_archive()
             async with open_backing(settings, node, folder) as backing:
                 options = replace(options, relay=backing.relay, post=backing.post)
-                await _Node(node.name, options, folder, backing, port, front).run()
+                await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Node:
     name: str
     options: ServiceOptions
@@ -85,6 +88,13 @@ class _Node:
     backing: Backing
     port: Port
     front: Front
+    is_alone: bool
+    trouble: str | None = None
+    """What keeps the archive from being opened."""
+
+    @property
+    def waiting_for(self) -> str:
+        return "; ".join(filter(None, [self.trouble, self.backing.waiting_for]))
 
     async def run(self) -> None:
         failure: Exception | None = None
@@ -98,7 +108,7 @@ class _Node:
                 except InputError:
                     raise
                 except Exception as error:
-                    if not isinstance(error, Trimmed | ArchiveDamaged) and repr(error) != repr(failure):
+                    if not isinstance(error, _FORESEEN) and repr(error) != repr(failure):
                         _logger.exception("the service failed, and will start again")
                     failure = error
 
@@ -112,35 +122,51 @@ class _Node:
                 await self.backing.until_voting()
                 async with self.port.serving(app):
                     await not_ready.aclose()
-                    await asyncio.Event().wait()
+                    await self.backing.until_replaceable()
+        raise ArchiveDamaged(self.folder.damage)
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:
         if request.path == "/healthz":
             return web.json_response({"alive": True})
-        error = {"error": f"not ready: {self.backing.waiting_for}"}
+        error = {"error": f"not ready: {self.waiting_for}"}
         return web.json_response(error, status=503, headers={"Retry-After": "1"})
 
     async def _recover(self, failure: Exception | None) -> None:
-        if isinstance(failure, Trimmed | ArchiveDamaged):
-            await self.backing.refill(failure)
-        elif failure is not None:
-            await asyncio.sleep(_RESTART_S)
+        """Returns once the archive is fit to be opened. Only a sound copy ever takes its place."""
+        folder = self.folder
+        if isinstance(failure, Trimmed):
+            while not await self.backing.refill(str(failure)):
+                await self._wait_with(f"the log has moved on from its archive ({failure})")
+        elif isinstance(failure, ArchiveDamaged):
+            folder.damage = str(failure)
+            # A check may miss what a read has met, so another node's copy is the better choice.
+            if not await self.backing.refill(folder.damage):
+                await self._rest(f"checking its archive: {failure}")
+                await self._inspect(whole=True)
+        elif failure is not None or (folder.is_unread and not folder.damage):
+            await self._rest(f"checking its archive: {failure or 'it could not be read'}")
+            await self._inspect(whole=isinstance(failure, SyncFailed))
+        while folder.damage and not await self.backing.refill(folder.damage):
+            await self._wait_with(f"its archive is damaged ({folder.damage})")
+        self.trouble = None
 
+    async def _inspect(self, *, whole: bool) -> None:
+        while True:
+            try:
+                return await asyncio.to_thread(self.folder.inspect_archive, whole=whole)
+            except (sqlite3.Error, OSError) as error:
+                await self._rest(f"cannot open the archive yet: {error}")
 
-def _inspect_archive(settings: Settings, node: NodeSettings) -> int:
-    """Returns the archive's position. A damaged one is put aside, if other nodes have copies."""
-    path = node.dir / ARCHIVE_FILE
-    try:
-        return check_archive(path) if path.exists() else 0
-    except ArchiveDamaged as error:
-        if settings.embedded:
-            raise InputError(f"{path} is damaged ({error}): restore the site from a backup") from error
-        _logger.warning("setting the damaged archive aside: %s", error)
-        set_aside(node.dir, ARCHIVE_FILE)
-    except sqlite3.OperationalError as error:
-        # A full disk must not silence the node: after a power cut the others wait for its answer.
-        _logger.warning("cannot open the archive yet: %s", error)
-    return 0
+    async def _wait_with(self, fault: str) -> None:
+        if self.is_alone:
+            raise InputError(f"{self.folder.path} is unusable, as {fault}: restore the site from a backup")
+        await self._rest(f"{fault}, and no node has sent a sound copy. If none has one, restore a backup")
+
+    async def _rest(self, trouble: str) -> None:
+        if trouble != self.trouble:
+            _logger.warning("waiting: %s", trouble)
+        self.trouble = trouble
+        await asyncio.sleep(_RESTART_S)
 
 
 def _client_tls(http: HttpSettings) -> ssl.SSLContext | None:

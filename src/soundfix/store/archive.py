@@ -37,6 +37,11 @@ CHUNK_LINES = 256
 BUCKET_S = 16
 _CACHED_CHUNKS = 32  # 10 MB of reports: a few minutes of an 800-array site at its peak
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# These say nothing of what the file holds: there is no room, memory, descriptor or lock to be had just now.
+_PASSING_CODES = (
+    *(sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_CANTOPEN),
+    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL, sqlite3.SQLITE_PERM),
+)
 
 _NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
@@ -55,9 +60,22 @@ def naming_damage() -> Iterator[None]:
     try:
         yield
     except sqlite3.DatabaseError as error:
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
+        if error_code(error) in _DAMAGE_CODES:
             raise ArchiveDamaged(str(error)) from error
         raise
+    except UnicodeDecodeError as error:
+        # Python fails to decode a message of SQLite's that quotes a damaged byte.
+        raise ArchiveDamaged(error.object.decode(errors="replace")) from error
+
+
+def error_code(error: Exception) -> int:
+    """Return SQLite's primary result code, or 0."""
+    return int(getattr(error, "sqlite_errorcode", 0)) & 0xFF
+
+
+def may_pass(error: Exception) -> bool:
+    """Return whether the same call may work later on the same file."""
+    return error_code(error) in _PASSING_CODES
 
 
 def as_json(values: object) -> str:

@@ -1,18 +1,29 @@
 """Whole archives: checking, copying and restoring them. Every call blocks."""
 
 import contextlib
+import functools
 import math
+import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
-from soundfix.store.archive import CHUNK_LINES, CHUNK_REPORTS, Archive, connect, naming_damage
-from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
+from soundfix.store.archive import (
+    CHUNK_LINES,
+    CHUNK_REPORTS,
+    Archive,
+    connect,
+    error_code,
+    may_pass,
+    naming_damage,
+)
+from soundfix.store.archive_writer import SCHEMA, ArchiveWriter, install, new_draft, remove_archive
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
 from soundfix.store.epochs import pack_calibration
+from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.records import decode_entry
@@ -25,6 +36,10 @@ RESTORED_POSITION = 1
 # to old history is found when that is next read.
 _SMALL_BYTES = 128 * 2**20
 _BLOCK_TABLES = ("reports", "lines", "epochs", "marks")
+_COLUMNS = """
+SELECT m.name, c.cid, c.name, c.pk FROM sqlite_master AS m, pragma_table_info(m.name) AS c
+UNION SELECT m.name, c.seqno, c.name, c.cid FROM sqlite_master AS m, pragma_index_info(m.name) AS c
+"""
 
 # Clients may have seen counters that no archive here holds. So a new log begins above a level that rises with
 # the site's age faster than any site can count, and that is the same whichever backup it begins from.
@@ -48,7 +63,10 @@ def read_state(path: Path) -> State:
 
 def check_archive(path: Path, *, whole: bool = False) -> int:
     """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
-    with contextlib.closing(Archive(path)) as archive, archive.snapshot():
+    with _blaming_the_file(), contextlib.closing(Archive(path)) as archive, archive.snapshot():
+        has_late_index = bool(archive.select("SELECT 1 FROM sqlite_master WHERE name LIKE 'late%'"))
+        if missing := _columns(has_late_index) - set(archive.select(_COLUMNS)):
+            raise ArchiveDamaged(f"the schema of {min(missing)[0]} is wrong")
         state = archive.state()
         archive.roster()
         archive.settings()
@@ -58,6 +76,45 @@ def check_archive(path: Path, *, whole: bool = False) -> int:
         if whole or path.stat().st_size <= _SMALL_BYTES:
             _check_everything(archive, state)
         return state.position
+
+
+def take_over(path: Path, *, whole: bool = False) -> int:
+    """Like `check_archive`, for a node that is about to write it. `sqlite3.Error` and `OSError` may pass.
+
+    With `whole`, what the write-ahead file holds is first written anew, which makes good a failed sync.
+    """
+    with _blaming_the_file(), naming_damage(), contextlib.closing(connect(path)) as db:
+        if not all(os.access(each, os.W_OK) for each in (path.parent, *path.parent.glob(f"{path.name}*"))):
+            raise PermissionError(f"{path} is read-only")
+        try:
+            db.executescript("BEGIN IMMEDIATE; ROLLBACK;")
+        except sqlite3.OperationalError as error:
+            if error_code(error) == sqlite3.SQLITE_READONLY:
+                raise ArchiveDamaged("its header forbids writing") from error
+            raise
+        if whole and db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+            raise BlockingIOError("another program is reading it")
+    return check_archive(path, whole=whole)
+
+
+@contextlib.contextmanager
+def _blaming_the_file() -> Iterator[None]:
+    """For fixed statements, which fail on a sound archive only for a passing cause."""
+    try:
+        yield
+    except sqlite3.Error as error:
+        if may_pass(error) or error_code(error) == sqlite3.SQLITE_READONLY:
+            raise
+        raise ArchiveDamaged(str(error)) from error
+
+
+@functools.cache
+def _columns(has_late_index: bool) -> frozenset[tuple[str, int, str, int]]:
+    with contextlib.closing(sqlite3.connect(":memory:")) as db:
+        db.executescript(SCHEMA)
+        if has_late_index:
+            num_indexed(db)
+        return frozenset(db.execute(_COLUMNS))
 
 
 def _check_everything(archive: Archive, state: State) -> None:
@@ -110,10 +167,14 @@ def read_enclosure(path: Path, kind: type[_Value]) -> _Value | None:
     return None
 
 
-def import_archive(copy_path: Path, path: Path) -> int:
-    """Move a copy, on the same disk, into the place of a stopped node's archive. Return its position."""
+def import_archive(copy_path: Path, path: Path, make_way: Callable[[], None] = lambda: None) -> int:
+    """Move a copy, on the same disk, into the place of a stopped node's archive. Return its position.
+
+    `make_way` is called once the copy is known to be sound.
+    """
     position = check_archive(copy_path, whole=True)
     copy_path.chmod(0o600)
+    make_way()
     install(copy_path, path)
     return position
 

@@ -4,6 +4,7 @@ A write is not synced until `sync`: the log still holds whatever a power cut tak
 """
 
 import contextlib
+import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,7 +33,7 @@ from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.records import Entry
 from soundfix.store.state import Changes, Committed, State
 
-_SCHEMA = f"""
+SCHEMA = f"""
 PRAGMA application_id = {APPLICATION_ID};
 PRAGMA user_version = {FORMAT};
 BEGIN;
@@ -92,7 +93,7 @@ def create_archive(path: Path) -> None:
     """Make an empty archive, readable by its owner only. It appears whole or not at all."""
     draft = new_draft(path)
     with contextlib.closing(connect(draft)) as db:
-        db.executescript(_SCHEMA)
+        db.executescript(SCHEMA)
         db.execute("INSERT INTO state VALUES (?)", [seal(State())])
     install(draft, path)
 
@@ -108,17 +109,26 @@ def new_draft(path: Path) -> Path:
 
 def remove_archive(path: Path) -> None:
     """Delete an archive that nobody has open, with SQLite's side files."""
-    for suffix in ("", "-wal", "-shm", "-journal"):
+    path.unlink(missing_ok=True)
+    _remove_side_files(path)
+
+
+def _remove_side_files(path: Path) -> None:
+    for suffix in ("-wal", "-shm", "-journal"):
         path.with_name(path.name + suffix).unlink(missing_ok=True)
 
 
 def install(draft: Path, path: Path) -> None:
     """Put a closed archive in the place of one that nobody has open, durably."""
     sync_path(draft)
-    remove_archive(path)
+    _remove_side_files(path)
     sync_path(path.parent)
     draft.rename(path)
     sync_path(path.parent)
+
+
+class SyncFailed(OSError):
+    """The kernel may drop the pages that it failed to write, so a retry proves nothing: see `take_over`."""
 
 
 class ArchiveWriter:
@@ -126,24 +136,30 @@ class ArchiveWriter:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._db = connect(path)
-        with naming_damage():
+        with contextlib.ExitStack() as files, naming_damage():
+            self._db = files.enter_context(contextlib.closing(connect(path)))
             self._db.execute("PRAGMA journal_mode = WAL")
             self._db.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
             self._db.execute("PRAGMA synchronous = NORMAL")
             self._db.execute("SELECT 1 FROM state").fetchall()  # creates the write-ahead file
-        sync_path(path.parent)
+            # It is kept open, so that a sync needs no free descriptor, and hears of every failed write.
+            self._wal = files.enter_context(path.with_name(path.name + "-wal").open("rb"))
+            sync_path(path.parent)
+            self._files = files.pop_all()
 
     def sync(self) -> None:
         """Make every finished write safe from a power cut. Another thread may be writing meanwhile.
 
         SQLite syncs the main file itself before it reuses the write-ahead file, so that one is enough.
         """
-        sync_path(self._path.with_name(self._path.name + "-wal"))
+        try:
+            os.fsync(self._wal)
+        except OSError as error:
+            raise SyncFailed(f"the disk refused to sync {self._path.name}: {error}") from error
 
     def close(self) -> None:
         """Close the file."""
-        self._db.close()
+        self._files.close()
 
     def write(self, changes: Changes) -> None:
         """Store the changes.

@@ -24,7 +24,7 @@ from soundfix.cluster.files.origin import (
     set_aside,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import read_state
+from soundfix.store.archive_files import import_archive, read_state, take_over
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
@@ -60,12 +60,15 @@ def locked(path: Path) -> Iterator[None]:
 class NodeFolder:
     """`archived` is never more than what the archive in the folder has synced. Lock the folder first."""
 
-    def __init__(self, path: Path, archived: int) -> None:
+    def __init__(self, path: Path, archived: int = 0) -> None:
         self.path = path
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
         self.untried = load_untried(path, archived)
+        self.damage: str | None = None
+        """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
         self._archived = archived
+        self._unread = False
         self._site = 0
         self._synced: Callable[[], int] | None = None
         self._origin_is_fixed = False
@@ -73,7 +76,14 @@ class NodeFolder:
 
     @property
     def archived(self) -> int:
+        if self.damage:
+            return 0
         return self._archived if self._synced is None else max(self._archived, self._synced())
+
+    @property
+    def is_unread(self) -> bool:
+        """Whether there is an archive of which `archived` says nothing."""
+        return bool(self.damage) or self._unread
 
     @property
     def site(self) -> int:
@@ -99,12 +109,33 @@ class NodeFolder:
         finally:
             self._archived, self._synced = self.archived, None
 
-    def note_refill(self, archived: int) -> None:
-        self._archived, self._site = archived, 0
+    def inspect_archive(self, *, whole: bool = False) -> None:
+        """Learns how far the archive reaches, or its `damage`. It must not be open. It blocks.
 
-    def discard_archive(self) -> None:
-        self._archived = self._site = 0
-        set_aside(self.path, ARCHIVE_FILE)
+        Raises `sqlite3.Error` or `OSError` if that cannot be told just now.
+        """
+        self._unread = not self._archived
+        try:
+            archived = take_over(self.archive, whole=whole) if self.archive.exists() else 0
+        except ArchiveDamaged as error:
+            self.damage = str(error)
+            return
+        self._archived, self._unread, self.damage = archived, False, None if whole else self.damage
+        if archived > self.origin.base:
+            self.untried = None
+
+    def take_copy(self, copy: Path) -> None:
+        """Puts a copy in the archive's place, or raises `ArchiveDamaged` and changes nothing. It blocks."""
+
+        def make_way() -> None:
+            if self.damage:
+                _logger.warning("setting the damaged archive aside: %s", self.damage)
+                set_aside(self.path, ARCHIVE_FILE)
+
+        self.note_refill(import_archive(copy, self.archive, make_way))
+
+    def note_refill(self, archived: int) -> None:
+        self._archived, self._site, self._unread, self.damage = archived, 0, False, None
 
     def join(self, origin: Origin, *, for_good: bool = False) -> None:
         """Makes the folder one of this generation. After `for_good`, only a restart can change it."""
@@ -128,7 +159,7 @@ class NodeFolder:
             )
         if origin > self.origin:
             _logger.info("taking up the log that begins after position %d", origin.base)
-            self._archived = self._site = 0
+            self.note_refill(0)
             adopt_origin(self.path, origin)
             self.origin = origin
         if for_good:

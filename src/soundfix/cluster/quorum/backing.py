@@ -6,6 +6,7 @@
 import asyncio
 import contextlib
 import logging
+import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
@@ -28,7 +29,7 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import export_archive, import_archive
+from soundfix.store.archive_files import export_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
@@ -37,7 +38,7 @@ from soundfix.store.records import SeatName
 from soundfix.store.sqlite_log import SqliteLog
 
 _RETRY_S = 0.1
-_REFILL_RETRY_S = 1.0
+_LOOK_FOR_COPY_S = 1.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
 _PLACE_EVERY_S = 0.5
@@ -72,8 +73,11 @@ class Backing(Protocol):
     async def until_voting(self) -> None:
         """Returns once this node counts toward the majority, if it is meant to."""
 
-    async def refill(self, cause: Exception) -> None:
-        """Replaces an archive that is damaged, or too far behind the log. It must not be open."""
+    async def refill(self, cause: str) -> bool:
+        """Tries to replace an archive that is damaged, or too far behind the log. It must not be open."""
+
+    async def until_replaceable(self) -> None:
+        """Returns once the archive is known to be damaged, and another node has one that may be sound."""
 
 
 def open_backing(
@@ -97,8 +101,12 @@ class Embedded:
     async def until_voting(self) -> None:
         return
 
-    async def refill(self, cause: Exception) -> None:
-        raise InputError(f"{self._folder.archive} is unusable ({cause}): restore the site from a backup")
+    async def refill(self, cause: str) -> bool:
+        """There is nowhere to copy from."""
+        return False
+
+    async def until_replaceable(self) -> None:
+        await asyncio.Event().wait()
 
 
 @contextlib.asynccontextmanager
@@ -111,6 +119,8 @@ async def _embedded(settings: LogSettings, folder: NodeFolder) -> AsyncIterator[
 
     if folder.origin.base and not folder.archive.exists():
         raise InputError(f"{folder.archive} is missing: restore the site from a backup")
+    if folder.is_unread and not (folder.path / EMBEDDED_LOG_FILE).exists():
+        raise InputError(f"cannot read {folder.archive}: {folder.damage or 'look for a full disk'}")
     log = SqliteLog(folder.path / EMBEDDED_LOG_FILE, folder.archived)
     try:
         async with running(keep_trimming()):
@@ -174,15 +184,28 @@ class Replicated:
         if self._voter is not None:
             await self._voter.has_voted.wait()
 
-    async def refill(self, cause: Exception) -> None:
-        _logger.info("copying another node's archive: %s", cause)
-        if isinstance(cause, ArchiveDamaged):
-            self._folder.discard_archive()
-        try:
-            while not await self._try_refill():
-                await asyncio.sleep(_REFILL_RETRY_S)
-        finally:
-            self._fetching = None
+    async def refill(self, cause: str) -> bool:
+        live = await self._live_peers()
+        ahead = [name for name in live if live[name].archived > self._folder.archived]
+        for name in sorted(ahead, key=lambda name: live[name].archived, reverse=True):
+            _logger.info("copying the archive of %s: %s", name, cause)
+            self._fetching = live[name].archived
+            try:
+                with self._folder.scratch_file() as copy:
+                    await self._peers.fetch_archive(self._settings.node(name), copy)
+                    await asyncio.to_thread(self._folder.take_copy, copy)
+                return True
+            except (aiohttp.ClientError, OSError, sqlite3.Error, ArchiveDamaged) as error:
+                _logger.warning("could not copy the archive of %s: %r", name, error)
+            finally:
+                self._fetching = None
+        return False
+
+    async def until_replaceable(self) -> None:
+        while not (
+            self._folder.damage and any(peer.archived for peer in (await self._live_peers()).values())
+        ):
+            await asyncio.sleep(_LOOK_FOR_COPY_S)
 
     def progress(self) -> Progress:
         archived = self._folder.archived
@@ -201,7 +224,11 @@ class Replicated:
     @contextlib.asynccontextmanager
     async def archive_copy(self) -> AsyncIterator[Path]:
         with self._folder.scratch_file() as copy:
-            await asyncio.to_thread(export_archive, self._folder.archive, copy)
+            try:
+                await asyncio.to_thread(export_archive, self._folder.archive, copy, whole=True)
+            except ArchiveDamaged as error:
+                self._folder.damage = str(error)
+                raise
             yield copy
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -287,23 +314,6 @@ class Replicated:
     async def _live_peers(self) -> dict[str, Progress]:
         answers = await self._peers.progress(self._others)
         return {name: peer for name, peer in answers.items() if peer and peer.origin == self._folder.origin}
-
-    async def _try_refill(self) -> bool:
-        live = await self._live_peers()
-        for name in sorted(live, key=lambda name: live[name].archived, reverse=True):
-            if live[name].archived <= self._folder.archived:
-                break
-            self._fetching = live[name].archived
-            try:
-                with self._folder.scratch_file() as copy:
-                    await self._peers.fetch_archive(self._settings.node(name), copy)
-                    self._folder.note_refill(
-                        await asyncio.to_thread(import_archive, copy, self._folder.archive)
-                    )
-                return True
-            except (aiohttp.ClientError, OSError, ArchiveDamaged) as error:
-                _logger.warning("could not copy the archive of %s: %r", name, error)
-        return False
 
 
 @contextlib.asynccontextmanager

@@ -5,6 +5,7 @@ Both ends show a certificate of the site. Nothing here needs a majority, or a wo
 
 import asyncio
 import contextlib
+import logging
 import os
 import ssl
 from collections.abc import AsyncIterator, Sequence
@@ -24,6 +25,7 @@ from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.post import POST_PATH, Post
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.tasks import running
+from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_quorum import Identity
 
 _CONNECT_TIMEOUT_S = 1.0
@@ -37,6 +39,7 @@ _ARCHIVE_SILENCE_S = 15.0
 _CHUNK_BYTES = 1 << 20
 
 _T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -85,7 +88,10 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         response = web.StreamResponse()
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
-            await _send_archive(response, answers)
+            try:
+                await _send_archive(response, answers)
+            except ArchiveDamaged as error:
+                _logger.error("the archive is damaged, so no copy was sent: %s", error)
         return response
 
     async def without(request: web.Request) -> web.Response:

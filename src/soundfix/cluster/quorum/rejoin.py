@@ -37,6 +37,8 @@ class Holding(msgspec.Struct, frozen=True):
     learner: bool = False
     # Its origin was declared there, and has not been in service.
     untried: Untried | None = None
+    # It has an archive that cannot be read, which may reach past `archived`.
+    unread: bool = False
 
 
 class Start(enum.Enum):
@@ -61,7 +63,9 @@ def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
 
     Being later is not enough, since a disk may come from a trial. It takes an operator's word, or a majority.
     """
-    origins = Counter(each.origin for each in holdings.values() if each.archived or each.has_member)
+    origins = Counter(
+        each.origin for each in holdings.values() if each.archived or each.has_member or each.unread
+    )
     if len(origins) <= 1:
         return max(origins or [each.origin for each in holdings.values()])
     if ordered := [each.origin for each in holdings.values() if each.untried and each.untried.replaces]:
@@ -128,4 +132,5 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
 
 def _is_unused(holding: Holding) -> bool:
     never_led = holding.end is not None and holding.end.term <= _FOUNDING_TERM
-    return holding.archived <= holding.origin.base and (never_led or not holding.has_member)
+    at_base = holding.archived <= holding.origin.base and not holding.unread
+    return at_base and (never_led or not holding.has_member)

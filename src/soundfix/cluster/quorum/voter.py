@@ -81,8 +81,9 @@ class Voter:
         running = self._member.running or self._interrupted
         learner = self._member.mark is Mark.LEARNER
         folder = self._folder
+        has_data, untried = self._member.has_data, folder.untried
         return Holding(
-            folder.origin, folder.archived, self._member.has_data, end, running, learner, folder.untried
+            folder.origin, folder.archived, has_data, end, running, learner, untried, folder.is_unread
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:

@@ -19,7 +19,8 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.historian import Historian, in_snapshot
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.tasks import running
-from soundfix.store.archive import Archive
+from soundfix.store.archive import Archive, may_pass
+from soundfix.store.archive_files import check_archive
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.ledger import Ledger
@@ -37,6 +38,8 @@ _MAX_UNSTORED_BYTES = 16 * 2**20
 # Archived reports that stay in memory, to settle a record that was a few seconds on its way.
 _SPARE_REPORTS = 50_000
 _MAX_WAITING_READS = 256
+# A read or write that fails oddly leads to a check of the file, this often at the most.
+_CHECK_EVERY_S = 60.0
 
 _Resource = TypeVar("_Resource", Archive, ArchiveWriter, Historian)
 _Result = TypeVar("_Result")
@@ -72,12 +75,18 @@ class Archiver:
         self.on_stored: list[Callable[[], None]] = []
         self._ledger = ledger
         self._metrics = metrics
-        self._writer = _Thread(ArchiveWriter(path))
-        self._writer.resource.sync()
         self.synced_position = self._taken_position = self.stored.position
-        # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
-        self._historian = _Thread(Historian(path))
-        self._readers = {slow: _Thread(Archive(path)) for slow in (False, True)}
+        with contextlib.ExitStack() as files:
+
+            def opened(resource: _Resource) -> _Thread[_Resource]:
+                return files.enter_context(contextlib.closing(_Thread(resource)))
+
+            self._writer = opened(ArchiveWriter(path))
+            self._writer.resource.sync()
+            # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
+            self._historian = opened(Historian(path))
+            self._readers = {slow: opened(Archive(path)) for slow in (False, True)}
+            self._files = files.pop_all()
         self._refusal: str | None = None
         self._writing_since_s = math.inf
         self._num_reading = 0
@@ -86,6 +95,7 @@ class Archiver:
         self._wanted = asyncio.Event()
         self._written = asyncio.Condition()
         self._damage: ArchiveDamaged | None = None
+        self._checked_s = -math.inf
 
     @property
     def failure(self) -> str | None:
@@ -95,13 +105,10 @@ class Archiver:
 
     def close(self) -> None:
         """Release the file."""
-        for thread in self._readers.values():
-            thread.close()
-        self._historian.close()
-        self._writer.close()
+        self._files.close()
 
     async def run(self) -> None:
-        """Work until cancelled. Raises `ArchiveDamaged` once any read or write has met damage."""
+        """Work until cancelled. Raises `SyncFailed`, or `ArchiveDamaged` once anything has met damage."""
         async with running(self._keep_syncing()):
             await self._keep_writing()
 
@@ -154,15 +161,24 @@ class Archiver:
             raise Unavailable("too many reads of history are waiting")
         self._num_reading += 1
         try:
-            return await begin()
+            return await self._checking_if_odd(begin)
         except ArchiveDamaged as damage:
             self._damage = damage
             self.hurry()
             raise Unavailable("this node's archive is damaged") from damage
-        except sqlite3.OperationalError as error:
+        except sqlite3.Error as error:
             raise Unavailable(f"cannot read the archive: {error}") from error
         finally:
             self._num_reading -= 1
+
+    async def _checking_if_odd(self, begin: Callable[[], Awaitable[_Result]]) -> _Result:
+        try:
+            return await begin()
+        except sqlite3.Error as error:
+            if not may_pass(error) and time.monotonic() > self._checked_s + _CHECK_EVERY_S:
+                self._checked_s = time.monotonic()
+                await asyncio.to_thread(check_archive, self.path)
+            raise
 
     async def _next_write(self) -> None:
         async with self._written:
@@ -192,7 +208,7 @@ class Archiver:
         while True:
             try:
                 with self._metrics.archive.time():
-                    await self._writer.call(ArchiveWriter.write, changes)
+                    await self._checking_if_odd(lambda: self._writer.call(ArchiveWriter.write, changes))
                 break
             except sqlite3.OperationalError as error:
                 if not self._refusal:
@@ -208,9 +224,5 @@ class Archiver:
         while True:
             await asyncio.sleep(_SYNC_EVERY_S)
             if (position := self.stored.position) > self.synced_position:
-                try:
-                    await asyncio.to_thread(self._writer.resource.sync)
-                except OSError as error:
-                    # The kernel may drop the pages that it failed to write, so a retry proves nothing.
-                    raise ArchiveDamaged(f"the disk refused to sync: {error}") from error
+                await asyncio.to_thread(self._writer.resource.sync)
                 self.synced_position = position

@@ -1,0 +1,73 @@
+"""A node replaces a damaged archive only by a sound copy, and takes nothing else for damage."""
+
+import contextlib
+import sqlite3
+import sys
+import urllib.error
+
+from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
+from tests.cluster.sites import eventually
+
+# A node whose syncs of the archive fail for as long as a file exists. It counts them in that file.
+FAILING_NODE = """
+import errno, os, runpy, sys
+flag, fsync = sys.argv.pop(1), os.fsync
+def failing(file):
+    name = os.readlink(f"/proc/self/fd/{file if isinstance(file, int) else file.fileno()}")
+    if name.endswith("archive.sqlite-wal") and os.path.exists(flag):
+        os.truncate(flag, os.path.getsize(flag) + 1)
+        raise OSError(errno.ENOSPC, "No space left on device")
+    fsync(file)
+os.fsync = failing
+runpy.run_module("soundfix", run_name="__main__")
+"""
+
+
+def why_not_ready(site, node):
+    try:
+        site.call(node, "/readyz", "viewer")
+    except urllib.error.HTTPError as refusal:
+        with refusal:
+            return refusal.read().decode()
+    return ""
+
+
+def test_no_archive_is_set_aside_until_a_sound_copy_has_come(site):
+    site.up("--nodes", "3")
+    site.report(site.nodes[0])
+    site.assert_every_report_is_kept_once()
+    folders = [site.folder / node["name"] for node in site.nodes]
+    sound = {}
+    for node, folder in zip(site.nodes, folders, strict=True):
+        site.kill(node)
+        with contextlib.closing(sqlite3.connect(folder / ARCHIVE_FILE)) as db:
+            db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sound[folder] = (folder / ARCHIVE_FILE).read_bytes()
+        (folder / ARCHIVE_FILE).write_bytes(sound[folder].replace(b"KEY, count", b"KEY, cnunt"))
+    for node in site.nodes:
+        node["pid"] = site.start(node["command"]).pid
+    for node in site.nodes:
+        eventually(lambda node=node: "no node has sent a sound copy" in why_not_ready(site, node))
+    assert not any(map(archives_set_aside, folders))
+
+    site.kill(site.nodes[0])
+    (folders[0] / ARCHIVE_FILE).write_bytes(sound[folders[0]])
+    site.restart(site.nodes[0])
+    site.assert_every_report_is_kept_once()
+    assert [len(archives_set_aside(folder)) for folder in folders] == [0, 1, 1]
+
+
+def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):
+    site.up()
+    [node], flag = site.nodes, tmp_path / "full"
+    site.kill(node)
+    arguments = node["command"][node["command"].index("node") :]
+    node["command"] = [sys.executable, "-c", FAILING_NODE, str(flag), *arguments]
+    site.restart(node)
+    site.report(node)
+    flag.touch()
+    eventually(lambda: flag.stat().st_size >= 2)
+    flag.unlink()
+    site.report(node)
+    site.assert_every_report_is_kept_once()
+    assert not archives_set_aside(site.folder / node["name"])
