@@ -235,7 +235,7 @@ def test_a_stored_report_cannot_crash_the_core_for_ever(new_cluster, monkeypatch
 
 def test_a_backfill_that_crashes_the_core_is_held_and_its_debts_are_kept(new_cluster, monkeypatch):
     def work_badly(backfill, *_):
-        if backfill.debts and isinstance(backfill._executor, Inline):
+        if backfill.debts and isinstance(backfill._jobs._executor, Inline):
             raise FloatingPointError("unlucky")
 
     monkeypatch.setattr(Backfill, "work", work_badly)

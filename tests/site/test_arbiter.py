@@ -43,7 +43,7 @@ class Desk:
         self.pen = Pen(replace(self.history.head(), **head), self.roster, labels, published)
         self.pen.epoch = 1
         self.arbiter = Arbiter(
-            published, self.pen, lambda ids: (sound(0, ids), EPOCH) if len(ids) >= 3 else None
+            published, self.pen, lambda ids, _: (sound(0, ids), EPOCH) if len(ids) >= 3 else None
         )
 
     def run(self, verb, *proposals, now_s=101.0):

@@ -12,7 +12,7 @@ def sweeps(usable_from_s, end_s):
         debtors.owe(np.flatnonzero(usable_from_s > now_s), now_s, now_s)
         if (spans := debtors.begin_sweep(now_s, usable_from_s <= now_s)) is not None:
             found.append((now_s, int((spans["last_id"] >= 0).sum())))
-            debtors.end_sweep()
+            debtors.end_sweep(spans)
     assert debtors.outstanding() == {}
     return found
 
@@ -45,19 +45,20 @@ def test_the_past_waits_for_new_frames_to_join_but_not_for_ever():
 
 def test_a_debt_outlives_a_leader_that_is_sweeping_it():
     debtors, usable = Debtors({3: (10, 20)}), np.ones(4, bool)
-    assert [now_s for now_s in range(6) if debtors.begin_sweep(now_s, usable) is not None] == [5]
+    *waits, spans = (debtors.begin_sweep(now_s, usable) for now_s in range(6))
+    assert waits == [None] * 5
     debtors.owe(np.array([3, 7, 3]), np.array([30, 31, 32]), np.array([30, 31, 32]))
     assert debtors.outstanding() == {3: (10, 32), 7: (31, 31)}
-    debtors.end_sweep()
+    debtors.end_sweep(spans)
     assert debtors.outstanding() == {3: (30, 32), 7: (31, 31)}
 
 
 def test_what_a_sweep_fails_on_stays_outstanding_and_is_tried_ever_more_seldom():
     debtors, tries_s = Debtors({3: (10, 20)}), []
     for now_s in range(3600):
-        if debtors.begin_sweep(now_s, np.ones(4, bool)) is not None:
+        if (spans := debtors.begin_sweep(now_s, np.ones(4, bool))) is not None:
             tries_s.append(now_s)
-            debtors.put_off(0, 12, now_s)
-            debtors.end_sweep()
+            debtors.put_off(spans, 0, 12, now_s)
+            debtors.end_sweep(spans)
     assert debtors.outstanding() == {3: (10, 12)}
     assert 5 <= len(tries_s) <= 8

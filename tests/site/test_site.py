@@ -285,7 +285,7 @@ def test_a_takeover_just_after_a_frame_is_restated_solves_nothing_again(world, m
     for site in run.sites:
         site.adopt(2, replace(run.calibration, frames=(Frame("truth", scale_sigma=0.001),)))
     run.until(31)
-    monkeypatch.setattr(leader.Leader, "_refit", lambda _, report_ids: refits.append(report_ids))
+    monkeypatch.setattr(leader.Leader, "_refit", lambda _, report_ids, __: refits.append(report_ids))
     del run.sites[0]
     standby.lead()
     run.until(45)

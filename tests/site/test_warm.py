@@ -6,9 +6,11 @@ import sys
 CHECK = """
 from numba.core.dispatcher import Dispatcher
 from soundfix.locate import batch, stream
+from soundfix.locate.runs import again
 from soundfix.site.warm import warm_up
 warm_up()
-kernels = [each for each in (vars(batch) | vars(stream)).values() if isinstance(each, Dispatcher)]
+names = vars(batch) | vars(stream) | vars(again)
+kernels = [each for each in names.values() if isinstance(each, Dispatcher)]
 assert kernels and all(kernel.signatures for kernel in kernels)
 """
 

@@ -14,15 +14,15 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
-from soundfix.locate.proposal import Proposal, Sort
+from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
 from soundfix.model.location import Ellipse
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Revision
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
 
-Refit = Callable[[list[int]], tuple[Proposal, Epoch] | None]
-"""Locates a sound from some of these reports and no others, if they are enough."""
+Refit = Callable[[list[int], Sort], tuple[Proposal, Epoch] | None]
+"""Locates a sound of this sort from some of these reports and no others, if they are enough."""
 
 # A second opinion is worth a revision when its ellipse is at most this share of the published area.
 _SHARPER = 0.5
@@ -70,6 +70,23 @@ class Arbiter:
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
+    def correct(self, event: Revision, found: tuple[Proposal, Epoch] | None) -> bool:
+        """Replace an event's line with what was found, or else retract it. Return whether it still stands."""
+        name = event.location.event
+        if found:
+            self._publish(*found, event)
+        if self._published.events[name].location.cursor == event.location.cursor:
+            self._pen.retract(event)
+        return bool(self._published.events[name].report_ids)
+
+    def carries_on(self, proposal: Proposal, solved: Epoch) -> bool:
+        """Return whether a still run's event follows one of an engine at its spot."""
+        if proposal.sort != Sort.LASTING or (fix := proposal.fix) is None:
+            return False
+        self._published.recall(proposal.time_s)
+        frame = solved.region_frames[proposal.region].name
+        return self._published.incidents.awaits_engine(frame, fix.x_m, fix.y_m, proposal.time_s)
+
     def disown(self, proposal: Proposal) -> None:
         """Retract the event that a withdrawn track had, unless an open track has since taken it over."""
         self._published.recall(proposal.time_s)
@@ -107,25 +124,37 @@ class Arbiter:
 
     def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> str | None:
         """Settle contested reports, then write the line. The stronger event keeps them."""
+        self._published.recall(proposal.time_s)
         event = own.location.event if own else None
         if set(map(self._published.owners.get, proposal.report_ids)) <= {None, event}:
             return self._pen.write(proposal, solved, own)
-        rivals = [claim for claim in self._published.owning(proposal.report_ids) if claim[0] is not own]
+        rivals = [
+            claim for claim in self._published.owning(proposal.report_ids) if claim[0].location.event != event
+        ]
         stronger = [rival for rival, _ in rivals if _outweighs(rival, proposal)]
         if stronger:
             taken = {report_id for rival in stronger for report_id in rival.report_ids}
-            rest = self._refit([report_id for report_id in proposal.report_ids if report_id not in taken])
+            rest = self._refit(
+                [report_id for report_id in proposal.report_ids if report_id not in taken], proposal.sort
+            )
             if rest is None:
                 return event
             return self._publish(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1], own)
         for rival, shared in rivals:
             if _is_twin(proposal, rival, shared):
                 self._pen.retract(rival, merged_into=event)
-            elif rest := self._refit(sorted(set(rival.report_ids).difference(proposal.report_ids))):
+            elif rest := self._refit(
+                sorted(set(rival.report_ids).difference(proposal.report_ids)), sort_of(rival)
+            ):
                 self._pen.write(*rest, rival)
             else:
                 self._pen.retract(rival)
         return self._pen.write(proposal, solved, own)
+
+
+def sort_of(event: Revision) -> Sort:
+    """Return the model that an event was located with."""
+    return Sort(SORT_NAMES.index(event.location.sort))
 
 
 def _is_twin(proposal: Proposal, event: Revision, shared: int) -> bool:

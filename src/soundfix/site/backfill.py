@@ -5,26 +5,29 @@ the debts back, associates each with everything heard around it at the time, and
 arbiter. Reading and association run on the executor, and the rest in small steps, so live events never wait
 long. A debt stays in the checkpoint until its sweep ends.
 
-A report that makes association fail costs only its own array's part in one window. Whatever else cannot
-be read or associated stays owed, and is tried again later, while the sweep goes on without it.
+A report that no sound clock has read is owed again when its clocks change: see `doubts.py`. One that makes
+association fail holds back only its own array's part in one window. Whatever cannot be read or associated
+stays owed, and is tried again later, while the sweep goes on without it.
 """
 
-from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Executor
-from typing import TypeVar
+import logging
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.workers import Workers
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
 from soundfix.site.arbiter import Arbiter
-from soundfix.site.debts import Debtors, Debts
+from soundfix.site.debts import LAST_ID, Debtors, Debts, swept_to
+from soundfix.site.doubts import Doubt, Doubts, find_doubts
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import History
+from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.labels import Labels
+from soundfix.site.misreadings import Misreadings
 from soundfix.site.passages import newest_first
 from soundfix.site.second_look import (
     AFTER_S,
@@ -36,16 +39,26 @@ from soundfix.site.second_look import (
     open_parcel,
 )
 
+# A part's locator may run on another node, whose clock is some seconds further on when it reads a report.
+_LATE_S = Locator.HORIZON_S - 3.0
+_WAY_S = 3.0  # the arrays that locate a sound hear it within this
 _WINDOW_S = 30.0  # on the largest site this is half a million reports
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
 
-_Result = TypeVar("_Result")
-_Steps = Generator[bool, None, _Result]
-"""Yields True after each step, and False while waiting."""
 _Sounds = tuple[list[bytes], Epoch]
-_Found = tuple[Proposal, Table, Epoch]
-"""An event of a run, with its reports and the epoch that located it."""
+
+_logger = logging.getLogger(__name__)
+
+
+class _Found(NamedTuple):
+    """Some sounds that wait to be offered."""
+
+    sounds: list[Proposal]
+    reports: Table
+    epoch: Epoch
+    num_gross: int
+    """`Misreadings.num_gross` before they were looked for."""
 
 
 class Backfill:
@@ -53,89 +66,117 @@ class Backfill:
 
     def __init__(
         self,
-        history: History,
+        jobs: Jobs,
         arbiter: Arbiter,
         labels: Labels,
-        executor: Executor,
-        workers: Workers,
+        misreadings: Misreadings,
         debts: Debts,
+        doubts: list[Doubt],
     ) -> None:
-        """Jobs run on `executor`, and share a large site's association among `workers`."""
-        self._workers = workers
-        self._history = history
-        self._arbiter = arbiter
-        self._labels = labels
-        self._executor = executor
-        self._debtors = Debtors(debts)
-        self._sweep: Iterator[bool] | None = None
+        self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
+        self._debtors, self._doubts = Debtors(debts), Doubts(doubts)
+        self._noted: list[Table] = []
+        self._read_s: list[Floats] = []
+        self._noted_epoch = jobs.epoch
+        self.whole_from_s = -np.inf
+        """A live locator has passed over the sounds before this time, however promptly they were reported."""
+        self._sweeps: list[Iterator[bool]] = []
+        """Newest first."""
         self._now_s = -np.inf
-        self._epoch: Epoch
         self.busy = False
         """Whether `work` has more to do at once."""
 
     @property
     def debts(self) -> Debts:
-        """Everything not yet on the feed."""
+        """What is owed a look."""
         return self._debtors.outstanding()
 
     @property
-    def settled(self) -> bool:
-        """Whether no usable array is owed anything."""
-        return self._sweep is None and not self._debtors.any_due
+    def doubts(self) -> list[Doubt]:
+        """What will be owed a look once its clocks have changed."""
+        return self._doubts.outstanding()
 
-    def note(self, reports: Table, epoch: Epoch) -> None:
-        """Owe a second look to those of these new reports that the live locator passes over."""
-        _, site_time_s = epoch.clock_index.read(reports)
-        timely = np.abs(reports["received_s"] - site_time_s) < Locator.HORIZON_S
-        if timely.all():
-            return
-        missed = ~timely & (reports["kind"] != HEARTBEAT_KIND)
-        self._debtors.owe(reports["array"][missed], reports["id"][missed], reports["id"][missed])
-        if np.isfinite(site_time_s[missed]).any():
-            self._debtors.expect_more(float(reports["received_s"][-1]))
+    @property
+    def settled(self) -> bool:
+        """Whether all that is owed waits for a clock, or for another try."""
+        return not self._sweeps and self.swept_id() == LAST_ID and self._misreadings.settled
+
+    def swept_id(self) -> int:
+        """Return an id before which all that is owed waits for a clock, or for another try."""
+        return self._debtors.swept_id()
+
+    def note(self, reports: Table, epoch: Epoch, read_s: float) -> None:
+        """Take new reports, which the live locator has read with this epoch, at this time or on receipt."""
+        if epoch is not self._noted_epoch:
+            self._take_noted()
+        self._noted.append(reports)
+        self._read_s.append(np.maximum(reports["received_s"], read_s))
+        self._noted_epoch = epoch
 
     def owe(self, arrays: Iterable[int], first_id: int, stop_id: int) -> None:
         """Owe a second look to every report of these arrays in this span of ids."""
         if first_id < stop_id:
             self._debtors.owe(np.fromiter(arrays, np.int64), first_id, stop_id - 1)
 
-    def plan(self, now_s: float, epoch: Epoch) -> None:
-        """Start a sweep if one is due. Call it about once a second."""
+    def owe_reports(self, reports: Table) -> None:
+        """Owe a second look to these `REPORT` rows."""
+        self._debtors.owe(reports["array"], reports["id"], reports["id"])
+
+    def plan(self, now_s: float, leapt: bool) -> None:
+        """Start a sweep if one is due. Call it about once a second, and say if the clock may have leapt."""
+        epoch = self._jobs.epoch
+        self._take_noted()
+        for doubt, misread_s in self._doubts.lift(epoch, leapt):
+            self._debtors.owe(np.array([doubt.array]), doubt.first_id, doubt.last_id, doubt.since_s)
+            if misread_s:
+                self._misreadings.suspect(doubt.array, doubt.first_id, doubt.last_id, misread_s)
         self._debtors.note_frames(epoch.frame_names, now_s)
-        if self._sweep is None and (spans := self._debtors.begin_sweep(now_s, epoch.usable)) is not None:
-            self._sweep = self._run(spans)
+        if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
+            self._sweeps.insert(0, self._run(spans))
 
-    def work(self, now_s: float, epoch: Epoch) -> None:
-        """Take one small step of the sweep, if there is one."""
-        if self._sweep is not None:
-            self._now_s, self._epoch = now_s, epoch
-            busy = next(self._sweep, None)
-            self.busy = bool(busy)
-            if busy is None:
-                self._sweep = None
-                self._debtors.end_sweep()
+    def work(self, now_s: float) -> None:
+        """Take one small step of the newest sweep that is not waiting."""
+        self._now_s, self.busy = now_s, self._misreadings.work(now_s)
+        for sweep in [] if self._misreadings.holds_sweeps else list(self._sweeps):
+            if (busy := next(sweep, None)) is None:
+                self._sweeps.remove(sweep)
+            elif busy:
+                self.busy = True
+                break
 
-    def _run(self, spans: Table) -> _Steps[None]:
+    def _take_noted(self) -> None:
+        """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""
+        if not self._noted:
+            return
+        reports, read_s, epoch = joined(*self._noted), np.concatenate(self._read_s), self._noted_epoch
+        time_s, self._noted, self._read_s = epoch.clock_index.read(reports)[1], [], []
+        # An array that has never had a clock needs no doubts, as its debt is not due until it has one.
+        clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
+        late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
+        cut_short = time_s < self.whole_from_s + _WAY_S
+        self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
+        self._doubts.add(find_doubts(reports.compress(clocked), epoch))
+        if (late & sounded).any():
+            self._debtors.expect_more(float(reports["received_s"][late & sounded][-1]))
+
+    def _run(self, spans: Table) -> Steps[None]:
         first_id, stop_id = int(spans["first_id"].min()), int(spans["last_id"].max()) + 1
         reach_id = stop_id
         while first_id < stop_id:
-            found = yield from self._elsewhere(gather_debts, spans, first_id, reach_id)
-            if found:
-                (ids, site_time_s, premature, first_id), _ = found
-                if len(premature):
-                    self._debtors.put_off(int(premature[0]), int(premature[-1]), self._now_s)
-                # A report from the future has a clock that is wrong, and waiting for it would never end.
-                possible = site_time_s < self._now_s + Locator.HORIZON_S
-                yield from self._sweep_group(ids[possible], site_time_s[possible])
+            if found := (yield from self._jobs.run(gather_debts, spans, first_id, reach_id, self._now_s)):
+                (ids, site_time_s, doubts, first_id), _ = found
+                self._doubts.add(doubts)
+                yield from self._sweep_group(spans, ids, site_time_s)
             elif reach_id - first_id > _LEAST_PUT_OFF:
                 reach_id = (first_id + reach_id) // 2
             else:
-                self._debtors.put_off(first_id, reach_id - 1, self._now_s)
+                self._debtors.put_off(spans, first_id, reach_id - 1, self._now_s)
                 first_id = reach_id
             reach_id = reach_id if first_id < reach_id else stop_id
-            self._debtors.swept_to(first_id)
+            swept_to(spans, first_id)
+        self._debtors.end_sweep(spans)
 
-    def _sweep_group(self, ids: Ints, site_time_s: Floats) -> _Steps[None]:
+    def _sweep_group(self, spans: Table, ids: Ints, site_time_s: Floats) -> Steps[None]:
         start, runs = 0, list[_Found]()
         while start < len(ids):
             stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
@@ -143,43 +184,70 @@ class Backfill:
                 yield False
             since_s, until_s = site_time_s[start] - BEFORE_S, site_time_s[stop - 1] + AFTER_S
             missed, near = ids[start:stop], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
-            if found := (yield from self._look(Window(missed, ids[near], since_s, until_s))):
-                parcels, epoch = found
-                for parcel in parcels:
-                    proposals, used = open_parcel(parcel)
-                    runs += [
-                        (each, used[np.isin(used["id"], each.report_ids)], epoch)
-                        for each in proposals
-                        if each.sort != Sort.BANG
-                    ]
-                    bangs = [each for each in proposals if each.sort == Sort.BANG]
-                    yield from self._offer(bangs, used, epoch)
-            else:
-                self._debtors.put_off(int(missed.min()), int(missed.max()), self._now_s)
+            if not (yield from self._sweep_window(Window(missed, ids[near], since_s, until_s), runs)):
+                self._debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
             start = stop
         yield from self._offer_runs(runs)
 
-    def _offer_runs(self, runs: list[_Found]) -> _Steps[None]:
-        for index, event in newest_first([event for event, _, _ in runs]):
-            _, used, epoch = runs[index]
-            if self._epoch.keeps(epoch, event.region):
-                yield from self._offer([event], used, epoch)
+    def _offer_runs(self, runs: list[_Found]) -> Steps[None]:
+        """Offer the events that carry on a saw of the feed's, oldest first, and then the rest."""
+        rest = []
+        for run in sorted(runs, key=lambda each: each.sounds[0].time_s):
+            for _ in self._arbiter.prepare(run.sounds[0].time_s):
+                yield True
+            if self._arbiter.carries_on(run.sounds[0], run.epoch):
+                yield from self._offer(run)
             else:
-                self._debtors.put_off(event.report_ids[0], event.report_ids[-1], self._now_s)
+                rest.append(run)
+        for index, event in newest_first([run.sounds[0] for run in rest]):
+            yield from self._offer(rest[index]._replace(sounds=[event]))
 
-    def _look(self, window: Window) -> _Steps[_Sounds | None]:
-        """Find a window's sounds, without a few arrays if their reports make that fail. Else return None."""
-        shunned = np.zeros(len(self._epoch.usable), bool)
+    def _sweep_window(self, window: Window, runs: list[_Found]) -> Steps[bool]:
+        """Offer a window's bangs, and add its runs' events to `runs`. Return whether all arrays counted."""
+        shunned, num_gross = np.zeros(len(self._jobs.epoch.clocked), bool), self._misreadings.num_gross
+        if not (looked := (yield from self._look(window, shunned))):
+            return False
+        parcels, epoch = looked
+        for sounds, used in map(open_parcel, parcels):
+            runs += [
+                _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, num_gross)
+                for each in sounds
+                if each.sort != Sort.BANG
+            ]
+            bangs = [each for each in sounds if each.sort == Sort.BANG]
+            yield from self._offer(_Found(bangs, used, epoch, num_gross))
+        return not shunned.any()
+
+    def _offer(self, found: _Found) -> Steps[None]:
+        """Offer some sounds. Their reports are owed again if their frame or their clocks have since gone."""
+        self._labels.recall(found.reports)
+        for sound in found.sounds:
+            for _ in self._arbiter.prepare(sound.time_s):
+                yield True
+            if not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross:
+                self.owe_reports(found.reports)
+                break
+            self._arbiter.offer(sound, found.epoch)
+        yield True
+
+    def _look(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
+        """Find a window's sounds, and add to `shunned` any arrays whose reports make that fail."""
         # The first failure may be bad luck, such as a process killed from outside.
         found = yield from self._try(window, shunned)
         while found is None and (found := (yield from self._try(window, shunned))) is None:
             if shunned.sum() == _MOST_HARMFUL or not (yield from self._try(window, np.ones_like(shunned))):
                 return None
-            shunned[(yield from self._find_harmful(window, shunned))] = True
+            harmful = yield from self._find_harmful(window, shunned)
+            if found := (yield from self._try(window, shunned)):
+                break
+            if shunned[harmful]:
+                return None
+            _logger.error("reports of array number %d make a look fail, so they are put off", harmful)
+            shunned[harmful] = True
         return found
 
-    def _find_harmful(self, window: Window, shunned: Mask) -> _Steps[int]:
-        """Return the first array with which the look fails."""
+    def _find_harmful(self, window: Window, shunned: Mask) -> Steps[int]:
+        """Return the first array with which the look fails, if it does with all."""
         num_safe, num_failing = 0, len(shunned)
         while num_failing - num_safe > 1:
             count = (num_safe + num_failing) // 2
@@ -187,31 +255,5 @@ class Backfill:
             num_safe, num_failing = (num_safe, count) if found is None else (count, num_failing)
         return num_safe
 
-    def _try(self, window: Window, shunned: Mask) -> _Steps[_Sounds | None]:
-        return self._elsewhere(look_again, window, shunned, self._workers)
-
-    def _offer(self, proposals: list[Proposal], used: Table, epoch: Epoch) -> _Steps[None]:
-        self._labels.recall(used)
-        shifts_s = (0.0, *epoch.misreadings_s(used))
-        for proposal in proposals:
-            for shift_s in shifts_s:
-                for _ in self._arbiter.prepare(proposal.time_s + shift_s):
-                    yield True
-            self._arbiter.offer(proposal, epoch)
-        yield True
-
-    def _elsewhere(
-        self, work: Callable[..., _Result], *arguments: object
-    ) -> _Steps[tuple[_Result, Epoch] | None]:
-        """Run a job on the executor, and again if a frame that it used has gone. Return None if it fails."""
-        while True:
-            epoch = self._epoch
-            try:
-                job = self._executor.submit(work, self._history.opener(), epoch.calibration, *arguments)
-                while not job.done():
-                    yield False
-                if epoch.frame_names <= self._epoch.frame_names:
-                    return job.result(), epoch
-            except Exception:  # the executor logs it
-                yield True
-                return None
+    def _try(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
+        return self._jobs.run(look_again, window, shunned, self._jobs.workers)

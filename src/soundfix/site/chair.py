@@ -74,6 +74,8 @@ class Chair:
         self._epochs = epochs
         self._cores: dict[str, _Core] = {}
         self._floors: list[_Floor] = []
+        self._whole_from_s = -math.inf
+        """Some speaker has passed over the sounds before this time, however late their reports came."""
 
     def hear(self, answer: Answer, now_s: float) -> None:
         """Take an answer. `follow` publishes it."""
@@ -112,6 +114,7 @@ class Chair:
             if floor.doubted or floor.spoken_s < own.heard_s - _LONGEST_LAG_S:
                 self._leader.owe_unfinished(self._parts.layouts.arrays_of(part), own.next_report_id)
                 floor.doubted, floor.spoken_s = False, max(floor.spoken_s, own.heard_s - _LONGEST_LAG_S)
+        self._leader.backfill.whole_from_s = self._whole_from_s
         self._parts.assign(self._revised_crews(now_s))
         return min((floor.spoken_s for floor in self._floors), default=own.heard_s)
 
@@ -204,6 +207,7 @@ class Chair:
                 floor.doubted |= progress.layout < self._parts.layouts.number - 1
                 floor.doubted |= core.whole_from_s(part) + OPEN_S > floor.spoken_s
                 floor.spoken_s = max(floor.spoken_s, progress.heard_s)
+                self._whole_from_s = max(self._whole_from_s, progress.whole_from_s.get(part, -math.inf))
 
     def _is_usable(self, proposal: Proposal, solved: int, epoch: int, node: str) -> bool:
         """Whether the proposal is its part's to make, and in a frame that still stands."""

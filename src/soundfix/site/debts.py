@@ -1,11 +1,12 @@
 """Which reports are owed a second look, and when to take it.
 
-Each array has one debt, a span of ids, which is due once the array is usable. A cold start places arrays in
+Each array has one debt, a span of ids, which is due once the array has a clock. A cold start places arrays in
 waves, and each wave is owed the whole past. Such debts wait for one another, so the past is seldom read.
 They also wait while new frames may be about to join, since each would locate the sounds between them.
 """
 
 from collections.abc import Set
+from functools import reduce
 
 import numpy as np
 
@@ -23,11 +24,12 @@ _WAVE_SHARE = 0.15  # of all arrays; so many are worth a reading at once, and th
 # Neighbouring frames of a busy site join within about half this time.
 _JOINING_S = 60.0
 # What a sweep has failed on is tried again after this, and then after twice as long each time.
-_FIRST_RETRY_S = 30.0
+_FIRST_RETRY_S, _LONGEST_RETRY_S = 30.0, 3600.0
+_MOST_SWEEPS = 4  # at once; newer debts do not wait for a long sweep of older ones
 
 SPAN = np.dtype([("first_id", "i8"), ("last_id", "i8")])
-_LAST_ID = np.iinfo(np.int64).max
-_NO_SPAN = np.array((_LAST_ID, -1), SPAN)
+LAST_ID = np.iinfo(np.int64).max
+_NO_SPAN = np.array((LAST_ID, -1), SPAN)
 
 
 class Debtors:
@@ -35,36 +37,41 @@ class Debtors:
 
     def __init__(self, inherited: Debts) -> None:
         self._owed = np.zeros(0, SPAN)
-        self._sweeping = np.zeros(0, SPAN)
+        self._sweeping: list[Table] = []
         self._put_off = np.zeros(0, SPAN)
         self._retry_s, self._retry_wait_s = np.inf, _FIRST_RETRY_S
         self._seen_s, self._ripe_s = np.zeros(0), np.zeros(0)
         """By array: when its debt was first seen, and when it has waited long enough. NaN until known."""
         self._hurried = bool(inherited)
         """A former leader's debts have had their wait; otherwise frequent takeovers would starve them."""
-        self._num_ripe = 0
+        self._num_ripe, self._newest_id = 0, -1
         self._ripe_since_s: float | None = None
         self._grew_s = self._swept_s = -np.inf
         self._frames: Set[str] | None = None
         self._joining_until_s = -np.inf
-        self.any_due = False
-        """Whether a usable array was owed anything at the last look."""
+        self._due = np.zeros(0, bool)
         self.owe(np.array(list(inherited), np.int64), *np.array(list(inherited.values())).reshape(-1, 2).T)
 
     def outstanding(self) -> Debts:
-        """Return everything that is not yet on the feed, the present sweep's included."""
-        debts = _widened(_widened(self._owed, self._sweeping), self._put_off)
+        """Return everything that is not yet on the feed, the present sweeps' included."""
+        debts = reduce(_widened, [self._owed, self._put_off, *self._sweeping])
         arrays = np.flatnonzero(debts["last_id"] >= 0)
         return dict(zip(arrays.tolist(), debts[arrays].tolist(), strict=True))
 
-    def owe(self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int) -> None:
-        """Widen the debts of these arrays, which may repeat."""
+    def swept_id(self) -> int:
+        """Return an id before which nothing is being swept, or was due to be at the last look."""
+        spans = [self._owed[: len(self._due)][self._due], *self._sweeping]
+        return int(min(each["first_id"].min(initial=LAST_ID) for each in spans))
+
+    def owe(self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, since_s: float = np.nan) -> None:
+        """Widen the debts of these arrays, which may repeat. `since_s` dates a debt that is not new."""
         if (num_new := int(arrays.max(initial=-1)) + 1 - len(self._owed)) > 0:
             self._owed = np.append(self._owed, np.full(num_new, _NO_SPAN))
             self._seen_s = np.append(self._seen_s, np.full(num_new, np.nan))
             self._ripe_s = np.append(self._ripe_s, np.full(num_new, np.nan))
         np.minimum.at(self._owed["first_id"], arrays, first_ids)
         np.maximum.at(self._owed["last_id"], arrays, last_ids)
+        self._seen_s[arrays] = np.fmin(self._seen_s[arrays], since_s)
 
     def expect_more(self, now_s: float) -> None:
         """Say that a backlog may be coming in."""
@@ -76,38 +83,38 @@ class Debtors:
             self._joining_until_s = now_s + _JOINING_S if len(frames) > 1 else -np.inf
         self._frames = frames
 
-    def begin_sweep(self, now_s: float, usable: Mask) -> Table | None:
+    def begin_sweep(self, now_s: float, clocked: Mask) -> Table | None:
         """Return a `SPAN` for each array, if it is time to sweep. Call it about once a second."""
         if now_s >= self._retry_s:
             self._owed, self._put_off = _widened(self._owed, self._put_off), self._put_off[:0]
-            self._retry_s, self._retry_wait_s = np.inf, 2 * self._retry_wait_s
+            self._retry_s, self._retry_wait_s = np.inf, min(2 * self._retry_wait_s, _LONGEST_RETRY_S)
         owing = self._owed["last_id"] >= 0
         self._seen_s[owing & np.isnan(self._seen_s)] = now_s
-        due = owing & np.pad(usable, (0, len(owing)))[: len(owing)]
-        self.any_due = bool(due.any())
+        due = self._due = owing & np.pad(clocked, (0, len(owing)))[: len(owing)]
+        if self._sweeping:
+            newer = self._owed["first_id"] > self._newest_id
+            due = due & newer & (len(self._sweeping) < _MOST_SWEEPS)
         ripe = self._ripen(due, now_s)
         if not self._has_lulled(int(ripe.sum()), now_s) or now_s < self._joining_until_s:
             return None
         # Any that reach back not much further than the ripe ones cost little more.
         age_s = now_s - self._seen_s
         chosen = due & (age_s <= 2 * age_s[ripe].max())
-        self._sweeping = np.where(chosen, self._owed, _NO_SPAN)
+        self._sweeping.append(spans := np.where(chosen, self._owed, _NO_SPAN))
+        self._newest_id = max(self._newest_id, int(spans["last_id"].max()))
         self._owed[chosen], self._seen_s[chosen], self._ripe_s[chosen] = _NO_SPAN, np.nan, np.nan
         self._swept_s, self._ripe_since_s, self._num_ripe, self._hurried = now_s, None, 0, False
-        return self._sweeping
+        return spans
 
-    def swept_to(self, next_id: int) -> None:
-        """Say that the sweep is done with all earlier reports, so that a new leader need not start again."""
-        self._sweeping = _within(self._sweeping, next_id, _LAST_ID)
-
-    def put_off(self, first_id: int, last_id: int, now_s: float) -> None:
-        """Say that the sweep has failed on these reports. They are owed again after a wait."""
-        self._put_off = _widened(_within(self._sweeping, first_id, last_id), self._put_off)
+    def put_off(self, spans: Table, first_id: int, last_id: int, now_s: float) -> None:
+        """Say that a sweep has failed on these of its reports. They are owed again after a wait."""
+        failed = _within(spans, first_id, last_id)
+        self._put_off = _widened(*sorted((failed, self._put_off), key=len, reverse=True))
         self._retry_s = min(self._retry_s, now_s + self._retry_wait_s)
 
-    def end_sweep(self) -> None:
-        """Say that what was being swept is on the feed."""
-        self._sweeping = self._sweeping[:0]
+    def end_sweep(self, spans: Table) -> None:
+        """Say that what a sweep had is on the feed."""
+        self._sweeping = [each for each in self._sweeping if each is not spans]
         if not len(self._put_off):
             self._retry_wait_s = _FIRST_RETRY_S
 
@@ -128,6 +135,25 @@ class Debtors:
         if self._ripe_since_s is None:
             self._ripe_since_s = now_s - (_LONGEST_WAIT_S - _LULL_S if self._hurried else 0.0)
         return now_s - self._grew_s >= _LULL_S or now_s - self._ripe_since_s >= _LONGEST_WAIT_S
+
+
+def swept_to(spans: Table, next_id: int) -> None:
+    """Say that a sweep is done with all earlier reports, so that a new leader need not start again."""
+    spans[:] = _within(spans, next_id, LAST_ID)
+
+
+def as_spans(debts: Debts) -> Table:
+    """Return a `SPAN` for each array up to the last of these."""
+    spans = np.full(max(debts) + 1, _NO_SPAN)
+    spans[list(debts)] = list(debts.values())
+    return spans
+
+
+def in_spans(reports: Table, spans: Table) -> Mask:
+    """Return which `REPORT` rows lie in their own array's `SPAN`."""
+    own = spans.take(reports["array"], mode="clip")
+    within = (own["first_id"] <= reports["id"]) & (reports["id"] <= own["last_id"])
+    return np.asarray(within & (reports["array"] < len(spans)))
 
 
 def _widened(spans: Table, others: Table) -> Table:

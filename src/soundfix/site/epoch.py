@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from soundfix.model import earth
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame
 from soundfix.model.orientation import is_reoriented
 
@@ -38,6 +38,11 @@ class Epoch:
         return np.asarray(np.bincount(clocks["array"][running], minlength=len(arrays)) > 0)
 
     @cached_property
+    def clocked(self) -> Mask:
+        """By array: whether it has any clock, of any boot."""
+        return np.bincount(self.calibration.clocks["array"], minlength=len(self.calibration.arrays)) > 0
+
+    @cached_property
     def ground_m(self) -> np.ndarray:
         """(placements, 2): positions on one plane, on which different frames lie far apart."""
         placements = self.calibration.placements
@@ -47,12 +52,6 @@ class Epoch:
     def placed_ground_m(self) -> np.ndarray:
         """The rows of `ground_m` for the present placements of `placed`."""
         return np.asarray(self.ground_m[self.calibration.arrays["placement"][self.placed]])
-
-    @cached_property
-    def steps_back(self) -> Table:
-        """The changes in which a clock went back so far that its reports may have passed for a backlog."""
-        changes = self.calibration.changes
-        return changes.compress(changes["step_s"] < -_MISREAD_S)
 
     def keeps(self, earlier: "Epoch", region: int) -> bool:
         """Return whether positions in this region of an earlier epoch are still good."""
@@ -86,15 +85,6 @@ class Epoch:
         stayed = now["from_s"] == then["from_s"]
         return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
 
-    def misreadings_s(self, reports: Table) -> list[float]:
-        """Return how much too early some reports may have been read, before a step back was noticed.
-
-        They then passed for a backlog, so the feed may hold their sounds at those other times.
-        """
-        changes = self.steps_back[np.isin(self.steps_back["array"], reports["array"])]
-        changes = changes[changes["first_id"] <= reports["id"].max(initial=-1)]
-        return list((np.unique(np.round(changes["step_s"] / _MISREAD_S)) * _MISREAD_S).tolist())
-
     def _frames_of(self, arrays: Ints) -> Ints:
         calibration = self.calibration
         regions = calibration.placements["region"][calibration.arrays["placement"][arrays]]
@@ -110,7 +100,6 @@ class Epoch:
 
 
 _FRAME_SPACING_M = 1e7  # wider than any site
-_MISREAD_S = 10.0  # the arbiter looks twice this far round a sound anyway
 
 
 def geolocate(frame: Frame, x_m: float, y_m: float) -> tuple[float | None, float | None, float]:

@@ -157,6 +157,15 @@ class Incidents:
         found = None if place.is_engine else self._find_bang(place)
         return found or (self._find_engine(place, kin) if place.is_engine or place.is_nameless else None)
 
+    def awaits_engine(self, frame: str, x_m: float, y_m: float, time_s: float) -> bool:
+        """Return whether an engine fell silent near this spot, shortly before this time."""
+        return any(
+            spot.place.is_engine
+            and 0 <= time_s - spot.last_s <= _SAW_GAP_S
+            and math.dist((x_m, y_m), (spot.place.x_m, spot.place.y_m)) <= _MAX_APART_M
+            for spot in self._around(frame, x_m, y_m, _MAX_APART_M)
+        )
+
     def _has_left(self, name: str, place: _Place) -> bool:
         """Return whether a revision shows that its event is not of the engine whose incident it joined."""
         spot = self._spots.get((name, place.frame))
@@ -183,7 +192,7 @@ class Incidents:
 
     def _find_bang(self, place: _Place) -> str | None:
         nearest, nearest_m = None, _MAX_APART_M
-        for spot in self._around(place, _MAX_APART_M):
+        for spot in self._around(place.frame, place.x_m, place.y_m, _MAX_APART_M):
             known = spot.place
             if known.kind == place.kind and not known.is_run and spot.silence_s(place.time_s) <= _GAP_S:
                 radii_m = known.ellipse.semi_major_m, place.ellipse.semi_major_m
@@ -194,22 +203,22 @@ class Incidents:
     def _find_engine(self, place: _Place, kin: Kin) -> str | None:
         """Return the incident under which an engine's line is likeliest, of those that could make it."""
         best, best_density = None, 0.0
-        for spot in self._around(place, _MAX_VAGUE_M):
+        for spot in self._around(place.frame, place.x_m, place.y_m, _MAX_VAGUE_M):
             if spot.place.may_share_source(place):
                 density = max(_density(spot, known, place) for known in _places_for(spot, place.time_s))
                 if density > best_density and not self._is_second_run(spot.name, place, kin):
                     best, best_density = spot.name, density
         return best
 
-    def _around(self, place: _Place, reach_m: float) -> Iterator[_Spot]:
+    def _around(self, frame: str | None, x_m: float, y_m: float, reach_m: float) -> Iterator[_Spot]:
         """Yield the incidents in the cells that a circle may touch."""
         columns, rows = (
             range(math.floor((at_m - reach_m) / _CELL_M), math.floor((at_m + reach_m) / _CELL_M) + 1)
-            for at_m in (place.x_m, place.y_m)
+            for at_m in (x_m, y_m)
         )
         for column in columns:
             for row in rows:
-                yield from self._cells.get((place.frame, column, row), ())
+                yield from self._cells.get((frame, column, row), ())
 
     def learn(self, line: Location) -> None:
         """Take note of a published line."""

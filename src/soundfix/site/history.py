@@ -3,16 +3,21 @@
 The archive answers for a running node, and memory answers in a replay. Both hold only what is committed.
 """
 
-from collections.abc import Callable
+import bisect
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 import msgspec
+import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.calibration import Calibration
 from soundfix.model.location import Location, RegionState
 
 MOST_LINES_FOLLOWED = 20_000
 """A standby that is further behind the feed than this does better to read the present afresh."""
+CLOCK_SLACK_S = 5.0
+"""A line is stamped by the leader's clock and a report by its node's, and they agree far better than this."""
 
 
 class Revision(msgspec.Struct, frozen=True, gc=False):
@@ -71,6 +76,15 @@ class History(Protocol):
     def reports_around(self, since_s: float, until_s: float) -> Table:
         """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
 
+    def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
+        """Return the reports in this range of ids that are `showing` a time in these spans."""
+
+    def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
+        """Yield the kept epochs with first <= number < stop, in order. A restore leaves a gap in them."""
+
+    def calibration_at(self, time_s: float) -> Calibration:
+        """Return the epoch that was in force at this time. The caller must not change it."""
+
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         """Return the newest revision of each event whose `time` is in [since_s, until_s), retracted too."""
 
@@ -82,3 +96,15 @@ class History(Protocol):
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
+
+
+def showing(reports: Table, spans_s: Floats) -> Mask:
+    """Return which reports' `array_time_s` is in any of some (n, 2) spans, which rise and do not overlap."""
+    return np.asarray(spans_s.ravel().searchsorted(reports["array_time_s"], "right") % 2 == 1)
+
+
+def first_id_since(history: History, received_s: float, stop_id: int) -> int:
+    """Return the id of the first report received at or after this time; `stop_id` if none before it."""
+    return bisect.bisect_left(
+        range(stop_id), received_s, key=lambda each: history.reports_by_id(each, each + 1)["received_s"][0]
+    )

@@ -10,40 +10,42 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from soundfix.calibrate.workers import Workers
-from soundfix.locate.proposal import Proposal
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
 from soundfix.site.arbiter import Arbiter
 from soundfix.site.backfill import Backfill
+from soundfix.site.corrections import Corrections
 from soundfix.site.debts import Debts
+from soundfix.site.doubts import Doubt
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import Batch, History
+from soundfix.site.history import Batch, Head, History
+from soundfix.site.jobs import Jobs
 from soundfix.site.labels import Labels
+from soundfix.site.misreadings import Misreadings
 from soundfix.site.outages import Outages
 from soundfix.site.parts import Plan
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
-from soundfix.site.refit import refit
+from soundfix.site.reachability import Verdicts
+from soundfix.site.refit import read_reports, refit
 from soundfix.site.regions import is_news
 from soundfix.site.speaker import Track
+from soundfix.site.spoiled import spoiled_since
+from soundfix.site.unsettled import Unsettled
 from soundfix.site.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
 
 _CHECKPOINT_S = 10.0
 # A sound's reports are decided on within this long of the first, so older ones are done with.
 OPEN_S = 5.0
-# A `delayed` event is retracted once its region has been healthy this long and its backlog is swept.
-_BACKLOG_WAIT_S = 60.0
-_MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
-_FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
+_LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been set
 # Reports that were read wrongly pass for a surge of false ones. A locator asks too much until that has faded.
 _AFTERMATH_S = 20.0
-_RETRACT_STEP_S = 30.0  # of sound time, each second
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
@@ -61,18 +63,41 @@ class Turn:
     aged_s: float = -math.inf
 
 
-class Checkpoint(msgspec.Struct, frozen=True):
-    """What the feed does not say about a leader's progress. A later release may add fields."""
+class _Aftermath(NamedTuple):
+    """A fault lately noticed. What its arrays report from `first_id` until it has faded is owed too."""
+
+    faded_s: float
+    arrays: list[int]
+    first_id: int
+    epoch: int
+    """The one before that which showed it. The checkpoint waits there, so a new leader sees the fault too."""
+
+
+class Guidance(Verdicts, frozen=True):
+    """The fields of a `Checkpoint` that a standby needs, which are quick to read."""
+
+    plan: Plan | None = None
+
+
+class Checkpoint(Guidance, msgspec.Struct, frozen=True):
+    """What the feed does not say about a leader's progress. A later release may add fields.
+
+    It may be some seconds behind the feed, so it says how far it has got with reports, epochs and lines.
+    Stored ones may have a field `unresolved`, whose name must not be used again.
+    """
 
     done_report_id: int = 0
-    """Every earlier report is on the feed, or is of no use, or is in `debts`."""
+    """Every earlier report is on the feed, or is of no use, or is in `debts` or `doubts`."""
     debts: Debts = {}
-    unreachable: list[int] = []
-    unresolved: dict[str, tuple[float, float]] = {}
-    """By region: the span of sound time that may hold events that are still only `delayed`."""
-    plan: Plan | None = None
+    doubts: list[Doubt] = []
+    suspects: Debts = {}
+    """`Misreadings.suspects`."""
+    epoch: int = 0
+    """The reports that the epochs up to this one have shown to be spoiled are done with, or are owed."""
     last_change: int = 0
-    """The reports that the arrays' changes up to this number have spoiled are done with, or in `debts`."""
+    """The same for the arrays' changes up to this number."""
+    settled_cursor: int = 0
+    """`Unsettled.settled_cursor`."""
     withdrawals: dict[str, int] = {}
     """`Withdrawals.progress`."""
 
@@ -80,13 +105,6 @@ class Checkpoint(msgspec.Struct, frozen=True):
     def decode(cls, stored: bytes | None) -> "Checkpoint":
         """Read `Head.checkpoint`."""
         return msgspec.msgpack.decode(stored, type=cls) if stored else cls()
-
-
-class Guidance(msgspec.Struct, frozen=True):
-    """The fields of a `Checkpoint` that a standby needs, which are quick to read."""
-
-    unreachable: list[int] = []
-    plan: Plan | None = None
 
 
 class Leader:
@@ -110,11 +128,17 @@ class Leader:
         self._published = published
         self._pen = Pen(head, roster, labels, self._published)
         self._pen.degraded = {state.region for state in head.regions if state.state == "degraded"}
-        self.withdrawals = Withdrawals(
-            history, published, self._pen, self._refit, self._checkpoint.withdrawals
+        self._jobs, checkpoint = Jobs(history, executor, workers, epoch), self._checkpoint
+        arbiter, pen = self._new_arbiter(), self._pen
+        corrections = Corrections(published, arbiter, self._refit, self._jobs, self._owe_reports)
+        self.withdrawals = Withdrawals(history, pen, corrections, self._refit, checkpoint.withdrawals)
+        self._misreadings = Misreadings(
+            history, pen, self._jobs, corrections, self._refit, checkpoint.suspects
         )
-        arbiter = self._new_arbiter()
-        self.backfill = Backfill(history, arbiter, labels, executor, workers, self._checkpoint.debts)
+        self.backfill = Backfill(
+            self._jobs, arbiter, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
+        )
+        self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
         self._epoch = epoch
         self._epoch_in_force = head.epoch
         self._regions = head.regions
@@ -122,16 +146,18 @@ class Leader:
         self._checkpoint_s = -math.inf
         self._checkpoint_changed = False
         self._progress: deque[tuple[float, int]] = deque([(-math.inf, self._checkpoint.done_report_id)])
-        self._unresolved = dict(self._checkpoint.unresolved)
-        self._degraded_s: dict[str, float] = {}
         self._last_change = self._checkpoint.last_change
-        self._aftermaths: deque[tuple[float, list[int], int]] = deque()
-        """For each fault lately noticed: when it will have faded, its arrays, and the next report's id."""
+        self._aftermaths: deque[_Aftermath] = deque()
         self._num_refits = 0
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = -math.inf
         self.owe_unfinished(range(len(roster.arrays)), head.next_report_id)
-        self._owe_changed(epoch)
+        self._owe_missed_epochs(head)
+
+    @property
+    def settled(self) -> bool:
+        """Whether time alone will bring no more lines, open tracks aside."""
+        return self.backfill.settled and not self._unsettled.pending
 
     def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
         """Owe the backfill all that these arrays have reported since the last that is surely done with."""
@@ -146,35 +172,34 @@ class Leader:
     def begin(self, epoch: Epoch, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
         assert epoch.number >= self._epoch_in_force, "the core was not given the newest calibration"
-        if epoch is not self._epoch and len(absorbed := epoch.absorbed_since(self._epoch)):
-            # While the frames were apart, each may have published its own view of the sounds between them.
-            stop_id = self._history.head().next_report_id
-            self.backfill.owe(absorbed.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id)
         if epoch is not self._epoch:
-            self._owe_changed(epoch)
-            self._owe_discredited(epoch)
-        self._epoch, self._pen.epoch, self._now_s = epoch, epoch.number, now_s
+            self._owe_since(self._epoch, epoch)
+        self._epoch = self._jobs.epoch = epoch
+        self._pen.epoch, self._now_s = epoch.number, now_s
         if now_s is not None:
             self._pen.advance(now_s)
 
-    def _owe_changed(self, epoch: Epoch) -> None:
-        """Until a step, a move or a turn was noticed, its array's reports were read wrongly."""
-        changes = epoch.calibration.changes
-        new = changes[changes["number"] > self._last_change]
-        self._last_change = int(new["number"].max(initial=self._last_change))
-        if len(new := new[(new["first_id"] != NO_ROW) & (new["what"] != Reason.REBOOTED)]):
-            stop_id = self._history.head().next_report_id
-            for array, first_id in new[["array", "first_id"]].tolist():
-                self.backfill.owe([array], first_id, stop_id)
+    def _owe_missed_epochs(self, head: Head) -> None:
+        """Owe what the last leader owed for the epochs after its checkpoint, and for any it never had."""
+        earlier = None
+        for stored in self._history.calibrations(self._checkpoint.epoch or head.epoch, self._epoch.number):
+            later = Epoch(*stored)
+            self._owe_since(earlier or later, later)
+            earlier = later
+        self._owe_since(earlier or self._epoch, self._epoch)
 
-    def _owe_discredited(self, epoch: Epoch) -> None:
-        """Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all."""
-        arrays = np.union1d(epoch.discredited_since(self._epoch), epoch.reoriented_since(self._epoch))
-        if len(arrays):
-            stop_id = self._history.head().next_report_id
-            num_reports = _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays)
-            self.backfill.owe(arrays.tolist(), max(0, stop_id - num_reports), stop_id)
-            self._aftermaths.append((self._chores_s + _AFTERMATH_S, arrays.tolist(), stop_id))
+    def _owe_since(self, earlier: Epoch, epoch: Epoch) -> None:
+        """Owe a second look to the reports that an epoch shows to have been read wrongly."""
+        spoiled = spoiled_since(earlier, epoch, self._last_change, self._history)
+        self._last_change = int(epoch.calibration.changes["number"].max(initial=self._last_change))
+        for arrays, first_id, stop_id, misread_s, lingers in spoiled:
+            self.backfill.owe(arrays, first_id, stop_id)
+            if lingers:
+                faded_s = self._pen.now_s + _AFTERMATH_S
+                self._aftermaths.append(_Aftermath(faded_s, arrays, stop_id, earlier.number))
+            if misread_s is not None and first_id < stop_id:
+                for array in arrays:
+                    self._misreadings.suspect(array, first_id, stop_id - 1, misread_s)
 
     def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
         """Inherit the recent tracks of a core that begins to speak."""
@@ -198,40 +223,51 @@ class Leader:
         heard_s: float,
         spoken_s: float,
         states: list[RegionState],
-        unreachable: list[int],
+        verdicts: Verdicts,
         next_report_id: int,
         plan: Plan,
     ) -> None:
         """Call about once a second. Every part's proposals have been published up to `spoken_s`."""
+        while self._aftermaths and self._aftermaths[0].faded_s <= heard_s:
+            faded = self._aftermaths.popleft()
+            self.backfill.owe(faded.arrays, faded.first_id, next_report_id)
+        self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()
-        while self._aftermaths and self._aftermaths[0][0] <= heard_s:
-            self.backfill.owe(*self._aftermaths.popleft()[1:], next_report_id)
-        self.backfill.plan(heard_s, epoch)
         self._pen.degraded = {state.region for state in states if state.state == "degraded"}
-        self._pen.outages = Outages(epoch, unreachable)
+        self._pen.outages = Outages(epoch, verdicts.unreachable)
+        if _conditions(states) != _conditions(self._regions):
+            self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
-        self._retract_unresolved(heard_s)
+        self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
         self._progress.append((heard_s, next_report_id))
         while self._progress[1][0] < min(heard_s, spoken_s) - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S or plan != self._checkpoint.plan:
-            done_id, unresolved = self._progress[0][1], dict(self._unresolved)
-            withdrawals = dict(self.withdrawals.progress)
             checkpoint = Checkpoint(
-                done_id, self.backfill.debts, unreachable, unresolved, plan, self._last_change, withdrawals
+                done_report_id=self._progress[0][1],
+                debts=self.backfill.debts,
+                doubts=self.backfill.doubts,
+                suspects=self._misreadings.suspects,
+                epoch=self._aftermaths[0].epoch if self._aftermaths else epoch.number,
+                last_change=self._last_change,
+                settled_cursor=self._unsettled.settled_cursor,
+                withdrawals=dict(self.withdrawals.progress),
+                plan=plan,
+                **msgspec.structs.asdict(verdicts),
             )
-            self._checkpoint_changed = checkpoint != self._checkpoint
+            self._checkpoint_changed |= checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s
 
-    def finish(self, now_s: float, heard_s: float, epoch: Epoch) -> Batch | None:
+    def finish(self, now_s: float, heard_s: float) -> Batch | None:
         """Take a step of the backfill, and return the batch if there is anything to commit."""
         pen = self._pen
         pen.advance(now_s)
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
-            self.backfill.work(heard_s, epoch)
+            self.backfill.work(heard_s)
+            self._unsettled.work()
             if self.withdrawals.work():
                 self._checkpoint_s = -math.inf
         if not (
@@ -244,12 +280,13 @@ class Leader:
         regions = self._regions if self._regions_changed else None
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
         batch = Batch(pen.epoch, pen.now_s, pen.written, regions, checkpoint)
+        self._unsettled.note(pen.written)
         pen.written, self._epoch_in_force = [], pen.epoch
         self._regions_changed = self._checkpoint_changed = False
         return batch
 
     def _new_arbiter(self) -> Arbiter:
-        return ScreenedArbiter(self._published, self._pen, self._refit, self.withdrawals)
+        return ScreenedArbiter(self._published, self._pen, self._refit, self._screen)
 
     def _reconcile(self, turn: Turn, proposals: list[Proposal]) -> None:
         """Bring the feed up to some more of the tracks that a core followed before its turn.
@@ -281,31 +318,25 @@ class Leader:
             and not self._epoch.keeps(solved, proposal.region)
         ):
             # A position in a frame that has since been replaced is worked out again in the new one.
-            if (again := self._refit(proposal.report_ids)) is None:
+            if (again := self._refit(proposal.report_ids, proposal.sort)) is None:
                 return
             proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
-        if proposal.report_ids and proposal.fix is None:
-            region = solved.region_names[proposal.region]
-            since_s, until_s = self._unresolved.get(region, (proposal.time_s, proposal.time_s))
-            self._unresolved[region] = (min(since_s, proposal.time_s), max(until_s, proposal.time_s))
         turn.arbiter.follow(proposal, solved)
 
-    def _refit(self, report_ids: list[int]) -> tuple[Proposal, Epoch] | None:
+    def _refit(self, report_ids: list[int], sort: Sort) -> tuple[Proposal, Epoch] | None:
         if not report_ids:
             return None
         self._num_refits += 1
-        found = refit(report_ids, self._history, self._epoch)
+        found = refit(report_ids, self._history, self._epoch, sort)
         return (found, self._epoch) if found else None
 
-    def _retract_unresolved(self, heard_s: float) -> None:
-        """Retract, a stretch at a time, the `delayed` events that their backlog did not locate."""
-        for region, (since_s, until_s) in list(self._unresolved.items()):
-            if region in self._pen.degraded or region not in self._degraded_s:
-                self._degraded_s[region] = heard_s
-            elif heard_s - self._degraded_s[region] > _BACKLOG_WAIT_S and self.backfill.settled:
-                for event in self._published.between(since_s, min(until_s, since_s + _RETRACT_STEP_S)):
-                    if event.location.status == "delayed" and event.location.region == region:
-                        self._pen.retract(event)
-                self._unresolved[region] = (since_s + _RETRACT_STEP_S, until_s)
-                if since_s + _RETRACT_STEP_S >= until_s:
-                    del self._unresolved[region], self._degraded_s[region]
+    def _screen(self, proposal: Proposal, solved: Epoch) -> tuple[Proposal, Epoch]:
+        return self.withdrawals.screen(proposal, solved)
+
+    def _owe_reports(self, report_ids: list[int]) -> None:
+        if report_ids:
+            self.backfill.owe_reports(read_reports(report_ids, self._history))
+
+
+def _conditions(states: list[RegionState]) -> set[tuple[str, str]]:
+    return {(state.region, state.state) for state in states}

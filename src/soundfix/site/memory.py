@@ -2,21 +2,23 @@
 
 import bisect
 import math
-from collections import defaultdict, deque
-from collections.abc import Callable
-from itertools import islice
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Table
-from soundfix.site.history import MOST_LINES_FOLLOWED, Batch, Head, History, Revision
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import Calibration
+from soundfix.site.history import Batch, Head, History, Revision, showing
 
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
 _NEAR_S = 8.0
 _LINES_AT_ONCE = 256
+# A large site's epochs take megabytes each. Past so many rows of clocks, the closest in time are let go.
+_KEPT_CLOCKS = 200_000
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Revision).decode
@@ -48,13 +50,23 @@ class MemoryHistory:
         self._events: defaultdict[int, dict[str, Any]] = defaultdict(dict)
         """By bucket of time and event: the shelf's ticket for its newest line."""
         self._buckets: dict[str, int] = {}
-        self._lines: deque[bytes] = deque(maxlen=MOST_LINES_FOLLOWED)
+        self._lines: list[Any] = []
+        """The shelf's ticket for every line."""
+        self._epochs: list[tuple[float, int, Calibration]] = [(-math.inf, 0, Calibration())]
 
     def receive_until(self, now_s: float) -> Table:
         """Return the further reports received by this time, which are then part of history."""
         first_id = self._next_report_id
         self._next_report_id = bisect.bisect_right(self._reports["received_s"], now_s, first_id)
         return self._reports[first_id : self._next_report_id]
+
+    def store(self, epoch: int, calibration: Calibration, published_s: float) -> None:
+        """Keep an epoch that comes into force at this time."""
+        epochs = self._epochs
+        epochs.append((published_s, epoch, calibration))
+        if len(epochs) > max(_KEPT_CLOCKS // max(len(calibration.clocks), 1), 4):
+            times_s = np.array([each[0] for each in epochs[1:]])
+            del epochs[2 + int((times_s[2:] - times_s[:-2]).argmin())]
 
     def commit(self, batch: Batch) -> None:
         """Store the next batch of the feed."""
@@ -64,8 +76,8 @@ class MemoryHistory:
             bucket = math.floor(time_s / _BUCKET_S)
             self._events[self._buckets.get(event, bucket)].pop(event, None)
             self._buckets[event] = bucket
-            self._lines.append(encoded := _encode(revision.outline()))
-            self._events[bucket][event] = self._shelf.put(encoded)
+            self._lines.append(ticket := self._shelf.put(_encode(revision.outline())))
+            self._events[bucket][event] = ticket
         head = self._head
         self._head = Head(
             cursor=head.cursor + len(batch.revisions),
@@ -95,6 +107,16 @@ class MemoryHistory:
             np.concatenate([far[far < first], first + np.flatnonzero(inside), far[far >= stop]])
         )
 
+    def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
+        reports = self.reports_by_id(first_id, stop_id)
+        return reports.compress(showing(reports, spans_s))
+
+    def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
+        return ((number, calibration) for _, number, calibration in self._epochs if first <= number < stop)
+
+    def calibration_at(self, time_s: float) -> Calibration:
+        return self._epochs[bisect.bisect_right(self._epochs, time_s, key=lambda each: each[0]) - 1][2]
+
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         buckets = range(math.floor(since_s / _BUCKET_S), math.ceil(until_s / _BUCKET_S))
         tickets = (ticket for bucket in buckets for ticket in self._events.get(bucket, {}).values())
@@ -102,8 +124,7 @@ class MemoryHistory:
         return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
 
     def lines_between(self, after: int, last: int) -> list[Revision]:
-        newest_first = islice(reversed(self._lines), self._head.cursor - last, self._head.cursor - after)
-        return [_decode(line) for line in newest_first][::-1]
+        return [_decode(self._shelf.get(ticket)) for ticket in self._lines[after:last]]
 
     def lines_before(self, cursor: int) -> list[Revision]:
         last = min(cursor - 1, self._head.cursor)

@@ -22,6 +22,13 @@ _REACH_BUCKETS = 40
 # Past this many events, of 5 kB each, it goes as soon as its lines are surely committed.
 _IDLE_AGES, _CROWDED_EVENTS, _CROWDED_IDLE_AGES = 50, 60_000, 15
 _EVENTS_A_STEP = 200
+# An incident reaches further than the buckets do. Its events are read in stretches of this length, nearest
+# first, and only so many in one age: the largest site has a hundred thousand within reach.
+_STRETCH_S, _STRETCH_EVENTS_AN_AGE = 4.0, 2000
+_STRETCH_STEPS = sorted(
+    range(-math.ceil(LONGEST_GAP_S / _STRETCH_S) - 1, math.ceil(LONGEST_GAP_S / _STRETCH_S) + 2), key=abs
+)
+_INCIDENT_AGES = round(1.25 * LONGEST_GAP_S)  # an incident is remembered for at least this long
 
 
 @dataclass(slots=True)
@@ -39,7 +46,10 @@ class Published:
         self._history = history
         self._buckets: dict[int, _Bucket] = {}
         self._age = 0
-        self._followed_cursor = history.head().cursor
+        self._followed_cursor, self._newest_s = history.head().cursor, history.head().published_s
+        self._stretches: dict[int, int] = {}
+        """Those whose lines `incidents` knows, each with the age at which it was read."""
+        self._num_stretch_events = 0
         self.events: dict[str, Revision] = {}
         self.owners: dict[int, str] = {}
         """The live event of each report id."""
@@ -53,6 +63,7 @@ class Published:
             for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
                 self._load(number).used_age = self._age
             self._buckets[centre].recalled_age = self._age
+            self._recall_incidents(time_s)
 
     def prepare(self, time_s: float) -> Iterator[None]:
         """Load what `recall` will need, pausing now and then."""
@@ -84,13 +95,15 @@ class Published:
         """
         after, self._followed_cursor = self._followed_cursor, self._history.head().cursor
         if not self._buckets or self._followed_cursor - after > MOST_LINES_FOLLOWED:
-            self._buckets, self.events, self.owners = {}, {}, {}
+            self._buckets, self.events, self.owners, self._stretches = {}, {}, {}, {}
             return
         for revision in self._history.lines_between(after, self._followed_cursor):
             if old := self.events.get(revision.location.event):
                 self._drop(old)
             if math.floor((revision.location.time or 0.0) / _BUCKET_S) in self._buckets:
                 self._keep(revision)
+            else:
+                self.incidents.learn(revision.location)
 
     def between(self, since_s: float, until_s: float) -> list[Revision]:
         """Return the events of this span of sound time, and of up to a second either side."""
@@ -106,8 +119,24 @@ class Published:
                 for revision in list(bucket.events.values()):
                     self._drop(revision)
                 del self._buckets[number]
-        if self._age % round(LONGEST_GAP_S) == 0:
+        self._stretches = {n: age for n, age in self._stretches.items() if self._age - age < _INCIDENT_AGES}
+        self._num_stretch_events = 0
+        if self._age % _INCIDENT_AGES == 0:
             self.incidents.sweep()
+
+    def _recall_incidents(self, time_s: float) -> None:
+        """Learn of the incidents that a sound at this time may join, whoever published them."""
+        self._newest_s = max(self._newest_s, time_s)
+        for step in _STRETCH_STEPS:
+            number = math.floor(time_s / _STRETCH_S) + step
+            if self._num_stretch_events >= _STRETCH_EVENTS_AN_AGE:
+                return
+            if number not in self._stretches and number * _STRETCH_S <= self._newest_s:
+                self._stretches[number] = self._age
+                for revision in self._history.events_between(number * _STRETCH_S, (number + 1) * _STRETCH_S):
+                    if revision.location.event not in self.events:
+                        self.incidents.learn(revision.location)
+                        self._num_stretch_events += 1
 
     def _load(self, number: int) -> _Bucket:
         bucket = self._buckets.get(number)

@@ -8,6 +8,7 @@ An array is unreachable when it has
 It is reachable again with its next report.
 """
 
+import msgspec
 import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
@@ -21,6 +22,11 @@ from soundfix.site.epoch import Epoch
 _MISSED_BEATS = 2.5  # one lost heartbeat is normal on a lossy radio; two in a row are rare
 _BEAT_SLACK_S = 2.0  # for the radio's delay
 _WRONG_BEATS = 10.0  # a gap this much longer doubles the estimate, which may have come from a burst at boot
+_FIRST_BEATS = 3  # so many gaps may cut the estimate at once, as the first may have spanned an outage
+# A gap counts if the array's clock and the receipts agree on it to this share, and the radio's delay.
+_BEAT_DISAGREEMENT = 0.5
+_CODES_AN_OCTAVE = 12  # a gap is stored in one byte, by its logarithm
+_LEAST_SKIP_S = 5.0
 # A sound counts against a silent array only once its report would have arrived.
 _GRACE_S = 3.0
 # An array is caught out when a reachable one would stay so silent less than once in e^this times.
@@ -43,29 +49,53 @@ _ROW = np.dtype(
         ("heard_s", "f8"),
         ("gap_s", "f8"),  # running means of the gap between its reports, and of its square
         ("gap_s2", "f8"),
-        ("beat_s", "f8"),  # its last heartbeat, and the running mean of the gap between them
-        ("beat_gap_s", "f8"),
+        ("beat_s", "f8"),  # its last heartbeat, by its own clock and by receipt
+        ("beat_received_s", "f8"),
+        ("beat_gap_s", "f8"),  # the running mean of the gap between them, and how many it rests on
+        ("num_beat_gaps", "i8"),
+        ("last_id", "i8"),
         ("missed_nats", "f8"),
         ("unreachable", "?"),
     ]
 )
 
 
+class Verdicts(msgspec.Struct, frozen=True):
+    """What one core hands on to others. It is stored in the checkpoint."""
+
+    unreachable: list[int] = []
+    judged_id: int = 2**63 - 1
+    """No report from this one on had been heard."""
+    beat_gaps: bytes = b""
+    """By array: a code for the usual gap between its heartbeats, or 0."""
+
+
 class Reachability:
     """Follows every array of the roster. Times are on the clock of `received_s`."""
 
-    def __init__(self, unreachable: list[int]) -> None:
+    def __init__(self, believed: Verdicts | None = None) -> None:
         self._rows = np.zeros(0, _ROW)
-        self._said_unreachable = unreachable
+        self._believed = believed
         self._reports: list[Table] = []
         self._sounds: list[tuple[float, float, float, float]] = []
         self._spots: set[tuple[int, int, int]] = set()
         self._spots_since_s = -np.inf
         self._epoch: Epoch | None = None
 
-    def believe(self, unreachable: list[int]) -> None:
-        """Take another core's verdicts. They stand until each array's next report."""
-        self._said_unreachable = unreachable
+    def believe(self, verdicts: Verdicts) -> None:
+        """Take another core's verdicts. Each stands until a report that that core had not heard."""
+        self._believed = verdicts
+
+    def verdicts(self, next_report_id: int) -> Verdicts:
+        """Return those of the last `judge`, which had heard all reports before this one."""
+        codes = np.nan_to_num(1 + _CODES_AN_OCTAVE * np.log2(1 + self._rows["beat_gap_s"]))
+        gaps = codes.round().clip(0, 255).astype(np.uint8).tobytes().rstrip(b"\0")
+        return Verdicts(np.flatnonzero(self._rows["unreachable"]).tolist(), next_report_id, gaps)
+
+    def skip(self, leap_s: float) -> None:
+        """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
+        if leap_s > _LEAST_SKIP_S:
+            self._rows["heard_s"] += leap_s
 
     def hear(self, reports: Table) -> None:
         """Take new reports, heartbeats included."""
@@ -89,6 +119,9 @@ class Reachability:
         if self._reports:
             self._take(np.concatenate(self._reports, dtype=self._reports[0].dtype))
             self._reports = []
+        if self._believed:
+            self._adopt(self._believed)
+            self._believed = None
         rows = self._rows
         rows["unreachable"] |= now_s - rows["heard_s"] > _MISSED_BEATS * rows["beat_gap_s"] + _BEAT_SLACK_S
         if len(epoch.placed) > _NEAREST_TO_SOUND:
@@ -102,33 +135,51 @@ class Reachability:
 
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
-            first = (now_s, _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2, np.nan, np.nan, 0.0, False)
+            first = (now_s, _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2, np.nan, np.nan, np.nan, 0, -1, 0.0, False)
             self._rows = np.concatenate(
                 [self._rows, np.full(num_arrays - len(self._rows), np.array(first, _ROW))]
             )
-        self._rows["unreachable"][[array for array in self._said_unreachable if array < num_arrays]] = True
-        self._said_unreachable = []
+
+    def _adopt(self, verdicts: Verdicts) -> None:
+        rows = self._rows
+        said = [array for array in verdicts.unreachable if array < len(rows)]
+        rows["unreachable"][said] |= rows["last_id"][said] < verdicts.judged_id
+        codes = np.frombuffer(verdicts.beat_gaps[: len(rows)], np.uint8)
+        new = np.flatnonzero((codes > 0) & (rows["num_beat_gaps"][: len(codes)] < _FIRST_BEATS))
+        rows["beat_gap_s"][new] = 2 ** ((codes[new] - 1) / _CODES_AN_OCTAVE) - 1
 
     def _take(self, reports: Table) -> None:
         rows = self._rows
         heard_s = rows["heard_s"].copy()
-        heard_s[reports["array"]] = reports["received_s"]
+        np.maximum.at(heard_s, reports["array"], reports["received_s"])
         # An outage's gap says nothing about the array's habits.
         usual = (heard_s > rows["heard_s"]) & ~rows["unreachable"]
         gap_s = (heard_s - rows["heard_s"])[usual]
         rows["gap_s"][usual] += _GAP_MEMORY * (gap_s - rows["gap_s"][usual])
         rows["gap_s2"][usual] += _GAP_MEMORY * (gap_s**2 - rows["gap_s2"][usual])
         rows["heard_s"] = heard_s
+        rows["last_id"][reports["array"]] = reports["id"]
         rows["missed_nats"][reports["array"]] = 0.0
         rows["unreachable"][reports["array"]] = False
         beats = reports[reports["kind"] == HEARTBEAT_KIND]
-        for array, beat_s in zip(beats["array"].tolist(), beats["array_time_s"].tolist(), strict=True):
-            row = rows[array]
-            gap_s, row["beat_s"] = abs(beat_s - row["beat_s"]), beat_s
-            # The estimate usually moves a tenth at most, as a gap may span lost heartbeats or a clock's step.
-            usual_s = row["beat_gap_s"]
+        for array, beat_s, received_s in beats[["array", "array_time_s", "received_s"]].tolist():
+            self._take_beat(rows[array], beat_s, received_s)
+
+    @staticmethod
+    def _take_beat(row: np.void, beat_s: float, received_s: float) -> None:
+        """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
+        gap_s, apart_s, usual_s = (
+            beat_s - row["beat_s"],
+            received_s - row["beat_received_s"],
+            row["beat_gap_s"],
+        )
+        row["beat_s"], row["beat_received_s"] = beat_s, received_s
+        if gap_s >= 0 and abs(gap_s - apart_s) <= _BEAT_DISAGREEMENT * max(gap_s, apart_s) + _BEAT_SLACK_S:
+            # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
+            shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
             longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
-            row["beat_gap_s"] = gap_s if np.isnan(usual_s) else np.clip(gap_s, 0.9 * usual_s, longest_s)
+            row["beat_gap_s"] = gap_s if np.isnan(usual_s) else np.clip(gap_s, shortest_s, longest_s)
+            row["num_beat_gaps"] += 1
 
     def _survey(self, epoch: Epoch) -> None:
         """Index the placed arrays, again whenever they have changed by more than a calibration's noise."""

@@ -5,33 +5,36 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.locate.batch import associate
-from soundfix.locate.proposal import Proposal
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.locate.runs.again import fit_again
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import ARRAY, NO_ROW
+from soundfix.model.calibration import ARRAY, NO_ROW, ClockIndex
 from soundfix.site.epoch import Epoch
+from soundfix.site.hindsight import suited_to
 from soundfix.site.history import History
 
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 
 
-def refit(report_ids: list[int], history: History, epoch: Epoch) -> Proposal | None:
-    """Return the largest sound among these reports, whose ids rise.
+def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = Sort.BANG) -> Proposal | None:
+    """Return the largest sound of this sort among these reports, whose ids rise, by the clocks of their time.
 
     It is found on a site of their arrays alone, so that the cost does not grow with the whole site.
     """
     reports = read_reports(report_ids, history)
-    rows, _ = epoch.clock_index.read(reports)
-    reports, clocks = reports[rows != NO_ROW], epoch.calibration.clocks[np.unique(rows[rows != NO_ROW])]
+    calibration = suited_to(reports, history, epoch.calibration, epoch.clock_index)
+    index = epoch.clock_index if calibration is epoch.calibration else ClockIndex(calibration.clocks)
+    rows, _ = index.read(reports)
+    reports, clocks = reports[rows != NO_ROW], calibration.clocks[np.unique(rows[rows != NO_ROW])]
     arrays, reports["array"] = np.unique(reports["array"], return_inverse=True)
     used, clocks["placement"] = np.unique(clocks["placement"], return_inverse=True)
-    placements = epoch.calibration.placements[used]
+    placements = calibration.placements[used]
     for table in (clocks, placements):
         table["array"] = arrays.searchsorted(table["array"])
-    narrow = replace(epoch.calibration, arrays=np.zeros(0, ARRAY), placements=placements, clocks=clocks)
-    found = associate(reports, narrow)
-    # An array reports a bang once. Among a run's reports, three whose times agree by chance must not be one.
-    sounds = found.runs if len(arrays) < len(reports) else found.proposals()
-    return max(sounds, key=lambda sound: len(sound.report_ids), default=None)
+    narrow = replace(calibration, arrays=np.zeros(0, ARRAY), placements=placements, clocks=clocks)
+    if sort != Sort.BANG:
+        return fit_again(reports, narrow, sort)
+    return max(associate(reports, narrow).proposals(), key=lambda sound: len(sound.report_ids), default=None)
 
 
 def read_reports(report_ids: list[int], history: History) -> Table:

@@ -153,6 +153,7 @@ def replay(
         yield from _decide(site, cursor.history, now_s)
         if pending and now_s >= pending.published_s:
             if pending.round.calibration is not None:
+                cursor.history.store(pending.epoch, pending.round.calibration, now_s)
                 site.adopt(pending.epoch, pending.round.calibration)
             yield pending
             yield from _decide(site, cursor.history, now_s)

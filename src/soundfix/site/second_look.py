@@ -4,6 +4,7 @@ These are the backfill's jobs. They may run in another process, so they read his
 take and return little.
 """
 
+import math
 import pickle
 from collections import Counter
 from collections.abc import Callable
@@ -17,13 +18,19 @@ from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.proposal import Proposal
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, Reason, clock_sigma_s
+from soundfix.model.location import Ellipse
 from soundfix.model.numbering import Numbering, arrays_known
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
+from soundfix.site.debts import in_spans
+from soundfix.site.doubts import Doubt, find_doubts
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import History, Revision
+from soundfix.site.hindsight import as_of, read_past, shown_at
+from soundfix.site.history import History, Revision, first_id_since
+from soundfix.site.refit import read_reports
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
 BEFORE_S, AFTER_S = 6.0, 4.0
@@ -40,6 +47,7 @@ _AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
 # A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
 _VAGUE_S = 0.03
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many is the same one
+_SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
 SETTLE_S = Locator.HORIZON_S + 8.0
 # Late reports are filed by their array's clock, which history is searched this far round.
@@ -65,29 +73,35 @@ class Window(NamedTuple):
     until_s: float
 
 
-def gather_debts(
-    opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int
-) -> tuple[Ints, Floats, Ints, int]:
-    """Return the ids of the next group of owed reports, and their rising site times.
+class Gathered(NamedTuple):
+    """A group of owed reports."""
 
-    Then those among them of a boot that the calibrator has yet to hear of, and the id to go on from.
-    """
-    known_boots, premature = np.append(calibration.arrays["boot"], np.iinfo(np.int64).max), list[Ints]()
-    history, clocks, ids, times_s = opener(), ClockIndex(calibration.clocks), list[Ints](), list[Floats]()
+    ids: Ints
+    """Those that can be read, in order of the next."""
+    site_time_s: Floats
+    doubts: list[Doubt]
+    next_id: int
+    """The id to go on from."""
+
+
+def gather_debts(
+    opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int, now_s: float
+) -> Gathered:
+    """Return the next group of owed reports."""
+    history, epoch, doubts = opener(), Epoch(0, calibration), list[Doubt]()
+    ids, times_s = list[Ints](), list[Floats]()
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
-        span = spans.take(reports["array"], mode="clip")
-        owed = (reports["id"] >= span["first_id"]) & (reports["id"] <= span["last_id"])
-        reports = reports.compress(
-            owed & (reports["array"] < len(spans)) & (reports["kind"] != HEARTBEAT_KIND)
-        )
-        ids.append(reports["id"].copy())
-        times_s.append(clocks.read(reports)[1])
-        newer = reports["boot"] > known_boots.take(reports["array"], mode="clip")
-        premature.append(ids[-1][newer & np.isnan(times_s[-1])])
+        reports = reports.compress(in_spans(reports, spans) & (reports["kind"] != HEARTBEAT_KIND))
+        time_s = read_past(reports, history, calibration)
+        forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
+        doubts += find_doubts(reports.compress(~forgotten), epoch, now_s)
+        possible = time_s < now_s + Locator.HORIZON_S
+        ids.append(reports["id"][possible])
+        times_s.append(time_s[possible])
     site_time_s = np.concatenate(times_s)
     order = np.argsort(site_time_s, kind="stable")
-    return np.concatenate(ids)[order], site_time_s[order], np.concatenate(premature), first_id
+    return Gathered(np.concatenate(ids)[order], site_time_s[order], doubts, first_id)
 
 
 def look_again(
@@ -103,7 +117,7 @@ def look_again(
     took with a clock or a placement that has since been replaced, as that event may be a second copy,
     and those that an event holds and does not fit, as after a fault of the map.
     """
-    past = _Past(opener(), Epoch(0, calibration), window, shunned, workers)
+    past = _Past(opener(), calibration, window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
         misread = wanted & past.held_since_a_change()
@@ -111,6 +125,36 @@ def look_again(
         new = np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
         wanted = misread | wanted & (new | past.held())
     return _parcels(past.sounds_among_all(wanted), past.reports)
+
+
+def look_round(
+    opener: Opener, calibration: Calibration, event: Revision, good_ids: list[int], workers: Workers
+) -> Proposal | None:
+    """Return an event's sound, located from some of its own reports and all the free ones round it."""
+    history, line, own_ids = opener(), event.location, np.array(event.report_ids)
+    assert line.time is not None and line.ellipse is not None
+    window = Window(own_ids[:0], own_ids, line.time - BEFORE_S, line.time + BEFORE_S + AFTER_S)
+    past = _Past(history, calibration, window, np.zeros(1, bool), workers)
+    ids, arrays = past.reports["id"], read_reports(event.report_ids, history)["array"]
+    chosen = np.where(np.isin(ids, own_ids), np.isin(ids, good_ids), ~past.held()) & past.near_arrays(arrays)
+
+    def likeness(sound: Proposal) -> tuple[int, float]:
+        """Return how many reports it shares, and by how much it is nearer than it need be."""
+        assert sound.fix and line.ellipse and line.time is not None
+        frame = calibration.frames[calibration.regions["frame"][sound.region]].name
+        apart_m = (
+            math.dist((sound.fix.x_m, sound.fix.y_m), (line.x or 0, line.y or 0))
+            if frame == line.frame
+            else math.inf
+        )
+        reach_m = line.ellipse.semi_major_m + Ellipse.from_covariance(*sound.fix.covariance_m2).semi_major_m
+        margin = 1 - max(apart_m / reach_m, abs(sound.time_s - line.time) / _SAME_SOUND_S)
+        return len(set(good_ids).intersection(sound.report_ids)), margin
+
+    sounds = [
+        each for each in past.sounds_with(chosen, chosen) if (each.sort == Sort.BANG) == (line.sort is None)
+    ]
+    return max((each for each in sounds if likeness(each) > (0, 0.0)), key=likeness, default=None)
 
 
 def open_parcel(parcel: bytes) -> tuple[list[Proposal], Table]:
@@ -123,10 +167,11 @@ class _Past:
     """A window's reports that have a clock, in order of id, and the events located in it."""
 
     def __init__(
-        self, history: History, epoch: Epoch, window: Window, shunned: Mask, workers: Workers
+        self, history: History, calibration: Calibration, window: Window, shunned: Mask, workers: Workers
     ) -> None:
+        epoch = Epoch(0, as_of(history, calibration, (window.since_s + window.until_s) / 2))
         self._history, self._epoch, self._window, self._workers = history, epoch, window, workers
-        reports, calibration = _heard_around(history, window), epoch.calibration
+        reports, calibration = _heard_around(history, window, epoch), epoch.calibration
         clocks, time_s = epoch.clock_index.read(reports)
         kept = (window.since_s <= time_s) & (time_s <= window.until_s) | np.isin(
             reports["id"], window.missed_ids
@@ -175,6 +220,12 @@ class _Past:
         """Return the reports that a located event holds."""
         return np.isin(self.reports["id"], list(self._holders))
 
+    def near_arrays(self, arrays: Ints) -> Mask:
+        """Return the reports of the arrays that could hear a sound with any of these."""
+        places = self._epoch.ground_m[np.isin(self._epoch.calibration.placements["array"], arrays)]
+        centres = np.pad(places / self._half_range_m, ((0, 0), (0, 1)))
+        return _near(self._points * (1, 1, 0), centres, _WHOLE_BOX)
+
     def sounds_among_free(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that wanted reports make with near ones that no event holds."""
         free = ~self.held()
@@ -184,7 +235,7 @@ class _Past:
             0.0,
         )
         free[free] = _near(self._points[free], sources, _SOURCE_BOX)
-        return self._sounds_with(free, wanted)
+        return self.sounds_with(free, wanted)
 
     def sounds_among_all(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that hold a wanted report.
@@ -199,7 +250,7 @@ class _Past:
         vague_ids = set(self.reports["id"][near][vague].tolist())
         return [
             sound
-            for sound in self._sounds_with(near, wanted)
+            for sound in self.sounds_with(near, wanted)
             if vague_ids.isdisjoint(sound.report_ids) or not self._breaks_up_event(sound)
         ]
 
@@ -235,7 +286,8 @@ class _Past:
         turns = self._epoch.calibration.placements["frame_from_array"][self._placements[chosen]]
         return np.asarray(np.matvec(turns, self.reports["doa"][chosen]))
 
-    def _sounds_with(self, chosen: Mask, wanted: Mask) -> list[Proposal]:
+    def sounds_with(self, chosen: Mask, wanted: Mask) -> list[Proposal]:
+        """Return the sounds among the chosen reports that hold a wanted one."""
         if not wanted.any():
             return []
         wanted_ids = set(self.reports["id"][wanted].tolist())
@@ -255,13 +307,31 @@ def _ids_of(proposals: list[Proposal]) -> list[int]:
     return [report_id for proposal in proposals for report_id in proposal.report_ids]
 
 
-def _heard_around(history: History, window: Window) -> Table:
-    parts = [history.reports_around(window.since_s - _CLOCK_SLACK_S, window.until_s + SETTLE_S)]
-    unfiled = window.known_ids[~np.isin(window.known_ids, parts[0]["id"])]
-    for first_id in (np.unique(unfiled // _SCAN_REPORTS) * _SCAN_REPORTS).tolist():
-        reports = history.reports_by_id(first_id, min(first_id + _SCAN_REPORTS, int(unfiled.max()) + 1))
-        parts.append(reports[np.isin(reports["id"], unfiled)])
-    return np.concatenate(parts, dtype=parts[0].dtype) if len(unfiled) else parts[0]
+def _heard_around(history: History, window: Window, epoch: Epoch) -> Table:
+    """Return the reports of a window, and some others. Any that came after its known ones may be missing."""
+    reports = history.reports_around(window.since_s - _CLOCK_SLACK_S, window.until_s + SETTLE_S)
+    if len(spans_s := _shown_by_absent(reports, window, epoch)):
+        stop_id = int(window.known_ids.max()) + 1
+        late = history.reports_showing(spans_s, first_id_since(history, window.since_s, stop_id), stop_id)
+        reports = joined(reports, late.compress(~np.isin(late["id"], reports["id"])))
+    if len(unfiled := np.setdiff1d(window.known_ids, reports["id"])):
+        reports = joined(reports, read_reports(unfiled.tolist(), history))
+    return reports
+
+
+def _shown_by_absent(reports: Table, window: Window, epoch: Epoch) -> Floats:
+    """Return (n, 2): what far-off clocks showed in a window, if their arrays may have had a backlog."""
+    clocks, (rows, time_s) = epoch.calibration.clocks, epoch.clock_index.read(reports)
+    since_s, until_s = shown_at(clocks, window.since_s), shown_at(clocks, window.until_s)
+    absent = np.abs(since_s - window.since_s) > _CLOCK_SLACK_S
+    absent &= (since_s < clocks["until_array_time_s"]) & (until_s >= clocks["from_array_time_s"])
+    # A radio that was delivering at both ends of the window had no outage worth the name within it.
+    early, late = (np.abs(time_s - at_s) < AFTER_S for at_s in (window.since_s, window.until_s))
+    absent[np.intersect1d(rows[early], rows[late])] = False
+    order = np.flatnonzero(absent)[np.argsort(since_s[absent])]
+    since_s, until_s = since_s[order], np.maximum.accumulate(until_s[order])
+    apart = np.append(True, since_s[1:] > until_s[:-1])[: len(order)]
+    return np.column_stack([since_s[apart], until_s[np.roll(apart, -1)]])
 
 
 def _near(points: Floats, centres: Floats, box: tuple[float, float, float]) -> Mask:

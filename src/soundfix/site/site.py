@@ -83,7 +83,7 @@ class Site:
         self._published = Published(history)
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
-        self._reachability = Reachability(_guidance(head.checkpoint).unreachable)
+        self._reachability = Reachability(_guidance(head.checkpoint))
         self._deafness: Deafness | None = None
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
@@ -110,7 +110,7 @@ class Site:
     @property
     def settled(self) -> bool:
         """Whether everything that can be located so far has been, open tracks aside."""
-        return self._leader is not None and self._leader.backfill.settled
+        return self._leader is not None and self._leader.settled
 
     @property
     def call(self) -> Call | None:
@@ -187,19 +187,21 @@ class Site:
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s
             self._follow_leader()
-        reports = self._take_unread()
+        read_s, reports = self._heard_s, self._take_unread()
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
-            self._lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
+            lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
+            self._reachability.skip(self._lag_s - lag_s)
+            self._lag_s = lag_s
         self._heard_s = max(self._heard_s, now_s - self._lag_s)
         for proposals in self._parts.step(reports, self._heard_s):
             self._speak(proposals, now_s)
         if leader and len(reports):
-            leader.backfill.note(reports, self._epoch)
+            leader.backfill.note(reports, self._epoch, read_s)
             self._parts.layouts.count(reports, self._epoch)
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
-        return leader.finish(now_s, self._heard_s, self._epoch) if leader else None
+        return leader.finish(now_s, self._heard_s) if leader else None
 
     def _follow_leader(self) -> None:
         self._published.follow()
@@ -207,9 +209,8 @@ class Site:
             self._checkpoint, guidance = checkpoint, _guidance(checkpoint)
             if guidance.plan:
                 self._parts.follow(guidance.plan)
-            if self._parts.crews:
-                # This core sees the sounds of its own parts alone, and may have to lead.
-                self._reachability.believe(guidance.unreachable)
+            # This core may be new, or see the sounds of its own parts alone, and it may have to lead.
+            self._reachability.believe(guidance)
 
     def _take_unread(self) -> Table:
         """Return the unread reports that count, which all but the locators have then taken note of."""
@@ -287,9 +288,10 @@ class Site:
             reachable & present, np.array([name in cut_off for name in self._epoch.region_names], bool)
         )
         if self._leader and self._chair:
-            spoken_s, unreachable = self._chair.do_chores(self._progress(), now_s), np.flatnonzero(~reachable)
+            spoken_s = self._chair.do_chores(self._progress(), now_s)
+            verdicts = self._reachability.verdicts(self.next_report_id)
             self._leader.do_chores(
-                self._heard_s, spoken_s, states, unreachable.tolist(), self.next_report_id, self._parts.plan()
+                self._heard_s, spoken_s, states, verdicts, self.next_report_id, self._parts.plan()
             )
         else:
             self._published.age()

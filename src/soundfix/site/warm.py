@@ -4,6 +4,8 @@ import numpy as np
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
+from soundfix.locate.proposal import Sort
+from soundfix.locate.runs.again import fit_again
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 
@@ -21,3 +23,5 @@ def warm_up() -> None:
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)
     associate(reports, calibration).proposals()
+    reports["reliability"], reports["doa"] = 1.0, (1.0, 0.0, 0.0)
+    fit_again(reports, calibration, Sort.LASTING)

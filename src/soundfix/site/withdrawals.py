@@ -4,7 +4,7 @@ The feed is read backwards from its end, so what rangers are acting on now is pu
 says how far each reading has got. Reading a stretch again changes nothing, so a takeover is safe.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -12,16 +12,18 @@ import numpy as np
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Mask, Table
 from soundfix.site.arbiter import Arbiter, Refit
+from soundfix.site.corrections import Corrections
 from soundfix.site.epoch import Epoch
-from soundfix.site.history import History, Revision
+from soundfix.site.history import CLOCK_SLACK_S, History, Revision
+from soundfix.site.jobs import Steps
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
 from soundfix.site.refit import read_reports
 
 DONE = 0
 """In place of a cursor, once a withdrawal has been carried out."""
-# A line is stamped by the leader's clock and a report by its node's, and the two agree far better than this.
-_CLOCK_SLACK_S = 5.0
+
+Screen = Callable[[Proposal, Epoch], tuple[Proposal, Epoch]]
 
 
 class Withdrawn(msgspec.Struct, frozen=True):
@@ -57,15 +59,15 @@ class Withdrawals:
     """One leader's work on the withdrawals."""
 
     def __init__(
-        self, history: History, published: Published, pen: Pen, refit: Refit, progress: dict[str, int]
+        self, history: History, pen: Pen, corrections: Corrections, refit: Refit, progress: dict[str, int]
     ) -> None:
-        self._history, self._published, self._pen, self._refit = history, published, pen, refit
+        self._history, self._pen, self._corrections, self._refit = history, pen, corrections, refit
         self.progress = dict(progress)
         """By name: the cursor from which the feed has been put right, or DONE."""
         self._all: Sequence[Withdrawn] = ()
         self._clean_from_id = 0
         """Every locator knew of every withdrawal before it read this report."""
-        self._readings: dict[str, Iterator[None]] = {}
+        self._readings: dict[str, Iterator[bool]] = {}
 
     @property
     def busy(self) -> bool:
@@ -88,7 +90,7 @@ class Withdrawals:
 
     def work(self) -> bool:
         """Take one small step of each reading. Return whether any has finished."""
-        finished = [name for name, reading in self._readings.items() if next(reading, DONE) == DONE]
+        finished = [name for name, reading in self._readings.items() if next(reading, None) is None]
         for name in finished:
             self.progress[name] = DONE
             del self._readings[name]
@@ -101,7 +103,7 @@ class Withdrawals:
             return proposal, solved
         if len(kept := self._kept(report_ids)) == len(report_ids):
             return proposal, solved
-        if again := self._refit(kept):
+        if again := self._refit(kept, proposal.sort):
             return msgspec.structs.replace(again[0], track=proposal.track), again[1]
         return msgspec.structs.replace(proposal, report_ids=[], fix=None), solved
 
@@ -110,18 +112,18 @@ class Withdrawals:
         kept: list[int] = reports["id"][~is_withdrawn(reports, self._all)].tolist()
         return kept
 
-    def _read_back(self, withdrawn: Withdrawn, end_cursor: int) -> Iterator[None]:
+    def _read_back(self, withdrawn: Withdrawn, end_cursor: int) -> Steps[None]:
         """Lines after `end_cursor` have been screened. The earlier ones may not be in history yet."""
         while self._history.head().cursor < end_cursor:
-            yield
+            yield False
         cursor = self.progress.get(withdrawn.name, end_cursor + 1)
         while lines := self._history.lines_before(cursor):
             for line in self._resting_on(withdrawn, lines):
                 yield from self._put_right(line)
             cursor = self.progress[withdrawn.name] = int(lines[0].location.cursor)
-            if lines[0].location.published < withdrawn.since_s - _CLOCK_SLACK_S:
+            if lines[0].location.published < withdrawn.since_s - CLOCK_SLACK_S:
                 return
-            yield
+            yield True
 
     def _resting_on(self, withdrawn: Withdrawn, lines: list[Revision]) -> list[Revision]:
         """Return the lines that hold a withdrawn report, newest first."""
@@ -132,26 +134,20 @@ class Withdrawals:
         bad_ids = set(reports["id"][is_withdrawn(reports, [withdrawn])].tolist())
         return [line for line in reversed(lines) if not bad_ids.isdisjoint(line.report_ids)]
 
-    def _put_right(self, line: Revision) -> Iterator[None]:
+    def _put_right(self, line: Revision) -> Steps[None]:
         """The event may have been revised since this line, so it is judged as it stands."""
-        assert line.location.time is not None
-        yield from self._published.prepare(line.location.time)
-        self._published.recall(line.location.time)
-        event = self._published.events.get(line.location.event)
-        if event and event.report_ids and len(kept := self._kept(event.report_ids)) < len(event.report_ids):
-            if again := self._refit(kept):
-                self._pen.write(*again, event)
-            else:
-                self._pen.retract(event)
-            yield
+        while event := (yield from self._corrections.standing(line)):
+            if len(kept := self._kept(event.report_ids)) == len(event.report_ids):
+                return
+            yield from self._corrections.put_right(event, kept)
 
 
 class ScreenedArbiter(Arbiter):
     """Locators and sweeps that were at work when reports were withdrawn may still propose them."""
 
-    def __init__(self, published: Published, pen: Pen, refit: Refit, withdrawals: Withdrawals) -> None:
+    def __init__(self, published: Published, pen: Pen, refit: Refit, screen: Screen) -> None:
         super().__init__(published, pen, refit)
-        self._screen = withdrawals.screen
+        self._screen = screen
 
     def follow(self, proposal: Proposal, solved: Epoch) -> None:
         super().follow(*self._screen(proposal, solved))
@@ -160,3 +156,7 @@ class ScreenedArbiter(Arbiter):
         proposal, solved = self._screen(proposal, solved)
         if proposal.report_ids:
             super().offer(proposal, solved)
+
+    def correct(self, event: Revision, found: tuple[Proposal, Epoch] | None) -> bool:
+        found = found and self._screen(*found)
+        return super().correct(event, found if found and found[0].report_ids else None)

@@ -1,25 +1,34 @@
 """The past as a node's core sees it, and the process in which its backfill reads that past."""
 
+import bisect
 import logging
+import math
 import os
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
 import msgspec
+import numpy as np
+from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.model.arrays import Mask, Table
-from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.site.history import Head, History, Revision
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.site.history import Head, History, Revision, showing
 from soundfix.site.withdrawals import Withdrawn, is_withdrawn
-from soundfix.store.archive import Archive
+from soundfix.store.archive import CHUNK_REPORTS, Archive
 from soundfix.store.archive_events import as_revision, revisions_between
+from soundfix.store.blocks import join
 from soundfix.store.recent import RecentReports
 
 _NICENESS = 10  # after live reports, and before calibration
+_CACHED_EPOCHS = 6
+_HELD_S = 3600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -34,8 +43,9 @@ class ArchiveHistory:
         self.reports = RecentReports(archive, first_id)
         self._path, self._archive = path, archive
         self._masked_id = masked_id
+        self._epochs: LRUCache[int, Calibration] = LRUCache(_CACHED_EPOCHS)
         self.withdrawals: Sequence[Withdrawn] = ()
-        """Their reports read as heartbeats, which nothing is located from."""
+        """Their reports read as heartbeats without a time, which nothing is located from."""
 
     def head(self) -> Head:
         return msgspec.structs.replace(self._archive.state().head(), next_report_id=self.reports.next_id)
@@ -45,6 +55,32 @@ class ArchiveHistory:
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
         return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s)))
+
+    def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
+        chunks = {chunk for span_s in spans_s.tolist() for chunk in self._archive.chunks_around(*span_s)}
+        chunks.update(
+            range(self.reports.first_id // CHUNK_REPORTS, self.reports.next_id // CHUNK_REPORTS + 1)
+        )
+        parts = []
+        for chunk in sorted(chunks):
+            if ids := range(max(chunk * CHUNK_REPORTS, first_id), min((chunk + 1) * CHUNK_REPORTS, stop_id)):
+                reports = self.reports_by_id(ids.start, ids.stop)
+                parts.append(reports.compress(showing(reports, spans_s)))
+        return join(parts, REPORT)
+
+    def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
+        sql = "SELECT epoch FROM epochs WHERE epoch >= ? AND epoch < ? ORDER BY epoch"
+        return ((epoch, self._calibration(epoch)) for (epoch,) in self._archive.select(sql, first, stop))
+
+    def calibration_at(self, time_s: float) -> Calibration:
+        def stored(number: int) -> tuple[int, float]:
+            """Return the newest epoch up to a number, and when it came into force."""
+            sql = "SELECT epoch, published_s FROM epochs WHERE epoch <= ? ORDER BY epoch DESC LIMIT 1"
+            epoch, published_s = next(iter(self._archive.select(sql, number)), (0, -math.inf))
+            return epoch, math.inf if published_s is None else published_s
+
+        numbers = range(1, self.head().epoch + 1)
+        return self._calibration(stored(bisect.bisect_right(numbers, time_s, key=lambda n: stored(n)[1]))[0])
 
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         return revisions_between(self._archive, since_s, until_s)
@@ -62,13 +98,18 @@ class ArchiveHistory:
         return partial(_reopen, self._path, first_id, rows, self.withdrawals)
 
     def mask(self, reports: Table) -> Table:
-        """Turn the reports that the live locator must not hear into heartbeats, in place.
+        """Turn the reports that the live locator must not hear into heartbeats without a time, in place.
 
         The backfill hears them in its own process, where it can find the harmful ones and locate the rest.
         """
         if len(reports) and reports["id"][0] < self._masked_id:
             _silence(reports, reports["id"] < self._masked_id)
         return reports
+
+    def _calibration(self, epoch: int) -> Calibration:
+        if epoch not in self._epochs:
+            self._epochs[epoch] = self._archive.calibration(epoch)
+        return self._epochs[epoch]
 
     def _without_withdrawn(self, reports: Table) -> Table:
         if self.withdrawals:
@@ -79,7 +120,7 @@ class ArchiveHistory:
 def _silence(reports: Table, chosen: Mask) -> None:
     reports["kind"][chosen] = HEARTBEAT_KIND
     reports["reliability"][chosen] = reports["doa"][chosen] = 0
-    reports["array_time_s"][chosen] = reports["received_s"][chosen]
+    reports["array_time_s"][chosen] = np.nan
 
 
 class BackfillProcess(Executor):
@@ -104,12 +145,17 @@ class BackfillProcess(Executor):
 
 
 class Held(Executor):
-    """Runs nothing, so the backfill's debts stay in the checkpoint for another core."""
+    """Fails every job for an hour, so that the backfill's debts are put off, and then passes them on."""
+
+    def __init__(self, executor: Executor) -> None:
+        self._executor, self._until_s = executor, time.monotonic() + _HELD_S
 
     def submit(
         self, fn: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
     ) -> Future[_Result]:
-        return Future()
+        if time.monotonic() < self._until_s:
+            raise RuntimeError("the backfill is held")
+        return self._executor.submit(fn, *args, **kwargs)
 
 
 def _politely(job: Callable[[], _Result]) -> _Result:

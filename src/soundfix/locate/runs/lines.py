@@ -143,21 +143,12 @@ def propose(
     if line["count"] < (_LEAST_UNDER_AIRCRAFT if overflown and run["number"] != NOBODY else _LEAST_REPORTS):
         return False
     move_to(line, (first_s + last_s) / 2)
-    settled = _is_settled(run)
-    fit_as(scene, memory, work, line, STILL if settled else MOVING)
-    num_arrays = count_arrays(work, line)
-    if num_arrays < _LEAST_ARRAYS or num_arrays + line["count"] < _LEAST_WITNESS:
-        return False
-    covariance = _covariance(scene, work, line, (last_s - first_s) / 2, 1.0 if settled else _MOVING_MARGIN)
-    if not covariance[0] + covariance[2] < _VAGUEST_M**2:
+    covariance = fit_line(scene, memory, work, line, (first_s, last_s), _is_settled(run))
+    if math.isnan(covariance[0]):
         return False
     if _is_vague(scene, work, line) and not _needs_vague_line(memory, line):
         return False
     run["shown_s"] = memory.desk["now_s"]
-    for axis in range(3):
-        line["source"][axis] = line["state"][axis]
-    # It is still sounding, so its time is that of the newest sound that the line rests on.
-    line["source"][3] = last_s
     mistaken, first = work["mistaken"], run["number"] == NOBODY
     number = name_run(memory, run, mistaken[0] if first and work["num_mistaken"] else NOBODY)
     revise(memory, number, line, covariance)
@@ -173,6 +164,26 @@ def propose(
         for k in range(min(line["count"], MAX_MEMBERS - MAX_KIN)):
             add_kin(memory, at(memory.reports, line["members"][k])["id"])
     return True
+
+
+@kernel
+def fit_line(
+    scene: Scene, memory: Memory, work: Record, line: Record, span_s: tuple[float, float], settled: bool
+) -> tuple[float, float, float]:
+    """Fit a line to sounds made in this span, and return its covariance; NaN if they do not locate it."""
+    first_s, last_s = span_s
+    fit_as(scene, memory, work, line, STILL if settled else MOVING)
+    num_arrays = count_arrays(work, line)
+    if num_arrays < _LEAST_ARRAYS or num_arrays + line["count"] < _LEAST_WITNESS:
+        return math.nan, math.nan, math.nan
+    covariance = _covariance(scene, work, line, (last_s - first_s) / 2, 1.0 if settled else _MOVING_MARGIN)
+    if not covariance[0] + covariance[2] < _VAGUEST_M**2:
+        return math.nan, math.nan, math.nan
+    for axis in range(3):
+        line["source"][axis] = line["state"][axis]
+    # It is still sounding, so its time is that of the newest sound that the line rests on.
+    line["source"][3] = last_s
+    return covariance
 
 
 @kernel

@@ -1,0 +1,60 @@
+"""Puts right an event that rests on reports which do not count, or which were read with a wrong clock.
+
+It is located again from what is left of its own reports. If those are too few, the free reports round it
+join them, since a line often lists only the first few. Only if that fails too is it retracted.
+"""
+
+from collections.abc import Callable
+
+from soundfix.locate.proposal import Proposal
+from soundfix.site.arbiter import Arbiter, Refit, sort_of
+from soundfix.site.epoch import Epoch
+from soundfix.site.history import Revision
+from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.published import Published
+from soundfix.site.second_look import look_round
+
+Found = tuple[Proposal, Epoch]
+
+
+class Corrections:
+    """One leader's."""
+
+    def __init__(
+        self,
+        published: Published,
+        arbiter: Arbiter,
+        refit: Refit,
+        jobs: Jobs,
+        owe: Callable[[list[int]], None],
+    ) -> None:
+        """`owe` is given the good reports of each event that is retracted."""
+        self._published, self._arbiter, self._refit, self._jobs, self._owe = (
+            published,
+            arbiter,
+            refit,
+            jobs,
+            owe,
+        )
+
+    def standing(self, line: Revision) -> Steps[Revision | None]:
+        """Return a line's event as it stands, if that is live and still near the line's time."""
+        assert line.location.time is not None
+        for _ in self._published.prepare(line.location.time):
+            yield True
+        self._published.recall(line.location.time)
+        event = self._published.events.get(line.location.event)
+        return event if event and event.report_ids else None
+
+    def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
+        """Revise or retract a standing event, unless something else revises it meanwhile."""
+        found = found or self._refit(good_ids, sort_of(event))
+        if not found and event.location.status == "located":
+            looked = yield from self._jobs.run(look_round, event, good_ids, self._jobs.workers)
+            if (yield from self.standing(event)) != event:
+                return
+            if looked and (sound := looked[0]) and self._jobs.keeps(looked[1]):
+                found = sound, looked[1]
+        if not self._arbiter.correct(event, found):
+            self._owe(good_ids)
+        yield True

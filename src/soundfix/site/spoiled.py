@@ -1,0 +1,69 @@
+"""Which reports a new epoch shows to have been read with a wrong clock, place or map."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.model.arrays import Ints
+from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.report import REPORT
+from soundfix.site.epoch import Epoch
+from soundfix.site.hindsight import reading_error_s
+from soundfix.site.history import History, first_id_since
+from soundfix.site.misreadings import GROSS_S
+
+_MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
+_FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
+_SHIFT_LOOK_BACK_S = 86_400.0  # site time is checked against receipts far more often
+
+
+class Spoiled(NamedTuple):
+    """The reports of some arrays in a span of ids."""
+
+    arrays: list[int]
+    first_id: int
+    stop_id: int
+    misread_s: float | None = None
+    """How far out their times were, if the events that hold them must be checked."""
+    lingers: bool = False
+    """Whether the locators will go on missing these arrays' sounds for a while."""
+
+
+def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: History) -> list[Spoiled]:
+    """Return what is owed a second look. The changes up to `last_change` have had theirs."""
+    head, changes = history.head(), epoch.calibration.changes
+    stop_id, new = head.next_report_id, changes[changes["number"] > last_change]
+    new = new[(new["first_id"] != NO_ROW) & (new["what"] != Reason.REBOOTED)]
+    # Until a step, a move or a turn was noticed, its array's reports were read wrongly.
+    spoiled = [
+        Spoiled([array], first_id, stop_id, abs(step_s))
+        for array, first_id, step_s in new[["array", "first_id", "step_s"]].tolist()
+    ]
+    if earlier is epoch:
+        return spoiled
+    # While the frames were apart, each may have published its own view of the sounds between them.
+    if len(arrays := epoch.absorbed_since(earlier)):
+        spoiled.append(Spoiled(arrays.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id))
+    # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
+    if len(arrays := np.union1d(epoch.discredited_since(earlier), epoch.reoriented_since(earlier))):
+        num_reports = _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays)
+        spoiled.append(Spoiled(arrays.tolist(), max(0, stop_id - num_reports), stop_id, lingers=True))
+    if len(arrays := np.setdiff1d(_shifted(earlier, epoch), new["array"])):
+        first_id = first_id_since(history, head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
+        spoiled.append(Spoiled(arrays.tolist(), first_id, stop_id, np.inf))
+    return spoiled
+
+
+def _shifted(earlier: Epoch, epoch: Epoch) -> Ints:
+    """Return the arrays with a clock that seemed sound and was seconds out, as when site time is mended."""
+    clocks = earlier.calibration.clocks
+    probes = np.zeros(len(clocks), REPORT)
+    probes["id"], probes["array"], probes["boot"] = np.iinfo(np.int64).max, clocks["array"], clocks["boot"]
+    probes["array_time_s"] = clocks["reference_array_time_s"]
+    probes["received_s"] = clocks["reference_array_time_s"] - clocks["offset_s"]
+    (old_rows, old_s), (rows, new_s) = earlier.clock_index.read(probes), epoch.clock_index.read(probes)
+    chosen = np.flatnonzero(np.abs(new_s - old_s) > GROSS_S)
+    error_s = reading_error_s(probes[chosen], clocks, old_rows[chosen])
+    error_s += reading_error_s(probes[chosen], epoch.calibration.clocks, rows[chosen])
+    shifted = (np.abs(new_s - old_s)[chosen] > GROSS_S + error_s) & ~clocks["rough"][old_rows[chosen]]
+    return np.asarray(clocks["array"][chosen[shifted]], np.int64)

@@ -1,0 +1,178 @@
+"""A report stays owed until a sound clock has read it, and a `delayed` line until it is settled."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from soundfix.cluster.roles import history as roles
+from soundfix.model.calibration import Frame
+from soundfix.model.tables import joined
+from soundfix.site import backfill
+from soundfix.site.doubts import Doubts, find_doubts
+from soundfix.site.epoch import Epoch
+from soundfix.site.leader import Checkpoint
+from soundfix.site.replay import Inline
+from soundfix.site.second_look import look_again
+from tests.locate.forest import START_S, changed, hear, numbered
+from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
+
+IN_BOOT_5 = changed(changed(GROVE, "clocks", boot=5), "arrays", boot=5)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("boot", [1, 6])
+def test_reports_of_a_boot_without_a_clock_are_located_whenever_it_gets_one(boot, restarts):
+    stage = Stage(shots(10, 20, boot=boot), calibration=IN_BOOT_5)
+    stage.until(300)
+    if restarts:
+        stage.restart()
+    stage.until(400)
+    stage.adopt(
+        replace(IN_BOOT_5, clocks=joined(IN_BOOT_5.clocks, changed(GROVE, "clocks", boot=boot).clocks))
+    )
+    stage.until(420)
+    assert stage.times_s() == [10, 20]
+    checkpoint = Checkpoint.decode(stage.history.head().checkpoint)
+    assert not checkpoint.debts and not checkpoint.doubts
+
+
+def test_a_backlog_is_located_although_its_arrays_have_since_rebooted():
+    stage = Stage(held_until(shots(10, 20), 100), calibration=changed(GROVE, "arrays", boot=1))
+    stage.until(110)
+    assert stage.times_s() == [10, 20]
+
+
+def test_a_backlog_that_came_while_the_services_clock_was_slow_is_located_once_that_is_set():
+    stage = Stage(shots(300, 400, received_s=START_S + 5))
+    stage.until(60)
+    assert not stage.feed
+    stage.leap(660)
+    stage.until(680)
+    assert stage.times_s() == [300, 400]
+
+
+def test_a_shot_that_was_read_by_clocks_which_had_run_on_for_weeks_ends_as_one_event():
+    shot_s, errors_s = 14 * DAY_S, np.random.default_rng(1).choice([-3.0, 0.0, 3.0], 49)
+    offsets_s = GROVE.clocks["offset_s"] + errors_s
+    stage = Stage(shots(shot_s), calibration=changed(GROVE, "clocks", offset_s=offsets_s, drift_sigma=2e-6))
+    stage.leap(shot_s)
+    stage.until(shot_s + 15)
+    stage.adopt(changed(GROVE, "clocks", reference_array_time_s=START_S + shot_s + 2))
+    stage.until(shot_s + 60)
+    (line,) = stage.standing()
+    assert line.time == pytest.approx(START_S + shot_s, abs=0.05) and line.heard_by == 12
+
+
+def test_sounds_between_two_frames_are_located_although_the_leader_changes_as_they_join():
+    regions, placements = np.repeat(GROVE.regions, 2), GROVE.placements.copy()
+    regions["number"] = regions["frame"] = [0, 1]
+    reports = hear(GROVE, -130.0, -120.0, 10, count=4)
+    placements["region"][reports["array"][::2]] = 1
+    apart = replace(GROVE, frames=(Frame("a"), Frame("b")), regions=regions, placements=placements)
+    stage = Stage(reports, calibration=apart)
+    stage.until(42)
+    assert not stage.feed
+    stage.adopt(GROVE)
+    stage.until(42.5)
+    stage.restart()
+    stage.until(70)
+    assert stage.times_s() == [10]
+
+
+def test_a_new_backlog_does_not_wait_for_the_sweep_of_a_long_one():
+    old = numbered(*(hear(GROVE, 0.0, 0.0, -60.0 * minute, count=1) for minute in range(1, 400)))
+    stage = Stage(held_until(old, 1), held_until(shots(-5), 16))
+    stage.until(30)
+    assert stage.times_s() == [-5]
+
+
+@pytest.mark.parametrize("failures", [2, 3, 4])
+def test_looks_that_fail_for_no_fault_of_the_reports_cost_no_sound(monkeypatch, failures):
+    bad_luck = [True, True, False, False][:failures] + [True] * (failures == 4)
+
+    def killed(*arguments):
+        if bad_luck and bad_luck.pop(0):
+            raise ConnectionError("killed")
+        return look_again(*arguments)
+
+    monkeypatch.setattr(backfill, "look_again", killed)
+    stage = Stage(held_until(hear(GROVE, 700.0, 700.0, 10, count=4), 50))
+    stage.until(120)
+    assert [line.heard_by for line in stage.standing()] == [4]
+
+
+def test_the_reports_of_an_array_that_made_a_look_fail_are_tried_again(monkeypatch):
+    stage = Stage(reports := held_until(shots(10, count=3), 50))
+
+    def unlucky(opener, calibration, window, shunned, workers):
+        if stage.now_s < 80 and not shunned[reports["array"][0]]:
+            raise FloatingPointError("unlucky")
+        return look_again(opener, calibration, window, shunned, workers)
+
+    monkeypatch.setattr(backfill, "look_again", unlucky)
+    stage.until(80)
+    assert not stage.feed
+    stage.until(130)
+    assert stage.times_s() == [10]
+
+
+def test_a_backfill_that_is_held_goes_on_by_itself(monkeypatch):
+    clock_s = [0.0]
+    monkeypatch.setattr(roles.time, "monotonic", lambda: clock_s[0])
+    stage = Stage(held_until(shots(10), 50), executor=roles.Held(Inline()))
+    stage.until(70)
+    assert not stage.feed
+    clock_s[0] = 3601.0
+    stage.until(120)
+    assert stage.times_s() == [10]
+
+
+def test_an_array_that_claims_ever_new_boots_has_few_doubts_and_loses_none():
+    reports, epoch = shots(*range(100), count=1), Epoch(1, GROVE)
+    reports["array"], reports["boot"] = 0, np.arange(1, 101)
+    doubts = Doubts(find_doubts(reports, epoch))
+    assert not doubts.lift(epoch, leapt=False) and len(doubts.outstanding()) <= 16
+    assert not doubts.lift(Epoch(2, GROVE), leapt=False)
+    ((doubt, _),) = doubts.lift(Epoch(3, changed(GROVE, "clocks", boot=7)), leapt=False)
+    assert doubt.first_id <= 6 <= doubt.last_id
+
+
+@pytest.mark.parametrize("trouble", ["restart", "trickle"])
+def test_a_delayed_line_is_settled_soon_after_its_outage(trouble):
+    pair = hear(GROVE, -130.0, -120.0, 50, count=2)
+    beats = heartbeats(np.arange(1, 200, 2.0))
+    time_s = beats["received_s"] - START_S
+    beats = beats[np.isin(beats["array"], pair["array"]) | (time_s < 20) | (time_s > 60)]
+    strays = numbered(*(hear(GROVE, 800.0, 800.0, time_s, count=1) for time_s in range(0, 200, 3)))
+    strays["received_s"] += 15
+    stage = Stage(pair, beats, *[strays] * (trouble == "trickle"))
+    while not stage.standing("delayed") and stage.now_s < 60:
+        stage.until(stage.now_s + 0.25)
+    assert stage.standing("delayed")
+    if trouble == "restart":
+        stage.until(stage.now_s + 0.25)
+        stage.reports["kind"][np.isin(stage.reports["array"], pair["array"])] = 0
+        stage.restart()
+    stage.until(115)
+    assert stage.standing("delayed")
+    stage.until(175)
+    assert not stage.standing("delayed")
+
+
+@pytest.mark.parametrize("shot_s", [19, 21, 22.5])
+@pytest.mark.parametrize("held_s", [0, 4, 8, 10])
+def test_a_shot_whose_reports_come_round_a_restart_is_located(shot_s, held_s):
+    stage = Stage(heartbeats([20], [0]), held_until(shots(shot_s), shot_s + held_s))
+    stage.until(20.5)
+    stage.restart()
+    stage.until(70)
+    assert stage.times_s() == [shot_s]
+
+
+def test_a_late_shot_is_located_although_its_write_to_the_log_was_slow():
+    stage = Stage(shots(1, 15), held_until(shots(10), 18))
+    stage.until(17.5)
+    stage.until(26, writing=False)
+    stage.until(60)
+    assert stage.times_s() == [1, 10, 15]

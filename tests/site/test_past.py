@@ -1,0 +1,162 @@
+"""A past sound is solved from all its reports, by the clocks of its time."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from soundfix.model.calibration import CHANGE, Frame, Reason
+from soundfix.site.hindsight import as_of
+from tests.locate.forest import START_S, changed, drone, hear
+from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
+
+
+def out_by(error_s, calibration=GROVE, **columns):
+    return changed(calibration, "clocks", offset_s=calibration.clocks["offset_s"] + error_s, **columns)
+
+
+def a_week_on():
+    """Each clock's line is right today, and its rate is off by what it may be."""
+    drifts = np.random.default_rng(2).normal(0, 2e-6, 49)
+    return changed(
+        GROVE, "clocks", reference_array_time_s=START_S + 7 * DAY_S, drift=drifts, drift_sigma=2e-6
+    )
+
+
+def a_month_on():
+    return changed(GROVE, "clocks", reference_array_time_s=START_S + 32 * DAY_S, boot=1)
+
+
+def aged(days, calibration, *reports):
+    stage = Stage(*reports)
+    stage.until(60)
+    stage.leap(days * DAY_S)
+    stage.adopt(calibration)
+    stage.until(stage.now_s + 2)
+    return stage
+
+
+def assert_at_their_spots(stage, times_s):
+    assert stage.times_s() == times_s
+    for line, spot_m in zip(stage.standing(), SPOTS_M, strict=False):
+        assert (line.x, line.y) == pytest.approx(spot_m, abs=2) and line.ellipse.semi_major_m < 15
+
+
+@pytest.mark.parametrize(("days", "today"), [(7, a_week_on), (32, a_month_on)])
+def test_old_events_are_located_again_without_a_withdrawn_array(days, today):
+    stage = aged(days, today(), shots(10, 20, 30, 40))
+    events = [line.event for line in stage.standing()]
+    names = {line.reports[0][0] for line in stage.standing()}
+    stage.withdraw(*(int(name[1:]) for name in names))
+    stage.until(stage.now_s + 20)
+    assert [line.event for line in stage.standing()] == events
+    assert not names & {report[0] for line in stage.standing() for report in line.reports}
+    assert_at_their_spots(stage, [10, 20, 30, 40])
+
+
+@pytest.mark.parametrize(("days", "today"), [(7, a_week_on), (32, a_month_on)])
+def test_cancelling_a_withdrawal_brings_old_sounds_back(days, today):
+    stage = aged(days, today(), shots(10, 20, 30, 40))
+    stage.withdraw(*range(49))
+    stage.until(stage.now_s + 20)
+    assert not stage.standing()
+    stage.withdraw(*range(49), cancelled=True)
+    stage.until(stage.now_s + 20)
+    assert_at_their_spots(stage, [10, 20, 30, 40])
+
+
+def test_an_old_clock_that_has_since_been_corrected_is_not_borrowed():
+    stage = Stage(shots(10), calibration=out_by(600.0))
+    stage.leap(7 * DAY_S)
+    stage.adopt(today := a_week_on())
+    stage.until(stage.now_s + 1)
+    assert np.array_equal(as_of(stage.history, today, START_S + 10).clocks, today.clocks)
+
+
+@pytest.mark.parametrize("num_withdrawn", [2, 4])
+def test_an_event_that_loses_its_listed_reports_is_located_from_those_that_it_did_not_list(num_withdrawn):
+    reports = shots(10, count=9)
+    held_until(reports[4:], 40)
+    stage = Stage(reports)
+    stage.until(30)
+    (before,) = stage.standing()
+    stage.until(41)
+    stage.withdraw(*reports["array"][:num_withdrawn].tolist())
+    stage.until(43)
+    (after,) = stage.standing()
+    assert (after.event, after.heard_by) == (before.event, 9 - num_withdrawn)
+
+
+def test_a_backlog_of_clocks_that_count_from_1970_is_located_although_it_comes_array_by_array():
+    unset_s = -START_S + np.random.default_rng(3).uniform(1e3, 1e5, 49)
+    reports = shots(10, count=6)
+    reports["array_time_s"] += unset_s[reports["array"]]
+    reports["received_s"] = START_S + 100 + 40 * np.arange(6)
+    stage = Stage(reports, calibration=out_by(unset_s, reference_array_time_s=START_S + unset_s))
+    stage.until(330)
+    assert stage.times_s() == [10]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("cause", ["site time", "rough", "step"])
+def test_events_that_a_wrong_clock_dated_are_corrected_and_not_doubled(cause, restarts):
+    late = held_until(hear(GROVE, *SPOTS_M[0], 700, count=13)[12:], 803)
+    stage = Stage(shots(700, 710), late, calibration=out_by(600.0, rough=cause == "rough"))
+    stage.leap(690)
+    stage.until(800)
+    assert stage.times_s() == [100, 110]
+    events, changes = [line.event for line in stage.standing()], np.zeros(49 * (cause == "step"), CHANGE)
+    changes["number"], changes["array"] = 1 + np.arange(len(changes)), np.arange(len(changes))
+    changes["what"], changes["step_s"] = Reason.CLOCK_STEPPED, -600.0
+    stage.adopt(replace(GROVE, changes=changes))
+    stage.until(801)
+    if restarts:
+        stage.restart()
+    stage.until(900)
+    assert stage.times_s() == [700, 710]
+    assert [line.event for line in stage.standing()] == events
+
+
+def test_an_event_whose_rough_clocks_are_taken_back_is_retracted_until_it_has_true_ones():
+    stage = Stage(shots(10), calibration=out_by(-5.0, rough=True))
+    stage.until(40)
+    assert stage.times_s() == [15]
+    stage.adopt(changed(GROVE, "clocks", from_array_time_s=0.0, until_array_time_s=0.0))
+    stage.until(80)
+    assert not stage.standing()
+    stage.adopt(GROVE)
+    stage.until(100)
+    assert stage.times_s() == [10]
+
+
+@pytest.mark.parametrize("cause", ["restart", "backlog"])
+def test_a_saw_that_has_rested_keeps_its_incident(cause):
+    cuts = [drone(GROVE, [*SPOTS_M[3], 0.0], from_s, from_s + 30, seed=from_s) for from_s in (10, 130)]
+    stage = Stage(heartbeats([70], [0]), cuts[0], held_until(cuts[1], 900 * (cause == "backlog")))
+    stage.until(100)
+    if cause == "restart":
+        stage.restart()
+    stage.until(950)
+    assert min(stage.times_s()) < 40 and max(stage.times_s()) > 130
+    assert len({line.incident for line in stage.standing()}) == 1
+
+
+def test_a_withdrawal_leaves_a_saw_that_others_heard_as_it_was():
+    reports = drone(GROVE, [*SPOTS_M[3], 0.0], 10, 200, half_range_m=430)
+    stage = Stage(reports)
+    stage.until(230)
+    before = [(line.event, line.sort) for line in stage.standing()]
+    stage.withdraw(array := int(reports["array"][0]))
+    stage.until(260)
+    assert len(before) > 15 and [(line.event, line.sort) for line in stage.standing()] == before
+    assert f"a{array}" not in {report[0] for line in stage.standing() for report in line.reports}
+
+
+def test_the_backfill_publishes_nothing_in_a_frame_that_has_gone():
+    stage = Stage(held_until(shots(*np.arange(1, 25, 0.2)), 50))
+    while not stage.feed:
+        stage.until(stage.now_s + 0.25)
+    stage.adopt(replace(GROVE, frames=(Frame("f2"),)))
+    stage.until(120)
+    assert {each.location.frame for each in stage.feed if each.location.epoch == 2} == {"f2"}
+    assert len(stage.standing()) == 120
