@@ -6,11 +6,13 @@ import ssl
 
 import pytest
 import uvloop
-from aiohttp import web
+from aiohttp import ClientSession, web
 
 from soundfix.cluster import connections
 from soundfix.cluster.connections import Port
+from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.ports import listen
+from tests.connectors.tools import loopback_identity
 
 DEADLINE_S = 60
 
@@ -80,3 +82,24 @@ def test_at_the_limit_the_longest_idle_make_room_and_no_feed_is_cut(monkeypatch)
             pass
 
     run(test)
+
+
+def test_little_waits_for_a_slow_client_over_https(tmp_path):
+    own = loopback_identity(tmp_path)
+
+    async def limit(request):
+        return web.Response(text=str(request.transport.get_write_buffer_limits()[1]))
+
+    async def main():
+        app = web.Application()
+        app.router.add_get("/", limit)
+        with listen("127.0.0.1", 0) as listener:
+            url = "https://{}:{}/".format(*listener.getsockname())
+            async with (
+                Port(listener, tls_context(own, ssl.Purpose.CLIENT_AUTH)).serving(app),
+                ClientSession() as session,
+                session.get(url, ssl=tls_context(own, ssl.Purpose.SERVER_AUTH)) as answer,
+            ):
+                return int(await answer.text())
+
+    assert uvloop.run(main()) <= 128 << 10

@@ -1,3 +1,4 @@
+import asyncio
 import json
 import socket
 import threading
@@ -172,3 +173,28 @@ def test_a_foreign_cursor_gets_410_and_the_cause(shared_node, cursor):
     answer = shared_node.ask("GET", f"/v1/feed?after={cursor}")
     assert answer.status == 410
     assert "cursor" in answer.json["error"]
+
+
+def test_a_standard_client_with_no_cursor_learns_its_place_with_its_first_event(node):
+    (old,) = node.publish(node.line(), regions=[region()])
+    first = node.follow(headers={"Accept": "text/event-stream"}).response
+    assert [first.readline(), first.readline()] == [b"id: %b\n" % old.cursor.encode(), b"event: region\n"]
+
+
+def test_clients_that_are_behind_take_turns(node, monkeypatch):
+    lines = node.publish(*(node.line() for _ in range(3)))
+    lines_after, go_on, asked = node.service.lines_after, threading.Event(), []
+
+    async def held(*arguments):
+        asked.append(arguments)
+        while not go_on.is_set():
+            await asyncio.sleep(0.01)
+        return await lines_after(*arguments)
+
+    monkeypatch.setattr(node.service, "lines_after", held)
+    behind, live = [node.follow("after=0") for _ in range(40)], node.follow()
+    lines += node.publish(node.line())
+    assert live.cursors_until(lines[-1]) == cursors(lines[-1:])
+    assert len(asked) <= 8
+    go_on.set()
+    assert all(each.cursors_until(lines[-1]) == cursors(lines) for each in behind)

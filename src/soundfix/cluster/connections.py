@@ -27,6 +27,8 @@ _SHUTDOWN_S = 0.5
 # A busy node's turns of the loop are long, so it accepts this many in each.
 _ACCEPTS_PER_TURN = 32
 _LOOK_EVERY_S = 1.0
+# A writer waits once this much is unsent. TLS's own limit, 512 KiB, is too much for 5,000 slow clients.
+_UNSENT_BYTES = 16 << 10
 
 
 def max_connections() -> int:
@@ -90,7 +92,11 @@ class Port:
 
     async def _connect(self, link: socket.socket, server: web.Server) -> None:
         with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
-            await asyncio.get_running_loop().connect_accepted_socket(server, link, ssl=self._tls)
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                server, link, ssl=self._tls
+            )
+            if not transport.is_closing():
+                transport.set_write_buffer_limits(_UNSENT_BYTES)
 
     @web.middleware
     async def _note_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -65,7 +65,8 @@ async def feed(request: web.Request) -> web.StreamResponse:
     wanted, standard = params.feed_filter(request), _MEDIA_TYPE in request.headers.get(hdrs.ACCEPT, "")
     framing = Framing(request.version >= HttpVersion11, _keepalive_of(request), standard)
     # A browser reconnects to the same URL, so its header is newer than the URL's `after`.
-    cursor = await service.resolve_cursor(request.headers.get("Last-Event-ID") or request.query.get("after"))
+    after = request.headers.get("Last-Event-ID") or request.query.get("after")
+    cursor = await service.resolve_cursor(after)
     if len(hub.streams) >= MAX_STREAMS:
         raise Overloaded(f"this node already has {MAX_STREAMS} feed clients")
     if not service.ready or request.transport is None:
@@ -78,6 +79,9 @@ async def feed(request: web.Request) -> web.StreamResponse:
     hub.streams.add(stream)
     try:
         await response.prepare(request)
+        if standard and after is None and cursor:
+            # It ignores comments, so it learns its place with whichever event comes first.
+            stream.write(b"id: %d\n" % cursor, asyncio.get_running_loop().time())
         await _serve(request, stream, service, hub)
     except TimeoutError:
         request.app[_DROPPED].inc()
@@ -100,7 +104,8 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
             hub.go_live(stream)
             await stream.left.wait()
         else:
-            await _catch_up(stream, service, hub, index)
+            async with hub.turns:
+                await _catch_up(stream, service, hub, index)
         async with while_client_reads(stream.transport):
             await request.writer.drain()
 

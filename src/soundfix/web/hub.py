@@ -23,6 +23,8 @@ MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
 # A live client with this much unsent goes back to catching up, at its own pace.
 _BEHIND_BYTES = 128 << 10
+# Each turn of the event loop sends at most this many batches of past lines, however many clients are behind.
+_CATCHING_UP_AT_ONCE = 8
 _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
 
@@ -102,6 +104,7 @@ class Hub:
         self._loop = asyncio.get_running_loop()
         self.streams: set[Stream] = set()
         self.shortlists = Shortlists()
+        self.turns = asyncio.Semaphore(_CATCHING_UP_AT_ONCE)
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
