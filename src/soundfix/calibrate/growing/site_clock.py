@@ -1,9 +1,14 @@
-"""Puts a frame's clock on the service's. Sounds tie the arrays' clocks to each other, but to nothing else."""
+"""Puts a frame's clock on the service's. Sounds tie the arrays' clocks to each other, but to nothing else.
+
+Live deliveries set it. A frame that is linked from a backlog alone gets a guess, and its clocks are `rough`
+until there are some.
+"""
 
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
-from soundfix.model.arrays import Floats, Table
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
 from soundfix.model.tables import recast
 
@@ -14,6 +19,33 @@ _SPAN_PER_SPREAD = 4.0  # of times that are evenly spread
 # by this one, if it drains a tenth faster than it was made.
 _BACKLOG_SHARE = 0.05
 _OLDEST_BACKLOG_S = 30 * 86_400.0  # clocks that say more were never set
+_LIVE_SHARE = (
+    0.5  # of the arrays that have delivered; the median of fewer may be of backlogs that seem steady
+)
+
+
+def anchor(arrays: Ints, first_id: int, chart: Chart, intake: Intake) -> None:
+    """Put the newly linked clocks of some arrays on the service's, by their reports from this id on."""
+    chosen, rows = np.isin(np.arange(len(chart.arrays)), arrays), chart.arrays["clock"][arrays]
+    reports = intake.of_present_runs(chosen, first_id)
+    if (shift_s := live_lag_s(chosen, reports, chart, intake)) is None:
+        shift_s, chart.clocks["rough"][rows] = lag_s(reports, chart, first=True), True
+    chart.clocks["offset_s"][rows] -= shift_s
+
+
+def live_lag_s(arrays: Mask, reports: Table, chart: Chart, intake: Intake, few: bool = False) -> float | None:
+    """Return `lag_s` by those of some arrays' reports that came live, and by their heartbeats.
+
+    None if too few of the arrays deliver live.
+    """
+    leads = intake.leads
+    steady = arrays & leads.steady
+    if steady.sum() <= _LIVE_SHARE * np.count_nonzero(arrays & (leads.holds["count"] > 1)):
+        return None
+    reports = reports.compress(leads.are_held(reports) & steady[reports["array"]])
+    if len(np.unique(reports["array"])) > _LIVE_SHARE * steady.sum() or (few and len(reports)):
+        return lag_s(reports, chart, few=few)
+    return lag_s(leads.as_deliveries(np.flatnonzero(steady)), chart, few=True)
 
 
 def lag_s(reports: Table, chart: Chart, *, first: bool = False, few: bool = False) -> float:

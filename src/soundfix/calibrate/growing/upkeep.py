@@ -2,11 +2,13 @@
 
 import numpy as np
 
-from soundfix.calibrate.growing.site_clock import lag_s
+from soundfix.calibrate.growing.site_clock import live_lag_s
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion
+from soundfix.model.arrays import Mask
+from soundfix.model.calibration import NO_ROW
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
@@ -75,29 +77,42 @@ class Upkeep:
         """Put the frames' clocks back on the service's, if that is due. Return whether any was shifted."""
         chart, shifted = self._chart, False
         for frame in chart.frames():
-            if shift_s := self._shift_due_s(frame, now_s):
+            if (shift_s := self._shift_due_s(frame, now_s)) is not None:
                 chart.shift_time(frame, shift_s)
                 self._evidence.transform(frame, Motion(), shift_s)
                 shifted = True
         return shifted
 
-    def _shift_due_s(self, frame: int, now_s: float) -> float:
-        """Check a frame's clocks if it is time to, and return the shift that they need, or 0."""
+    def _shift_due_s(self, frame: int, now_s: float) -> float | None:
+        """Check a frame's clocks if it is time to, and return any shift that they need."""
         chart, intake = self._chart, self._intake
+        own = chart.frame_of_arrays() == frame
+        if chart.clocks["rough"][chart.arrays["clock"][own & (chart.arrays["clock"] != NO_ROW)]].any():
+            return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         if now_s - checked_s < (_SECOND_CHECK_S if frame in self._doubted_s else _CLOCK_CHECK_S):
-            return 0.0
+            return None
         unchecked_s = now_s - max(checked_s, self._met_s.setdefault(frame, now_s))
-        own, few = chart.frame_of_arrays() == frame, unchecked_s > _OVERDUE_S
-        count = int(own.sum())
+        count, few = int(own.sum()), unchecked_s > _OVERDUE_S
         # The few reports that end a busy spell or trickle in through a silence are late ones.
         reports = intake.of(own, checked_id, _CLOCK_READ_REPORTS * count)
         if len(reports) < (_OVERDUE_REPORTS if few else _CLOCK_CHECK_REPORTS * count):
-            return 0.0
-        self._checked[frame], shift_s = (now_s, intake.last_id), lag_s(reports, chart, few=few)
+            return None
+        if (shift_s := live_lag_s(own, reports, chart, intake, few)) is None:
+            return None
+        self._checked[frame] = now_s, intake.last_id
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * chart.radio.sigma_s)
         believed = self._is_believed(frame, shift_s, tolerance_s, _MOST_SHARED_DRIFT * unchecked_s)
-        return shift_s if believed and abs(shift_s) > tolerance_s else 0.0
+        return shift_s if believed and abs(shift_s) > tolerance_s else None
+
+    def _replace_guess(self, frame: int, own: Mask) -> float | None:
+        """Return the shift that a frame from a backlog needs, once its arrays deliver live."""
+        chart, timed = self._chart, own & (self._chart.arrays["clock"] != NO_ROW)
+        reports = self._intake.of(timed, 0, _CLOCK_READ_REPORTS * int(timed.sum()))
+        if (shift_s := live_lag_s(timed, reports, chart, self._intake)) is not None:
+            rows = (chart.frame_of_placements() == frame)[chart.clocks["placement"]] & ~chart.stand_ins()
+            chart.clocks["rough"][rows] = False
+        return shift_s
 
     def _is_believed(self, frame: int, shift_s: float, tolerance_s: float, drifted_s: float) -> bool:
         before_s = self._doubted_s.pop(frame, np.inf)

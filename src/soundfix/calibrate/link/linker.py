@@ -21,7 +21,7 @@ from soundfix.calibrate.link.survey import (
     slit_candidates,
     survey,
 )
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # How far apart two clocks may be after centring on receipt; and, where receipt says nothing, two
 # clocks that are each up to 3 s off.
@@ -59,12 +59,15 @@ _MIN_STREAMS = 3
 _LINKS_TO_LEARN = 5
 
 
-def link_arrays(reports: Table, speed_mps: float, *, map_jobs: MapJobs = map) -> list[LinkedFrame]:
+def link_arrays(
+    reports: Table, speed_mps: float, *, leads_s: Floats | None = None, map_jobs: MapJobs = map
+) -> list[LinkedFrame]:
     """Return the frames that some `REPORT` rows support, largest first.
 
     The rows are in order of receipt. The answer does not depend on how `map_jobs` spreads the work.
+    `leads_s` is by array: the time less the receipt of its live deliveries, or NaN.
     """
-    streams, picks = make_streams(reports, map_jobs)
+    streams, picks = make_streams(reports, map_jobs, leads_s)
     if len(streams) < _MIN_STREAMS:
         return []
     network, hearing = Network(picks, map_jobs), _pilot(picks, map_jobs)

@@ -45,6 +45,7 @@ _STRAY_ELEVATIONS, _LEAST_STRAY_RAD = 3.0, math.radians(1.0)
 _RATE_REPORTS = 6
 # The quicker half of a backlog's delays vary by half its length in time, and a live radio's by far less.
 _BACKLOG_SHARE = 0.2
+_LEAST_BACKLOG_S = 1.0  # behind a live delivery, for the promptest of an array's reports
 # The median of so many newest times stands for the present, so that one absurd time cannot move it.
 _PRESENT_REPORTS = 5
 _STREAMS_A_JOB = 100  # about a thirtieth of a second of work
@@ -110,7 +111,7 @@ def ranges(firsts: Ints, counts: Ints) -> Ints:
     return np.repeat(firsts - starts_of(counts)[:-1], counts) + np.arange(counts.sum())
 
 
-def make_streams(reports: Table, map_jobs: MapJobs) -> tuple[Table, Picks]:
+def make_streams(reports: Table, map_jobs: MapJobs, leads_s: Floats | None = None) -> tuple[Table, Picks]:
     """Return a `STREAM` row and a run of picks for each array that has enough reports."""
     aimed = np.flatnonzero(reports["reliability"] > 0)
     aimed = aimed[np.argsort(reports["array"][aimed], kind="stable")]
@@ -121,7 +122,7 @@ def make_streams(reports: Table, map_jobs: MapJobs) -> tuple[Table, Picks]:
     streams = np.zeros(len(groups), STREAM)
     for name in ("array", "boot"):
         streams[name] = reports[name][[rows[0] for rows in groups]]
-    origins_s = _origins(reports, groups)
+    origins_s = _origins(reports, groups, None if leads_s is None else leads_s[streams["array"]])
     jobs = (
         [
             (reports.take(groups[k]), origins_s[k])
@@ -152,11 +153,12 @@ def _usable_rows(reports: Table, rows: Ints) -> Ints:
     return np.asarray(rows[first[np.abs(time_s - present_s) <= MAX_SPAN_S]])
 
 
-def _origins(reports: Table, groups: list[Ints]) -> Floats:
+def _origins(reports: Table, groups: list[Ints], leads_s: Floats | None) -> Floats:
     """Return the time on each array's clock at one common instant, as well as receipt tells it.
 
     The least of `received - time` is a clock's error plus the radio's shortest delay. A backlog's
-    delays are instead as varied as its times, and its array's clock is taken as it stands.
+    delays are instead as varied as its times. Its array's live lead is used, or with none its clock is taken
+    as it stands.
     """
     least_s, prompt = np.zeros(len(groups)), np.zeros(len(groups), np.bool_)
     for k, rows in enumerate(groups):
@@ -164,6 +166,9 @@ def _origins(reports: Table, groups: list[Ints]) -> Floats:
         delay_s = np.sort(reports["received_s"][rows] - time_s)
         least_s[k] = delay_s[1]
         prompt[k] = delay_s[len(rows) // 2] - delay_s[1] < _BACKLOG_SHARE * (time_s[-1] - time_s[0])
+    if leads_s is not None:
+        live = np.isfinite(leads_s) & (~prompt | (least_s + leads_s > _LEAST_BACKLOG_S))
+        least_s, prompt = np.where(live, -leads_s, least_s), prompt | live
     behind_s = np.where(prompt, least_s - np.median(least_s[prompt]), 0.0) if prompt.any() else 0.0 * prompt
     newest_s = reports["array_time_s"][[rows[-1] for rows in groups]]
     return float(np.median(newest_s + behind_s)) - behind_s

@@ -1,6 +1,6 @@
 """Locates the sounds of a district whose clocks were all lost at once, by a power cut or a time server.
 
-The arrays are still where they were, and a report's receipt tells its clock to a tenth of a second.
+The arrays are still where they were, and a live report's receipt tells its clock to a tenth of a second.
 Nothing here is kept but the sounds: each clock must still be found from them, by the usual tests.
 """
 
@@ -24,6 +24,7 @@ _SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one
 # Hearing starts so many reports an array before this share of the waiting had changed, to have sounds whole.
 _LEAD_REPORTS, _EARLY_QUANTILE = 2, 0.25
+_MOST_REPORTS = 80  # for each array; the rest of a long backlog would add nothing
 
 
 def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effort) -> tuple[Table, float]:
@@ -32,16 +33,17 @@ def district_landmarks(waiting: Ints, chart: Chart, intake: Intake, effort: Effo
         chart.arrays
     )
     near = chart.arrays_near(waiting, REACH_M)
-    own = intake.since_change(np.isin(np.arange(len(near)), waiting))
+    clocks, most = clocks_by_receipt(waiting, chart, intake), _MOST_REPORTS * int(near.sum())
+    own = intake.since_change(np.isin(np.arange(len(near)), clocks["array"]))
     if not len(own) or not has_interior(waiting, chart):
-        reports = intake.of(near & (chart.arrays["clock"] != NO_ROW), first_id)
+        reports = intake.of(near & (chart.arrays["clock"] != NO_ROW), first_id, most)
         return Hearing.of(reports, chart, effort).landmarks(chart), 0.0
-    clocks = clocks_by_receipt(own, chart)
+    clocks = clocks[np.isin(clocks["array"], own["array"])]
     # Before a step, the old clock holds.
     clocks["from_array_time_s"] = ndimage.minimum(own["array_time_s"], own["array"], clocks["array"])
     draft = replace(chart, arrays=chart.arrays.copy())
     draft.start_clocks(clocks)
-    reports = intake.of(near & (draft.arrays["clock"] != NO_ROW), first_id)
+    reports = intake.of(near & (draft.arrays["clock"] != NO_ROW), first_id, most)
     sigmas_s = [max(share * chart.radio.sigma_s, _LEAST_SIGMA_S) for share in _SIGMA_SHARES]
     found = sharpen(reports, draft, draft.arrays["clock"][clocks["array"]], sigmas_s, effort)
     return found.landmarks, _SHARED_SHARE * chart.radio.sigma_s

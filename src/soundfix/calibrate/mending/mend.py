@@ -118,7 +118,7 @@ class Mender:
 
     def _retime(self, arrays: Ints, resector: Resector, shared_s: float = 0.0) -> bool:
         """Seek clocks for arrays that may well be where they were. Return whether any was found."""
-        chart, frames = self._chart, self._chart.frame_of_arrays()
+        chart, frames, live = self._chart, self._chart.frame_of_arrays(), self._intake.leads.live
         for array in arrays.tolist():
             if sample := resector.sample(array, chart.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
                 placement = chart.placements[chart.arrays["placement"][array]]
@@ -127,7 +127,8 @@ class Mender:
                     self._amender.retime(array, found)
                     continue
                 chart.note_refusal(array, found)
-                if chart.arrays["reason"][array] in STILL_IN_PLACE and _is_elsewhere(case, sample, placement):
+                judged = live[array] and chart.arrays["reason"][array] in STILL_IN_PLACE
+                if judged and _is_elsewhere(case, sample, placement):
                     chart.note_refusal(array, found, Reason.RESIDUALS)
         retimed = arrays[chart.arrays["clock"][arrays] != NO_ROW]
         inherit_doubt(retimed, shared_s, chart)
@@ -140,6 +141,7 @@ class Mender:
             waiting = np.flatnonzero(
                 self._clockless() & (sent >= _CLOCK_REPORTS) & (sent < _DISTRICT_REPORTS)
             )
+            waiting = waiting[self._intake.leads.live[waiting]]
             if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, chart)):
                 return
             landmarks, shared_s = district_landmarks(waiting, chart, self._intake, effort)

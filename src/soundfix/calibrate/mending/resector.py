@@ -27,6 +27,7 @@ _FILING_WORK, _SEARCH_WORK = 0.25, 20
 _POOR_SHARE = 0.5  # of the sounds that it should hear; one young placement in twenty matches fewer
 _LEAF_LANDMARKS = 64  # the tree is built every round and asked little, so large leaves are cheaper
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
+_BACKLOG_S = 1.0  # a run that is so far behind its array's live deliveries is mostly a backlog
 # How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
 _MIN_RECEIPT_ARRAYS, _RECEIPT_ARRAYS, _RECEIPT_REPORTS = 4, 60, 30
 _RECEIPT_QUANTILE = 0.85  # of their errors, which is taken as a sigma, since the tails are long
@@ -42,6 +43,8 @@ class Sample:
     """Each of the two parts is in order of time."""
     run_start: int
     heard: Table
+    live_lead_s: float = np.nan
+    """That of its array's live deliveries, if there have been any since the run began."""
 
     @property
     def run(self) -> slice:
@@ -54,7 +57,8 @@ class Sample:
     @cached_property
     def rough_offset_s(self) -> float:
         """The run's clock, as far as receipt tells."""
-        return _rough_offset_s(self.reports[self.run])
+        offset_s = _rough_offset_s(self.reports[self.run])
+        return self.live_lead_s if abs(self.live_lead_s - offset_s) > _BACKLOG_S else offset_s
 
     @cached_property
     def earliest_s(self) -> float:
@@ -80,6 +84,8 @@ class Resector:
         wanted[arrays] = True
         self._atlases: dict[int, Atlas | None] = {}
         self._receipt_errors: dict[int, RoughClock] = {}
+        self._live_leads_s = intake.leads.leads_s(intake.leads.live)
+        self._live_ids = intake.leads.holds["last_id"].copy()
         self._recent = intake.reports[-2 * _RECEIPT_REPORTS * len(chart.arrays) :]
         reports = intake.reports[-depth * len(chart.arrays) :]
         reports = reports.compress(wanted[reports["array"]])
@@ -114,7 +120,8 @@ class Resector:
             return None
         wander = WANDER if clock == NO_ROW else float(self._chart.clocks["wander"][clock])
         heard = tabulate_heard(reports, lone, self._chart.calibration.noise, wander)
-        return Sample(array, reports, start, heard)
+        live = self._live_ids[array] >= (run_id or 0)
+        return Sample(array, reports, start, heard, float(self._live_leads_s[array]) if live else np.nan)
 
     def case(self, sample: Sample, frame: int, position_m: Floats | None, reach_m: float = 0.0) -> Case:
         """Return the case for an array within reach of a position, or anywhere in the frame."""

@@ -1,62 +1,80 @@
 """Gives an array that has lost its clock a rough one, read from its receipts, until sounds give a true one.
 
 In a quiet forest that can take days, and after a power cut no array would be left to locate with. With a
-stand-in its directions are used. A stand-in is a row of the array's boot that is open-ended, but is not its
-present clock: the array is not `calibrated`, and is neither followed nor audited.
+stand-in its directions are used. A stand-in is a `rough` row of the array's boot that is open-ended, but is
+not its present clock: the array is not `calibrated`, and is neither followed nor audited.
+
+Only live deliveries are read. Until there is one the array has no clock, and its reports stay owed.
 """
 
 import numpy as np
-from scipy import ndimage
 
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
-from soundfix.calibrate.state.chart import TRACKED, Chart
+from soundfix.calibrate.state.chart import TRACKED, Chart, array_time_s
 from soundfix.calibrate.state.intake import Intake
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 STILL_IN_PLACE = (Reason.REBOOTED, Reason.CLOCK_STEPPED)
 """The reasons for which an array lacks only its clock."""
 
-_WAIT_S = 10.0  # from its first report; a busy site has usually found the true clock by then
-_NEWEST_S = 600.0  # over this long a crystal's drift is small beside the radio's spread
+# From the first delivery with its lead. By then a backlog has shown itself, and a busy site has usually found
+# the true clock.
+_WAIT_S = 10.0
 _LONE_FACTOR = 2.0  # on the sigma of a clock that is read from one report
 _STALE_FACTOR = 1.5  # a stand-in is replaced, which costs an epoch, when its error is this many new sigmas
+_EARLY_SIGMAS = 3.0  # of a stand-in; it is wrong if a delivery seems to come so far ahead of its sound
 
 
 def provide_stand_ins(chart: Chart, intake: Intake, now_s: float) -> None:
     """Start or refresh the stand-ins of the rebooted arrays, and end those of any that no longer fit."""
-    watched, held = chart.arrays, chart.stand_ins()
+    watched, holds, rows = chart.arrays, intake.leads.holds, np.flatnonzero(chart.stand_ins())
     rebooted = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
-    chart.void_clocks(np.flatnonzero(held & ~rebooted[chart.clocks["array"]]))
-    due = rebooted & (watched["since_id"] < intake.first_id_after(now_s - _WAIT_S))
-    if len(reports := intake.since_change(due)):
-        clocks = clocks_by_receipt(reports, chart)
-        stale = _errors_s(clocks, chart.clocks[held]) > _STALE_FACTOR * clocks["offset_sigma_s"]
-        chart.set_stand_ins(clocks[stale])
+    held = chart.clocks[rows]
+    unfit = ~rebooted[held["array"]] | _are_refuted(held, intake) & ~intake.leads.live[held["array"]]
+    chart.void_clocks(rows[unfit])
+    due = np.flatnonzero(rebooted & (holds["first_received_s"] < now_s - _WAIT_S))
+    if len(clocks := clocks_by_receipt(due, chart, intake)):
+        errors_s, ahead = _errors_s(clocks, held[~unfit], intake)
+        # Of two readings that are each a guess, the later may be of a report that was held up.
+        believed = ahead | intake.leads.steady[clocks["array"]]
+        chart.set_stand_ins(clocks[believed & (errors_s > _STALE_FACTOR * clocks["offset_sigma_s"])])
 
 
-def clocks_by_receipt(reports: Table, chart: Chart) -> Table:
-    """Return a `TRACKED` row, for all its present boot, for each array that made any of these reports."""
-    arrays, rows = np.unique(reports["array"].astype(np.int64), return_inverse=True)
-    clocks = np.zeros(len(arrays), TRACKED)
-    clocks["array"], clocks["boot"], clocks["from_array_time_s"] = (
-        arrays,
-        chart.arrays["boot"][arrays],
-        -np.inf,
+def clocks_by_receipt(arrays: Ints, chart: Chart, intake: Intake) -> Table:
+    """Return a rough `TRACKED` row, for all its present boot, for each of these arrays that is live.
+
+    It must also have heard something, so that a silent forest's reboots cost no epochs.
+    """
+    leads, watched = intake.leads, chart.arrays
+    heard = (watched["num_reports"] > watched["since_reports"]) & (
+        leads.holds["last_id"] >= watched["since_id"]
     )
-    clocks["reference_array_time_s"] = ndimage.maximum(reports["array_time_s"], reports["array"], arrays)
-    newest = reports["array_time_s"] > clocks["reference_array_time_s"][rows] - _NEWEST_S
-    clocks["offset_s"], clocks["drift_sigma"] = chart.radio.offsets_s(reports[newest], arrays), DRIFT_SIGMA
-    clocks["offset_sigma_s"] = chart.radio.sigma_s * np.where(
-        np.bincount(rows[newest]) > 1, 1.0, _LONE_FACTOR
-    )
+    arrays = arrays[(leads.live & heard)[arrays]]
+    clocks, holds = np.zeros(len(arrays), TRACKED), leads.holds[arrays]
+    clocks["array"], clocks["boot"], clocks["rough"] = arrays, watched["boot"][arrays], True
+    clocks["from_array_time_s"], clocks["drift_sigma"] = -np.inf, DRIFT_SIGMA
+    clocks["reference_array_time_s"] = holds["last_received_s"] + holds["lead_s"]
+    clocks["offset_s"], counts = holds["lead_s"] + chart.radio.usual_s, holds["count"]
+    clocks["offset_sigma_s"] = chart.radio.sigma_s * np.where(counts > 1, 1.0, _LONE_FACTOR)
     return clocks
 
 
-def _errors_s(clocks: Table, held: Table) -> Floats:
-    """Return how wrong each new clock's forerunner is, or may be; infinite if it has none."""
-    errors_s = np.full(len(clocks), np.inf)
+def _are_refuted(clocks: Table, intake: Intake) -> Mask:
+    """Return whether a delivery has come before these clocks say that it was made."""
+    holds = intake.leads.holds[clocks["array"]]
+    shown_s = array_time_s(clocks, holds["last_received_s"])
+    early_s = holds["last_received_s"] + holds["lead_s"] - shown_s
+    reach_s = intake.leads.tolerance_s + _EARLY_SIGMAS * clock_sigma_s(clocks, shown_s)
+    return np.asarray((holds["count"] > 0) & (early_s > reach_s))
+
+
+def _errors_s(clocks: Table, held: Table, intake: Intake) -> tuple[Floats, Mask]:
+    """Return how wrong each new clock's forerunner is, or may be, and whether the new one is no slower."""
+    errors_s, ahead = np.full(len(clocks), np.inf), np.ones(len(clocks), bool)
     _, new, old = np.intersect1d(clocks["array"], held["array"], return_indices=True)
     sigma_s = clock_sigma_s(held[old], clocks["reference_array_time_s"][new])
-    errors_s[new] = np.maximum(np.abs(clocks["offset_s"][new] - held["offset_s"][old]), sigma_s)
-    return errors_s
+    ahead_s = clocks["offset_s"][new] - held["offset_s"][old]
+    errors_s[new] = np.maximum(np.abs(ahead_s), sigma_s)
+    ahead[new] = ahead_s > -intake.leads.tolerance_s - _EARLY_SIGMAS * sigma_s
+    return errors_s, ahead

@@ -109,7 +109,10 @@ class StepFinder:
         chart, jumps = self._chart, self._intake.jumps
         running, timed = jumps.rows["score"] > 0, chart.arrays["clock"] != NO_ROW
         self._restart_untimed(np.flatnonzero(running & ~timed))
-        arrays = np.flatnonzero(running & timed)
+        # Where site time is only a guess from a backlog, the first live deliveries are no step.
+        guessed = np.append(chart.clocks["rough"], False)[chart.arrays["clock"]]
+        jumps.accept(np.flatnonzero(running & guessed))
+        arrays = np.flatnonzero(running & timed & ~guessed)
         early_s, error_s = self._earliness_s(arrays)
         firm, explained = (
             jumps.are_firm(arrays),
@@ -156,13 +159,14 @@ class StepFinder:
         # A backlog that has caught up also jumps forward, but from a lead that never held for long.
         held = rows["usual_received_s"] - rows["usual_since_s"] > LONGEST_DELAY_S / 2
         shifts_s = self._intake.jumps.shifts_s(arrays)
-        leapt = (np.abs(shifts_s) > LONGEST_DELAY_S) & np.where(shifts_s > 0, held, rows["reversed"])
+        leapt = (np.abs(shifts_s) > _UNUSABLE_S) & np.where(shifts_s > 0, held, rows["reversed"])
         leapt |= chart.arrays["reason"][arrays] == Reason.CLOCK_STEPPED  # it was withdrawn before a restart
         leapt &= rows["first_id"] > chart.arrays["since_id"][arrays]
         if leapt.any():
             first_ids = rows["first_id"][leapt]
             chart.begin_again(arrays[leapt], first_ids, self._intake.since(int(first_ids.min())))
             chart.note_steps(arrays[leapt], rows["first_array_time_s"][leapt] - _LEAD_S)
+            self._intake.leads.follow_steps(arrays[leapt], first_ids)
         jumps.accept(arrays)
 
     def _follow_common_step(self, arrays: Ints) -> Mask:
@@ -251,6 +255,7 @@ class StepFinder:
         unfit = self._intake.since(int(since_ids.min()))
         chart.withdraw_clocks(arrays, until_s, since_ids, unfit, Reason.CLOCK_STEPPED)
         chart.note_steps(arrays, rows["first_array_time_s"])
+        self._intake.leads.follow_steps(arrays, rows["first_id"])
         # If the step is longer than the silence, both clocks can cover all of it without a doubt.
         doubts_s = np.where(np.abs(steps_s) > silences_s, cut_off * silences_s, 0.0)
         self._amender.step_clocks(ended[alike], step.size_s, step.sigma_s, doubts_s[alike])

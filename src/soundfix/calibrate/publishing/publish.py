@@ -140,7 +140,8 @@ class Publisher:
     def _states_changed(self, arrays: Table, timed: Mask) -> bool:
         """Falling silent changes nothing that locating needs, so it waits."""
         last = self._last.arrays
-        if not np.array_equal(self._chart.clocks["id"][timed], self._clocks["id"]):
+        clocks, published = self._chart.clocks[timed], self._clocks
+        if not np.array_equal(clocks["id"], published["id"]) or _cover_differs(published, clocks).any():
             return True
         changed = (arrays["clock"][: len(last)] != last["clock"]) | (
             arrays["placement"][: len(last)] != last["placement"]
@@ -206,11 +207,13 @@ def _clocks_differ(old: Table, new: Table, now_s: float) -> Mask:
     (old_s, old_sigma_s), (new_s, new_sigma_s) = (_reading(rows, time_s) for rows in (old, new))
     differ = np.abs(new_s - old_s) > _SIGMAS * new_sigma_s + _FLOOR_S
     differ |= _apart(old_sigma_s + 2 * _FLOOR_S, new_sigma_s + 2 * _FLOOR_S, _RATIO)
-    return np.asarray(
-        differ
-        | (old["placement"] != new["placement"])
-        | (old["until_array_time_s"] != new["until_array_time_s"])
-    )
+    return np.asarray(differ | (old["placement"] != new["placement"]) | _cover_differs(old, new))
+
+
+def _cover_differs(old: Table, new: Table) -> Mask:
+    """Return which clocks read other reports than they did, or are no longer rough."""
+    names = ("from_array_time_s", "until_array_time_s", "first_id", "rough")
+    return np.asarray(np.any([old[name] != new[name] for name in names], axis=0))
 
 
 def _reading(clocks: Table, array_time_s: Floats) -> tuple[Floats, Floats]:

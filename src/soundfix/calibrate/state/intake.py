@@ -4,7 +4,9 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.jumps import Jumps
+from soundfix.calibrate.state.leads import Leads
 from soundfix.calibrate.state.namesakes import Namesakes
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
@@ -22,6 +24,7 @@ _THERMOMETER_MEMORY_S = 1800.0  # the air changes by about a degree in this time
 _MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
 # A lower boot is a backlog, unless it goes on alone for this long: then the counter has been reset.
 _RESET_DELIVERIES, _RESET_S = 8, 20.0
+_BACKLOG_REPORTS = 3  # a backlog counts as so many, which is enough for a search as soon as it has drained
 _REBOOTED = int(Reason.REBOOTED)
 
 
@@ -32,7 +35,7 @@ class Intake:
         self._chart = chart
         self._recent = Recent(REPORT)
         self.last_id = -1
-        self.jumps, self._namesakes = Jumps(chart), Namesakes(chart)
+        self.jumps, self.leads, self._namesakes = Jumps(chart), Leads(chart), Namesakes(chart)
         self._barred = np.zeros(MAX_ARRAYS, bool)
         self._barred[: len(chart.arrays)] = self._namesakes.shared
 
@@ -51,6 +54,8 @@ class Intake:
         _note(reports, chart.arrays, temperature_c, rebooted)
         chart.note_sensing(np.unique(reports["array"]))
         self.jumps.observe(reports)
+        self.leads.observe(reports)
+        self._discount_backlogs(int(reports["id"][0]))
         self._namesakes.observe(reports)
         own_name = ~self._namesakes.shared[reports["array"]]
         for array, time_s, first_id in reports[["array", "received_s", "id"]][rebooted & own_name].tolist():
@@ -93,6 +98,13 @@ class Intake:
         own = reports["boot"] == watched["boot"][reports["array"]]
         return reports.compress(own & (reports["id"] >= watched["since_id"][reports["array"]]))
 
+    def of_present_runs(self, arrays: Mask, first_id: int) -> Table:
+        """Return some arrays' reports from this id on, without those from before a reboot or a known step."""
+        watched, reports = self._chart.arrays, self.of(arrays, first_id)
+        stepped = (watched["stepped_array_time_s"] > -np.inf) & (watched["clock"] == NO_ROW)
+        own = reports["boot"] == watched["boot"][reports["array"]]
+        return reports.compress(own & (reports["id"] >= (stepped * watched["since_id"])[reports["array"]]))
+
     def silent(self, now_s: float) -> Mask:
         """Return, by array, whether it has stayed silent while others delivered."""
         arrays = self._chart.arrays
@@ -106,6 +118,15 @@ class Intake:
         return np.asarray(
             (missed > _MISSED_DELIVERIES) & (now_s - arrays["last_received_s"] > _MIN_SILENCE_S)
         )
+
+    def _discount_backlogs(self, first_id: int) -> None:
+        """No clock can be found while its backlog drains, so those reports must not use up the search."""
+        watched, holds = self._chart.arrays, self.leads.holds
+        rising = (holds["first_id"] >= first_id) & (holds["gained_s"] > LONGEST_DELAY_S / 4)
+        rising &= (watched["placement"] != NO_ROW) & (watched["clock"] == NO_ROW)
+        counted = watched["num_reports"] - holds["count"] + 1 - _BACKLOG_REPORTS
+        watched["since_reports"][rising] = np.maximum(watched["since_reports"], counted)[rising]
+        watched["due_reports"][rising] = 0
 
 
 def _capacity(arrays: Table) -> int:

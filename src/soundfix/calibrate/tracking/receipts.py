@@ -7,7 +7,7 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
 from soundfix.model.tables import recast
 
@@ -18,8 +18,13 @@ _POSSIBLE_SIGMAS = 3.0  # a receipt later than its clock's error allows is a bac
 _DRIFTED_SIGMAS = 2.0  # of a clock's error; the rest of a larger one is likelier a step than its rate
 
 
-def read_receipts(reports: Table, chart: Chart, longest_s: float) -> tuple[Table, Table]:
-    """Bring the radio and the vague clocks up to date. Return the timely reports, then the untimely."""
+def read_receipts(
+    reports: Table, chart: Chart, longest_s: float, live: Mask | bool = True
+) -> tuple[Table, Table]:
+    """Bring the radio and the vague clocks up to date. Return the timely reports, then the untimely.
+
+    Only the reports that came `live` may set a clock.
+    """
     clocks, site_time_s = ClockIndex(recast(chart.clocks, CLOCK)).read(reports)
     covered = clocks != NO_ROW
     reports, delay_s, clocks = (
@@ -40,7 +45,8 @@ def read_receipts(reports: Table, chart: Chart, longest_s: float) -> tuple[Table
     vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
     # A clock that was read from a report which had been held up shows it by one that seems too prompt.
     wrong = rough & (late_s < -_POSSIBLE_SIGMAS * radio.sigma_s)
-    if (read := (vague | wrong) & (clocks == chart.arrays["clock"][reports["array"]])).any():
+    live = np.broadcast_to(live, len(covered))[covered]
+    if (read := live & (vague | wrong) & (clocks == chart.arrays["clock"][reports["array"]])).any():
         delay_s += _reset_clocks(reports[read], chart)[reports["array"]]
     timely = np.abs(delay_s) <= longest_s
     return reports[timely], reports[~timely]

@@ -86,7 +86,8 @@ class Tracker:
     def _stride(self, reports: Table, now_s: float, effort: Effort) -> Hearing:
         chart, evidence = self._chart, self._evidence
         # A report that comes after its sound was settled could only be a stray, or make a twin.
-        timely, late = read_receipts(reports, chart, 2 * self.wait_s)
+        live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
+        timely, late = read_receipts(reports, chart, 2 * self.wait_s, live)
         hearing = Hearing.of(joined(self._unsettled, timely), chart, effort, self._workers, self._sounding)
         self._sounding = hearing.sounding
         done = hearing.settled(now_s - self.wait_s)
