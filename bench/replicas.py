@@ -46,7 +46,8 @@ class Replicas:
     async def voting(self, *names: str) -> list[Log]:
         """Waits until the nodes vote, and returns their logs."""
         for name in names:
-            await self.backings[name].until_voting()
+            while self.backings[name].vote_fault():
+                await asyncio.sleep(0.01)
         return [await self.backings[name].log() for name in names]
 
     def signal(self, name: str, number: int) -> None:

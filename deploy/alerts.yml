@@ -8,7 +8,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No node can serve, so nothing is being located. Bring back a majority of the replicas.
+          summary: >-
+            No node can serve, so nothing is being located. Each node's /readyz says what it waits for. After a
+            power cut, start every replica, even with an empty disk; if one cannot be started, run
+            `soundfix recover --without NAME`.
 
       - alert: SoundfixNoLeader
         expr: max(soundfix_leading) == 0 and max(soundfix_ready) == 1
@@ -43,6 +46,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or cut off. One more failure may stop the site."
+
+      - alert: SoundfixPartFailing
+        expr: soundfix_faults > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Part of {{ $labels.instance }} does not work, such as its vote. `soundfix status` says which."
 
       - alert: SoundfixWorkerCrashing
         expr: increase(soundfix_worker_restarts_total[30m]) >= 2

@@ -14,7 +14,7 @@ LAYERS = [
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these.
 INNER_LAYERS = {
-    "cluster": ["roles", "quorum", "serving", "files", "children", "helpers", "tasks", "errors"],
+    "cluster": ["roles", "quorum", "serving", "files", "children", "helpers", "vitals", "tasks", "errors"],
     "calibrate": [
         "publishing",
         "joining",

@@ -1,6 +1,9 @@
 import pytest
+import uvloop
 
+from bench.replicas import replicas
 from soundfix.cluster.ports import Ports
+from tests.cluster.logs import within_deadline
 from tests.cluster.sites import Site
 
 
@@ -18,3 +21,15 @@ def site(tmp_path):
         process.terminate()
     for process in site.processes:
         process.communicate()
+
+
+@pytest.fixture
+def check(tmp_path):
+    def run(test, count=3):
+        async def with_cluster():
+            async with replicas(tmp_path, count) as cluster:
+                await test(cluster)
+
+        uvloop.run(within_deadline(with_cluster()))
+
+    return run

@@ -36,3 +36,22 @@ async def append_all(log, records):
             await asyncio.sleep(0.05)
 
     return dict(await asyncio.gather(*map(append, records)))
+
+
+async def write(cluster, name, label, count=20):
+    [log] = await cluster.voting(name)
+    return await append_all(log, [b"%s %d" % (label, number) for number in range(count)])
+
+
+async def assert_kept(cluster, acknowledged, names=None):
+    names = names or cluster.names
+    # A log that had lost its tail would give this a position that was taken.
+    acknowledged = [*acknowledged.items(), *(await write(cluster, names[0], b"last", 1)).items()]
+    for log in await cluster.voting(*names):
+        view = await read(log, 0, acknowledged[-1][0])
+        assert [(position, view.get(position)) for position, _ in acknowledged] == acknowledged
+
+
+async def until_waiting(cluster, name, words):
+    while words not in cluster.backings[name].waiting_for:
+        await asyncio.sleep(0.05)

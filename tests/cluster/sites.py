@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -70,6 +71,14 @@ class Site:
         )
         with LOOPBACK_ONLY.open(request, timeout=10) as response:
             return response.read()
+
+    def why_not_ready(self, node):
+        try:
+            self.call(node, "/readyz", "viewer")
+        except urllib.error.HTTPError as refusal:
+            with refusal:
+                return refusal.read().decode()
+        return ""
 
     def report(self, node):
         seq = len(self.sent)

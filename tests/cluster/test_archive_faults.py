@@ -3,7 +3,6 @@
 import contextlib
 import sqlite3
 import sys
-import urllib.error
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
 from tests.cluster.sites import eventually
@@ -23,15 +22,6 @@ runpy.run_module("soundfix", run_name="__main__")
 """
 
 
-def why_not_ready(site, node):
-    try:
-        site.call(node, "/readyz", "viewer")
-    except urllib.error.HTTPError as refusal:
-        with refusal:
-            return refusal.read().decode()
-    return ""
-
-
 def test_no_archive_is_set_aside_until_a_sound_copy_has_come(site):
     site.up("--nodes", "3")
     site.report(site.nodes[0])
@@ -47,7 +37,7 @@ def test_no_archive_is_set_aside_until_a_sound_copy_has_come(site):
     for node in site.nodes:
         node["pid"] = site.start(node["command"]).pid
     for node in site.nodes:
-        eventually(lambda node=node: "no node has sent a sound copy" in why_not_ready(site, node))
+        eventually(lambda node=node: "no node has sent a sound copy" in site.why_not_ready(node))
     assert not any(map(archives_set_aside, folders))
 
     site.kill(site.nodes[0])

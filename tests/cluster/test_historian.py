@@ -38,7 +38,8 @@ def test_a_few_searches_start_no_process(searcher):
     assert searcher._helper is None
 
 
-def test_many_move_to_a_process_whose_loss_costs_no_answer(searcher, monkeypatch):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_many_move_to_a_process_whose_loss_costs_no_answer(searcher, monkeypatch, fault):
     monkeypatch.setattr(historian, "_WORTH_S", 0.0)
     until_helped(searcher)
     spent_s = searcher._spent_s
@@ -46,7 +47,7 @@ def test_many_move_to_a_process_whose_loss_costs_no_answer(searcher, monkeypatch
     with pytest.raises(InputError, match="page is not one"):
         searcher.answer(find_events, (Query(page="?"), []))
     assert searcher._spent_s == spent_s
-    os.kill(searcher._helper.process.pid, signal.SIGKILL)
+    os.kill(searcher._helper.process.pid, fault)
     assert searcher.answer(find_events, (Query(), [])) == Page([], None)
     assert not searcher._helper_is_up
     until_helped(searcher)

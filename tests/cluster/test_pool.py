@@ -40,6 +40,13 @@ def test_a_dead_or_stuck_worker_costs_one_call(pool, fault, monkeypatch):
     assert pool.call(operator.neg, [()] * 2) == [-3, -4]
 
 
+def test_a_paused_worker_is_not_waited_for_in_the_middle_of_a_message(pool):
+    pool.host([1, 2])
+    os.kill(pool.helpers[0].process.pid, signal.SIGSTOP)
+    with pytest.raises(WorkerLostError):
+        pool.host([bytes(2**24), 2])
+
+
 def test_a_job_started_aside_leaves_the_pool_free():
     pool = ProcessPool(1)
     try:

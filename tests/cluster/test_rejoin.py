@@ -7,7 +7,16 @@ from msgspec.structs import replace
 
 from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.quorum.etcd_wal import RaftEnd
-from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, choose_origin, decide, is_twin, majority
+from soundfix.cluster.quorum.rejoin import (
+    Holding,
+    Start,
+    Wait,
+    choose_origin,
+    decide,
+    is_twin,
+    majority,
+    proved_outside,
+)
 
 EMPTY = Holding(Origin(), archived=0)
 LEARNER = Holding(Origin(), archived=1, learner=True)
@@ -16,6 +25,29 @@ ENDS = [RaftEnd(2, 9), RaftEnd(3, 5), RaftEnd(3, 6)]
 
 def kept(end, running=False):
     return Holding(Origin(), 1, has_member=True, end=end, running=running)
+
+
+@pytest.mark.parametrize(
+    ("lists", "outside"),
+    [
+        (["12", "12", "-"], "3"),
+        (["1234", "1234", "1234", "1234", "-"], "5"),
+        (["123", "123", "-"], ""),
+        # One disk may be an old copy, from before the third was added again.
+        (["12", "123", "-"], ""),
+        (["12", None, "-"], ""),
+        # The third may have moved to an address that these settings lack.
+        (["129", "129", "-"], ""),
+        # Two disks of five may be old, and those two could have added the others again.
+        (["123", "123", "123", "-", "-"], ""),
+    ],
+)
+def test_a_silent_replica_is_passed_over_only_on_proof_that_it_has_no_vote(lists, outside):
+    holdings = {
+        str(number): None if members == "-" else replace(kept(ENDS[0]), members=members and list(members))
+        for number, members in enumerate(lists, 1)
+    }
+    assert proved_outside(holdings, {name: name for name in holdings}) == set(outside)
 
 
 def settle(holdings, order):

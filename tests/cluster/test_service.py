@@ -7,6 +7,7 @@ import json
 import select
 import socket
 import sqlite3
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from soundfix.cluster import restoring
 from soundfix.cluster.connections import Port
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.ports import listen
+from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
@@ -30,7 +32,7 @@ from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.marks import Mark
 from soundfix.store.records import LEADER, Feed, decode_entry
 from soundfix.store.settings import hash_token
-from tests.cluster.simulation import Cluster
+from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
 
 
@@ -300,6 +302,77 @@ def test_a_wrong_clock_is_not_followed_when_its_node_starts_first(new_cluster):
             node.start()
         cluster.until(lambda: first.service.ready)
         assert first.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
+
+
+def test_a_clock_that_is_behind_the_log_loses_to_one_that_is_not(cluster):
+    right, slow, _ = cluster.nodes
+    cluster.call(right, right.service.submit([report()]))
+    for node in cluster.nodes:
+        node.stop()
+    cluster.now_s += 3600
+    slow.skew_s = -86_400.0
+    right.start()
+    slow.start()
+    cluster.until(lambda: right.service.ready and slow.service.ready)
+    for node in (right, slow):
+        assert node.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
+
+
+def test_a_node_that_hears_no_other_never_goes_by_its_own_clock(new_cluster):
+    async def ask_clocks():
+        return {"n2": cluster.wall_s - time.monotonic()}
+
+    with new_cluster() as cluster:
+        alone = cluster.nodes[0]
+        alone.skew_s = 86_400.0
+        alone.start()
+        cluster.run(30)
+        assert not alone.service.ready
+        alone.service._presence._ask_clocks = ask_clocks
+        cluster.until(lambda: alone.service.ready)
+        assert alone.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
+
+
+def test_two_machines_of_one_name_are_shown_and_do_not_fight_for_a_seat(cluster):
+    leader = cluster.leader()
+    twin = next(node for node in cluster.nodes if node is not leader)
+    twin.stop()
+    twin.name = leader.name
+    twin.start()
+    cluster.until(lambda: twin.service.ready)
+    term = leader.service._state.seats[LEADER].term
+    cluster.run(10)
+    assert leader.service._state.seats[LEADER].term == term
+    assert twin.service.faults() == leader.service.faults() == ["another machine runs under its name"]
+
+
+def test_a_calibrator_that_keeps_ending_moves_to_another_node(cluster, monkeypatch):
+    async def end_there(worker, timeout_s):
+        if asyncio.get_running_loop() is failing.loop:
+            raise WorkerEnded("no memory", crashed=False)
+        return await receive(worker, timeout_s)
+
+    cluster.run(25)
+    failing, receive = cluster.holder("calibrating"), CalibratorWorker.receive
+    monkeypatch.setattr(CalibratorWorker, "receive", end_there)
+    cluster.until(lambda: cluster.holder("calibrating") not in (None, failing))
+
+
+def test_a_node_whose_core_cannot_start_is_shown_as_failing_and_still_takes_reports(cluster, monkeypatch):
+    async def end_there(worker, timeout_s):
+        if asyncio.get_running_loop() is failing.loop:
+            raise WorkerEnded("no memory", crashed=False)
+        return await receive(worker, timeout_s)
+
+    (failing, other, _), receive = cluster.nodes, CoreWorker.receive
+    monkeypatch.setattr(CoreWorker, "receive", end_there)
+    cluster.until(lambda: other.service.health()[0].faults)
+    assert not other.service.health()[0].ready
+    assert other.service.health()[0].faults == ["its core is not running"]
+    assert failing.gauge("faults") == 1
+    assert cluster.call(failing, failing.service.submit([report()])) == {}
+    monkeypatch.setattr(CoreWorker, "receive", receive)
+    cluster.until(lambda: other.service.health()[0].ready)
 
 
 def test_nodes_share_the_gatherers_entries_and_do_without_it_when_it_is_paused(cluster):

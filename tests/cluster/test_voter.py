@@ -6,10 +6,8 @@ import signal
 from types import SimpleNamespace
 
 import pytest
-import uvloop
 from msgspec.structs import replace
 
-from bench.replicas import replicas
 from soundfix.cluster import recovery
 from soundfix.cluster.files.origin import declare_origin
 from soundfix.cluster.quorum.etcd_wal import read_end
@@ -19,38 +17,7 @@ from soundfix.cluster.quorum.rejoin import Start
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.log import Trimmed, Unavailable
-from tests.cluster.logs import append_all, read, within_deadline
-
-
-@pytest.fixture
-def check(tmp_path):
-    def run(test, count=3):
-        async def with_cluster():
-            async with replicas(tmp_path, count) as cluster:
-                await test(cluster)
-
-        uvloop.run(within_deadline(with_cluster()))
-
-    return run
-
-
-async def write(cluster, name, label, count=20):
-    [log] = await cluster.voting(name)
-    return await append_all(log, [b"%s %d" % (label, number) for number in range(count)])
-
-
-async def assert_kept(cluster, acknowledged, names=None):
-    names = names or cluster.names
-    # A log that had lost its tail would give this a position that was taken.
-    acknowledged = [*acknowledged.items(), *(await write(cluster, names[0], b"last", 1)).items()]
-    for log in await cluster.voting(*names):
-        view = await read(log, 0, acknowledged[-1][0])
-        assert [(position, view.get(position)) for position, _ in acknowledged] == acknowledged
-
-
-async def until_waiting(cluster, name, words):
-    while words not in cluster.backings[name].waiting_for:
-        await asyncio.sleep(0.05)
+from tests.cluster.logs import append_all, assert_kept, read, until_waiting, write
 
 
 def test_a_replica_uses_its_own_member_again_after_a_crash_and_knows_where_etcd_leads(check):

@@ -28,7 +28,7 @@ async def status(client: Client, as_json: bool) -> None:
             [
                 node["name"],
                 "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down",
-                ", ".join(node["roles"]),
+                "; ".join(filter(None, [", ".join(node["roles"]), *node.get("faults", ())])),
             ]
             for node in site["nodes"]
         ],

@@ -4,16 +4,21 @@ A helper is spawned, never forked. It ignores Ctrl-C, as its parent decides when
 its parent, even one that is killed outright.
 """
 
+import contextlib
+import math
 import multiprocessing
 import os
+import pickle
 import signal
 import traceback
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.connection import Connection
-from threading import Thread
-from typing import Generic, Self, TypeVar
+from threading import Event, Thread
+from typing import Any, Generic, Self, TypeVar
+
+from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 
 _Item = TypeVar("_Item")
 
@@ -27,6 +32,38 @@ class Helper:
         self.process = context.Process(target=_live, args=(serve, theirs, *arguments), daemon=True)
         self.process.start()
         theirs.close()
+
+    def send(self, message: object) -> None:
+        """Raises OSError if the process has ended or stalled."""
+        data = pickle.dumps(message)
+        with self._watched(math.inf):
+            self.pipe.send_bytes(data)
+
+    def receive(self, patience_s: float = math.inf) -> Any:
+        """Raises EOFError or OSError if the process has ended or stalled, or has worked for too long."""
+        with self._watched(patience_s):
+            data = self.pipe.recv_bytes()
+        return pickle.loads(data)
+
+    @contextlib.contextmanager
+    def _watched(self, patience_s: float) -> Iterator[None]:
+        """A process that stalls is killed, as nothing else ends a wait in the middle of a message."""
+
+        def watch() -> None:
+            assert self.process.pid is not None
+            vitals, left_s = Vitals(self.process.pid), patience_s
+            while not done.wait(min(LOOK_EVERY_S, left_s)):
+                if (left_s := left_s - LOOK_EVERY_S) <= 0 or vitals.has_stalled():
+                    self.process.kill()
+                    return
+
+        done = Event()
+        (watcher := Thread(target=watch, name="watcher", daemon=True)).start()
+        try:
+            yield
+        finally:
+            done.set()
+            watcher.join()
 
     def close(self) -> None:
         """End the process."""

@@ -1,8 +1,8 @@
 """One node put together: its folder, its log, its service and its HTTP port.
 
-The port is open from the first moment, and answers 503 with a reason until the node has both a service and,
-if it is a replica, its vote. Uplinks are taken all the while. A service that fails is replaced without
-disturbing the etcd member.
+The port is open from the first moment, and answers 503 with a reason until the node has a service. Uplinks
+are taken all the while. A service that fails is replaced without disturbing the etcd member, and one whose
+member has no vote works through the others'.
 """
 
 import asyncio
@@ -76,7 +76,13 @@ async def run_node(
             with contextlib.suppress(sqlite3.Error, OSError):
                 folder.inspect_archive()
             async with open_backing(settings, node, folder) as backing:
-                options = replace(options, relay=backing.relay, post=backing.post)
+                options = replace(
+                    options,
+                    relay=backing.relay,
+                    post=backing.post,
+                    vote_fault=backing.vote_fault,
+                    ask_clocks=backing.ask_clocks,
+                )
                 await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 
 
@@ -118,11 +124,10 @@ class _Node:
         app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
-            async with running(service.run(), answer_flushes(self.folder.path, service.until_archived)):
-                await self.backing.until_voting()
-                async with self.port.serving(app):
-                    await not_ready.aclose()
-                    await self.backing.until_replaceable()
+            flushes = answer_flushes(self.folder.path, service.until_archived)
+            async with running(service.run(), flushes), self.port.serving(app):
+                await not_ready.aclose()
+                await self.backing.until_replaceable()
         raise ArchiveDamaged(self.folder.damage)
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:

@@ -45,6 +45,7 @@ async def remove_replica(settings: Settings, name: str) -> None:
             places = await live.places()
             if sum(place.url != url and not place.learner for place in places) < _FEWEST_VOTERS:
                 raise InputError(f"that leaves fewer than {_FEWEST_VOTERS} voters: replace {name} instead")
+            await live.dismiss(url)
             for place in places:
                 if place.url == url:
                     await live.remove(place)

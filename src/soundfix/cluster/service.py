@@ -27,7 +27,7 @@ from soundfix.cluster.serving.intake import Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.cluster.serving.post import Post
-from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.presence import AskClocks, Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
@@ -73,7 +73,10 @@ class ServiceOptions:
     relay: Relay | None = None
     post: Post | None = None
     wall_clock: Callable[[], float] = time.time
+    ask_clocks: AskClocks | None = None
     start_worker: StartWorker = start_process
+    vote_fault: Callable[[], str | None] = lambda: None
+    """Why this node does not count toward the majority, while it should."""
 
 
 class Service(SendersDesk):
@@ -98,13 +101,15 @@ class Service(SendersDesk):
         self._state = ledger.state
         bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
-        self._presence = presence = Presence(name, options.num_replicas, replica, options.wall_clock)
+        self._presence = presence = Presence(
+            name, options.num_replicas, replica, options.wall_clock, options.ask_clocks
+        )
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
         self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
         self._intake = Intake(replica, presence, census, metrics, self._core.lag)
-        calibrator = CalibratorRole(
+        self._calibrator = calibrator = CalibratorRole(
             replica,
             presence,
             census,
@@ -117,7 +122,8 @@ class Service(SendersDesk):
             SeatKeeper(LEADER, replica, presence, metrics, self._lead),
             SeatKeeper(CALIBRATOR, replica, presence, metrics, calibrator.calibrate),
         ]
-        presence.able = {LEADER: self._core.able, CALIBRATOR: lambda: self.ready}
+        presence.able = {LEADER: self._core.able, CALIBRATOR: calibrator.able}
+        presence.faults = self.faults
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = []
         self._add_gauges(metrics)
 
@@ -140,6 +146,17 @@ class Service(SendersDesk):
     def ready(self) -> bool:
         """Whether the node is caught up, warm, able to store, and in touch with a majority."""
         return self._presence.ready
+
+    @property
+    def vote_fault(self) -> str | None:
+        """Why this replica has no vote. It can still serve, through the others' members."""
+        return (cause := self._options.vote_fault()) and f"it has no vote: {cause}"
+
+    def faults(self) -> list[str]:
+        """Return what on this node does not work."""
+        namesake = "another machine runs under its name" if self._presence.has_namesake else None
+        parts = (self._archiver.failure, self._core.fault(), self._calibrator.fault())
+        return list(filter(None, (self.vote_fault, namesake, *parts)))
 
     @property
     def seats(self) -> list[SeatName]:
@@ -322,6 +339,7 @@ class Service(SendersDesk):
     def _add_gauges(self, metrics: Metrics) -> None:
         state, presence, gauge = self._state, self._presence, metrics.gauge
         gauge("ready", "Whether this node can serve", lambda: self.ready)
+        gauge("faults", "Parts of this node that do not work", lambda: len(self.faults()))
         gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
         gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)
         gauge("nodes_alive", "Nodes that this one hears", lambda: sum(node.alive for node in self.health()))

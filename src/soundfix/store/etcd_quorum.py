@@ -77,6 +77,7 @@ class Member:
         self.kv = rpc.KVStub(self.channel)
         self.watch = rpc.WatchStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
+        self.lease = rpc.LeaseStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
 
     async def read_origin(self, timeout_s: float) -> tuple[bytes | None, Any]:

@@ -81,6 +81,8 @@ class Beat(_BeatFields, tag=1, kw_only=True):
     """Whether its ledger reads the further fields of `Reports`. None is used until every node's does."""
     knows_guards: bool = False
     """Whether it reads the guarded kinds of record."""
+    faults: list[str] = []
+    """What on that node does not work, for the operator."""
 
 
 class _ReportsFields(_Record):

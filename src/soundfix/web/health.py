@@ -58,7 +58,9 @@ async def healthz(request: web.Request) -> web.Response:
 
 @calls.add("GET /readyz", None, gives=Ok)
 async def readyz(request: web.Request) -> web.Response:
-    """Check that the node is caught up and able to serve."""
+    """Check that the node is caught up and able to serve, and that a replica has its vote."""
+    if fault := request.app[SERVICE].vote_fault:
+        raise Unavailable(f"not ready: {fault}")
     if not request.app[SERVICE].ready:
         raise Unavailable("this node is catching up, or cannot reach a majority")
     return reply(Ok())

@@ -67,11 +67,14 @@ class Backing(Protocol):
     def waiting_for(self) -> str:
         """What holds the node up, while it does."""
 
+    def vote_fault(self) -> str | None:
+        """Returns why this node does not count toward the majority, if it is meant to."""
+
+    async def ask_clocks(self) -> dict[str, float]:
+        """See `AskClocks`."""
+
     async def log(self) -> Log:
         """Returns the log once a majority is in reach. From then on the folder's generation is fixed."""
-
-    async def until_voting(self) -> None:
-        """Returns once this node counts toward the majority, if it is meant to."""
 
     async def refill(self, cause: str) -> bool:
         """Tries to replace an archive that is damaged, or too far behind the log. It must not be open."""
@@ -95,11 +98,14 @@ class Embedded:
         self._log = log
         self._folder = folder
 
+    def vote_fault(self) -> str | None:
+        return None
+
+    async def ask_clocks(self) -> dict[str, float]:
+        return {}
+
     async def log(self) -> Log:
         return self._log
-
-    async def until_voting(self) -> None:
-        return
 
     async def refill(self, cause: str) -> bool:
         """There is nowhere to copy from."""
@@ -167,11 +173,22 @@ class Replicated:
     def waiting_for(self) -> str:
         if self._fetching is not None:
             return "copying another node's archive"
-        if self._voter is not None and not self._voter.has_voted.is_set():
-            return self._voter.waiting_for
+        if fault := self.vote_fault():
+            return fault
         if self._lacks_copies:
             return "waiting until a majority of the replicas have a copy of the archive"
         return "starting" if self._log.done() else "looking for a majority of the replicas"
+
+    def vote_fault(self) -> str | None:
+        return None if self._voter is None else self._voter.waiting_for
+
+    async def ask_clocks(self) -> dict[str, float]:
+        async def ask(node: NodeSettings) -> float | None:
+            peer = (await self._peers.progress([node]))[node.name]
+            return None if peer is None or peer.wall_s is None else peer.wall_s - time.monotonic()
+
+        offsets_s = zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True)
+        return {node.name: offset_s for node, offset_s in offsets_s if offset_s is not None}
 
     async def log(self) -> Log:
         log = await asyncio.shield(self._log)
@@ -179,10 +196,6 @@ class Replicated:
         while self._folder.archived and not await self._is_among_copies():
             await asyncio.sleep(_RETRY_S)
         return log
-
-    async def until_voting(self) -> None:
-        if self._voter is not None:
-            await self._voter.has_voted.wait()
 
     async def refill(self, cause: str) -> bool:
         live = await self._live_peers()
@@ -213,8 +226,8 @@ class Replicated:
         needs_after = self._fetching or archived
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
-        size = self._folder.archive_bytes
-        return Progress(self._folder.origin, archived, needs_after, joining, size, burden, self._folder.site)
+        size, site = self._folder.archive_bytes, self._folder.site
+        return Progress(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time())
 
     async def holding(self) -> Holding:
         if self._voter is None:

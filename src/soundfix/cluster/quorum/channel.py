@@ -8,7 +8,7 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -19,7 +19,6 @@ from aiohttp import web
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings
-from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.post import POST_PATH, Post
@@ -57,6 +56,8 @@ class Progress(msgspec.Struct, frozen=True):
     burden: Burden | None = None
     # As `NodeFolder.site`.
     site: int = 0
+    # The machine's own clock.
+    wall_s: float | None = None
 
 
 class _Listed(msgspec.Struct):
@@ -152,10 +153,10 @@ class Peers:
             nodes = [node for node in nodes if alive[node.name] is not None]
         return dict.fromkeys(alive) | await self._ask_all(nodes, "holding", Holding, _HOLDING_TIMEOUT_S)
 
-    async def raft_urls(self, nodes: Sequence[NodeSettings]) -> list[str]:
+    async def raft_urls(self, urls: Iterable[str]) -> list[str]:
         """Returns the addresses of all members, as a running one lists them even without a majority."""
-        for node in nodes:
-            listed = await self._get(f"{raft_url(node)}/members", list[_Listed], _PROGRESS_TIMEOUT_S)
+        for url in urls:
+            listed = await self._get(f"{url}/members", list[_Listed], _PROGRESS_TIMEOUT_S)
             if listed is not None:
                 return [url for member in listed for url in member.urls]
         return []

@@ -4,9 +4,11 @@ A member answers nobody without a majority, which a backup of a stopped site and
 file is bbolt's: a B+ tree of pages, whose root holds buckets that are trees themselves.
 """
 
+import contextlib
+import json
 import mmap
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from soundfix.cluster.quorum.etcd_wal import fields_of
@@ -20,26 +22,43 @@ _IS_BRANCH = 1
 _REVISION_BYTES = 8
 _STORED_VALUE = 5
 
+_ReadBucket = Callable[[bytes], Iterator[tuple[bytes, bytes]]]
+
 
 def read_database(path: Path, after: int) -> tuple[int, int, dict[int, bytes]]:
     """Returns the last Raft index applied, the last revision, and the values of the revisions past `after`.
 
     Raises OSError, or ValueError if the file is damaged.
     """
+    with _opened(path) as read:
+        revision, values = 1, {}
+        for key, stored in read(b"key"):
+            if (revision := int.from_bytes(key[:_REVISION_BYTES])) > after:
+                values[revision] = fields_of(stored)[_STORED_VALUE]
+        return _applied(read), revision, values
+
+
+def read_members(path: Path) -> tuple[int, list[str]]:
+    """Returns the last Raft index applied, and the members' addresses. Raises as `read_database` does."""
+    with _opened(path) as read:
+        return _applied(read), sorted(json.loads(member)["peerURLs"][0] for _, member in read(b"members"))
+
+
+@contextlib.contextmanager
+def _opened(path: Path) -> Iterator[_ReadBucket]:
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
         try:
             first = _META.unpack_from(pages, _PAGE.size)
             size = first[2]
             newest = max(first, _META.unpack_from(pages, size + _PAGE.size), key=lambda meta: meta[-1])
             buckets = dict(_items(pages, size, pages, newest[4] * size))
-            index = int.from_bytes(dict(_bucket(pages, size, buckets[b"meta"])).get(b"consistent_index", b""))
-            revision, values = 1, {}
-            for key, stored in _bucket(pages, size, buckets[b"key"]):
-                if (revision := int.from_bytes(key[:_REVISION_BYTES])) > after:
-                    values[revision] = fields_of(stored)[_STORED_VALUE]
-        except (struct.error, KeyError, OverflowError, RecursionError) as error:
+            yield lambda name: _bucket(pages, size, buckets[name])
+        except (struct.error, LookupError, TypeError, OverflowError, RecursionError) as error:
             raise ValueError(f"{path} is damaged: {error!r}") from error
-    return index, revision, values
+
+
+def _applied(read: _ReadBucket) -> int:
+    return int.from_bytes(dict(read(b"meta")).get(b"consistent_index", b""))
 
 
 def _bucket(pages: mmap.mmap, size: int, header: bytes) -> Iterator[tuple[bytes, bytes]]:

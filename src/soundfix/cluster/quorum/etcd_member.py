@@ -11,13 +11,16 @@ import signal
 import subprocess
 import threading
 from collections.abc import Iterator, Mapping
-from typing import IO, Literal
+from typing import IO, Literal, NamedTuple
 
 from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end
+from soundfix.cluster.quorum.etcd_db import read_members
+from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end, read_requests
+from soundfix.cluster.tasks import running
+from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
 from soundfix.store.disk import sync_path
 
@@ -32,6 +35,8 @@ _USABLE_VERSION = re.compile(r"etcd Version: 3\.(4\.|5\.(?![012]\b)|6\.)")
 _VERSIONS = "etcd 3.4, 3.5.3 or a later 3.5, or 3.6"
 # The largest site makes no more entries than a small one, and further threads would only spin.
 _MOST_CORES = 2
+# The others do without a member that stands still, so there is no hurry to replace it.
+_STILL_LOOKS = 20
 
 _logger = logging.getLogger(__name__)
 
@@ -41,6 +46,13 @@ class Mark(enum.Enum):
 
     LEARNER = "learner"
     STAND_IN = "stand-in"
+
+
+class Stored(NamedTuple):
+    """What a member's folder says, as in `Holding`."""
+
+    end: RaftEnd | None = None
+    members: list[str] | None = None
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -80,7 +92,7 @@ class EtcdMember:
         self._folder = node.dir / ETCD_FOLDER
         self._wal_dir = self._folder / "member" / "wal"
         self._process: subprocess.Popen[bytes] | None = None
-        self._stopped_end: asyncio.Future[RaftEnd | None] | None = None
+        self._reading: asyncio.Future[Stored] | None = None
 
     @property
     def running(self) -> bool:
@@ -94,15 +106,30 @@ class EtcdMember:
     def mark(self) -> Mark | None:
         return next((mark for mark in Mark if (self._folder / mark.value).exists()), None)
 
-    async def read_end(self) -> RaftEnd | None:
-        """Returns where its log ends, unless the log is unreadable or has never caught up."""
+    @property
+    def has_folder(self) -> bool:
+        return self._folder.exists()
+
+    async def read(self) -> Stored:
+        """It is empty if the log is unreadable or has never caught up."""
         if not self.has_data or self.mark is not None:
-            return None
+            return Stored()
         # Every waiting replica asks ten times a second, and a stopped member's log stays as it is.
-        reading = self._stopped_end or asyncio.ensure_future(asyncio.to_thread(read_end, self._wal_dir))
+        reading = self._reading or asyncio.ensure_future(asyncio.to_thread(self._read))
         if not self.running:
-            self._stopped_end = reading
-        return await asyncio.shield(reading)
+            self._reading = reading
+        stored = await asyncio.shield(reading)
+        if stored.end is None:
+            self._reading = None  # It may have been only for want of a descriptor.
+        return stored
+
+    def _read(self) -> Stored:
+        if (end := read_end(self._wal_dir)) is not None:
+            with contextlib.suppress(OSError, ValueError):
+                index, members = read_members(self._wal_dir.parent / "snap" / "db")
+                if all(request is not None for request, _ in read_requests(self._wal_dir, index)):
+                    return Stored(end, members)
+        return Stored(end)
 
     async def reaches(self, index: int) -> bool:
         """Whether its log has this entry. After a snapshot, etcd itself answers nobody for five seconds."""
@@ -110,7 +137,7 @@ class EtcdMember:
         return end is not None and end.index_ >= index
 
     def wipe(self, mark: Mark | None) -> None:
-        self._stopped_end = None
+        self._reading = None
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_path(self._node.dir)
         # The mark goes first, so that no crash leaves a half-deleted log without one. It needs no data block.
@@ -145,7 +172,7 @@ class EtcdMember:
     def start(self, origin: Origin, state: Literal["new", "existing"], urls: Mapping[str, str]) -> None:
         """`urls` has every member's Raft address by name. etcd ignores the arguments if it has data."""
         assert not self.running
-        self._stopped_end = None
+        self._reading = None
         flags = {
             **self._network_flags(),
             **self._raft_flags(),
@@ -174,8 +201,18 @@ class EtcdMember:
         threading.Thread(target=_relay, args=[self._process.stderr], name="etcd-stderr", daemon=True).start()
 
     async def until_exit(self) -> int:
+        """A member that has stalled is killed."""
+
+        async def kill_if_stalled(process: subprocess.Popen[bytes]) -> None:
+            vitals = Vitals(process.pid, _STILL_LOOKS)
+            while not vitals.has_stalled():
+                await asyncio.sleep(LOOK_EVERY_S)
+            _logger.warning("etcd has stopped running, and will be restarted")
+            process.kill()
+
         assert self._process is not None
-        return await children.until_exit(self._process)
+        async with running(kill_if_stalled(self._process)):
+            return await children.until_exit(self._process)
 
     async def stop(self) -> None:
         if self._process is not None:

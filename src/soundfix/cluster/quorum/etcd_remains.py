@@ -30,7 +30,7 @@ def read_remains(node_dir: Path, after: int) -> list[Entry]:
         index, revision, values = read_database(member / "snap/db", after - shift)
         committed = revision
         for request, is_committed in read_requests(member / "wal", index):
-            kinds = fields_of(request)
+            kinds = fields_of(request or b"")
             # The only transaction that writes is the first, of the origin.
             if _PUT in kinds or (_TRANSACTION in kinds and revision < ORIGIN_REVISION):
                 revision += 1

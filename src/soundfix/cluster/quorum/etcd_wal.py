@@ -56,20 +56,19 @@ def read_end(wal_dir: Path) -> RaftEnd | None:
     return max((end for end in (last_entry, last_snapshot) if end is not None), default=None)
 
 
-def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes, bool]]:
+def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     """Returns etcd's requests past a Raft index, each with whether it is known to be committed.
 
-    Raises OSError, or ValueError if some are missing.
+    A change of members is None. Raises OSError, or ValueError if some are missing.
     """
-    requests: dict[int, bytes] = {}
+    requests: dict[int, bytes | None] = {}
     commit, end = 0, after
     with contextlib.suppress(DecodeError, KeyError, TypeError):
         for kind, data in _intact_records(_last_frames(wal_dir)):
             if kind == _ENTRY:
                 entry = fields_of(data)
                 end = entry[_ENTRY_INDEX]
-                # The other types change the members.
-                requests[end] = b"" if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
+                requests[end] = None if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
             elif kind == _STATE:
                 commit = fields_of(data)[_STATE_COMMIT]
     if not all(index in requests for index in range(after + 1, end + 1)):

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+import hashlib
+from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass
 
 from aetcd import rpc
@@ -15,6 +16,8 @@ from soundfix.store.etcd_quorum import Identity, Member
 _SEARCH_TIMEOUT = 4
 # A change that a new leader dropped is never answered. In election timeouts.
 _CHANGE_TIMEOUT = 10
+# The longest lease that etcd grants.
+_FOR_EVER_S = 9_000_000_000
 
 
 @dataclass(frozen=True)
@@ -45,6 +48,23 @@ class Majority:
     async def remove(self, place: Place) -> None:
         await self.via.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=place.id), timeout=self.timeout_s)
 
+    async def dismiss(self, url: str) -> None:
+        """Records that the machine at this address has been taken out, and is not just between two places.
+
+        The record is a lease, as a key would take a position in the log.
+        """
+        if not await self.dismissed([url]):
+            request = rpc.LeaseGrantRequest(ID=_lease_of(url), TTL=_FOR_EVER_S)
+            await self.via.lease.LeaseGrant(request, timeout=self.timeout_s)
+
+    async def dismissed(self, urls: Iterable[str]) -> set[str]:
+        """Returns those of which there is such a record. It is as fresh as the last `places`."""
+        answer = await self.via.lease.LeaseLeases(rpc.LeaseLeasesRequest(), timeout=self.timeout_s)
+        return {url for url in urls if any(_lease_of(url) == lease.ID for lease in answer.leases)}
+
+    async def readmit(self, url: str) -> None:
+        await self.via.lease.LeaseRevoke(rpc.LeaseRevokeRequest(ID=_lease_of(url)), timeout=self.timeout_s)
+
     async def add_learner(self, url: str) -> None:
         request = rpc.MemberAddRequest(peerURLs=[url], isLearner=True)
         await self.via.cluster.MemberAdd(request, timeout=self.timeout_s)
@@ -64,6 +84,10 @@ class Majority:
 
     async def promote(self, place: Place) -> None:
         await self.via.cluster.MemberPromote(rpc.MemberPromoteRequest(ID=place.id), timeout=self.timeout_s)
+
+
+def _lease_of(url: str) -> int:
+    return int.from_bytes(hashlib.sha256(url.encode()).digest()[:7])
 
 
 @contextlib.asynccontextmanager

@@ -39,6 +39,8 @@ class Holding(msgspec.Struct, frozen=True):
     untried: Untried | None = None
     # It has an archive that cannot be read, which may reach past `archived`.
     unread: bool = False
+    # The Raft addresses of all members as of `end`. None if that is unknown, or a change may be under way.
+    members: list[str] | None = None
 
 
 class Start(enum.Enum):
@@ -87,12 +89,29 @@ def is_twin(holding: Holding, holdings: Mapping[str, Holding], origin: Origin) -
     return holding.untried is not None and holding.origin < origin and holding.untried.source in sources
 
 
+def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, str]) -> set[str]:
+    """Returns the silent replicas that the others' disks prove to have no vote, and so nothing newer.
+
+    That takes a list of members on which all of its members' disks agree. A later change would have been
+    stored by a majority of them, which must be more disks than can be old.
+    """
+    answers = {name: each for name, each in holdings.items() if each is not None}
+    members = next((each.members for each in answers.values() if each.members), [])
+    agreeing = sorted(urls[name] for name, each in answers.items() if each.members == members)
+    may_be_old = len(holdings) - majority(len(holdings))
+    one_history = len({each.origin for each in answers.values()}) == 1
+    if members and agreeing == members and majority(len(members)) > may_be_old and one_history:
+        return holdings.keys() - answers.keys()
+    return set()
+
+
 def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
     """`holdings` has every replica, with None for one that has not answered. `name` has the newest origin."""
     if silent := sorted(other for other, holding in holdings.items() if holding is None):
         return Wait(
             f"no majority is running, and {', '.join(silent)} may hold the newest records. "
-            f"If a node will never return, run `soundfix recover --without {silent[0]}`"
+            "Start every replica, even with an empty disk. "
+            f"If one cannot be started, run `soundfix recover --without {silent[0]}`"
         )
     answers = {other: holding for other, holding in holdings.items() if holding is not None}
     origin = max(holding.origin for holding in answers.values())

@@ -3,7 +3,8 @@
 While a majority runs without this node, its disk is not even read: the member is removed, wiped, added as a
 learner, and promoted once it has caught up. The wipe comes after the removal has been committed, and that
 commit puts everything this member ever acknowledged on a majority of the others. With no majority, `rejoin`
-decides who may start. Only a member that was killed under a living node simply starts again.
+decides who may start. Only a member that was killed under a living node simply starts again. A machine
+that the operator has removed or replaced stays out for as long as it has its etcd folder.
 """
 
 import asyncio
@@ -20,9 +21,20 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers
-from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, raft_url
+from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
-from soundfix.cluster.quorum.rejoin import Holding, Start, Wait, choose_origin, decide, is_twin, majority
+from soundfix.cluster.quorum.rejoin import (
+    Holding,
+    Start,
+    Wait,
+    choose_origin,
+    decide,
+    is_twin,
+    majority,
+    proved_outside,
+)
+from soundfix.cluster.tasks import running
+from soundfix.model.errors import InputError
 from soundfix.store.etcd_log import write_origin
 from soundfix.store.etcd_quorum import Member
 
@@ -36,6 +48,8 @@ _GROUP_STOP_S = 3.0
 _MEMBER_BYTES = 160_000_000
 # Shorter waits are part of every start, and not worth the operator's attention.
 _QUIET_WAIT_S = 5.0
+_CHECK_EVERY_S = 1.0
+_CATCHING_UP = "catching up with the other replicas"
 
 _logger = logging.getLogger(__name__)
 
@@ -49,16 +63,18 @@ class Voter:
         members: Mapping[str, Member],
         peers: Peers,
     ) -> None:
-        # Set once the member has first been a voter in a majority.
-        self.has_voted = asyncio.Event()
         self.joining = False
-        self.waiting_for = "starting"
+        # None while it votes.
+        self.waiting_for: str | None = "starting"
+        self._waiting_since_s = time.monotonic()
+        self._logged: str | None = None
         self._settings = settings
         self._node = node
         self._folder = folder
         self._peers = peers
         self._member = EtcdMember(settings, node)
         self._other_nodes = [other for other in settings.replicas if other.name != node.name]
+        self._urls = {each.name: raft_url(each) for each in settings.replicas}
         self._own = members[node.name]
         self._others = [member for member in members.values() if member is not self._own]
         # The member was killed under this process, so its disk cannot have been swapped for another.
@@ -70,27 +86,41 @@ class Voter:
         try:
             while True:
                 await self._start_member()
-                await self._until_voting()
-                await self._after_exit(await self._member.until_exit())
+                async with running(self._keep_voting()):
+                    code = await self._member.until_exit()
+                await self._after_exit(code)
         finally:
             await self._member.stop()
 
     async def holding(self) -> Holding:
         failed = time.monotonic() < self._failed_until_s
-        end = None if failed else await self._member.read_end()
-        running = self._member.running or self._interrupted
-        learner = self._member.mark is Mark.LEARNER
-        folder = self._folder
-        has_data, untried = self._member.has_data, folder.untried
+        stored, folder = Stored() if failed else await self._member.read(), self._folder
         return Holding(
-            folder.origin, folder.archived, has_data, end, running, learner, untried, folder.is_unread
+            folder.origin,
+            folder.archived,
+            has_member=self._member.has_data,
+            end=stored.end,
+            running=self._member.running or self._interrupted,
+            learner=self._member.mark is Mark.LEARNER,
+            untried=folder.untried,
+            unread=folder.is_unread,
+            members=stored.members,
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
         """Takes the operator's word that these nodes' disks are lost, until there is a majority again."""
         self._given_up.update(names)
 
+    def _note_wait(self, reason: str | None) -> None:
+        if self.waiting_for is None:
+            self._waiting_since_s, self._logged = time.monotonic(), None
+        self.waiting_for = reason
+        if reason not in (None, self._logged) and time.monotonic() - self._waiting_since_s > _QUIET_WAIT_S:
+            _logger.warning("waiting: %s", reason)
+            self._logged = reason
+
     async def _after_exit(self, code: int) -> None:
+        self._note_wait("its etcd member has exited")
         self.joining = False
         self._interrupted = code < 0
         if -code in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -101,31 +131,33 @@ class Voter:
             await asyncio.sleep(_RESTART_S)
 
     async def _start_member(self) -> None:
-        began_s = time.monotonic()
-        logged = None
         while (wait := await self._try_to_start()) is not None:
-            self.waiting_for = wait.reason
-            if wait != logged and time.monotonic() - began_s > _QUIET_WAIT_S:
-                _logger.warning("waiting: %s", wait.reason)
-                logged = wait
+            self._note_wait(wait.reason)
             await asyncio.sleep(_RETRY_S)
         self._interrupted = False
-        self.waiting_for = "catching up with the other replicas"
+        self.waiting_for = _CATCHING_UP
 
     async def _try_to_start(self) -> Wait | None:
         try:
             # Replacing it would leave the site a voter short for a while, to no purpose.
-            self._interrupted = self._interrupted and await self._member.read_end() is not None
+            self._interrupted = self._interrupted and (await self._member.read()).end is not None
             if self._interrupted:
                 return await self._start_from_disk(Start.RESUME)
             live = await find_majority(self._others, self._settings.log.election_timeout_s)
-            if live is not None and live.origin is not None:
-                self._given_up.clear()
-                self._folder.join(live.origin)
-                places = await live.places()
-                if self._can_be_spared(places):
-                    return await self._start_as_learner(live, places)
-            return await self._start_from_disk(await self._compare_disks())
+            if live is None or live.origin is None:
+                return await self._start_from_disk(await self._compare_disks())
+            self._given_up.clear()
+            self._folder.join(live.origin)
+            places = await live.places()
+            dismissed = await live.dismissed(self._urls.values())
+            await self._check_right_to_join(live, places, dismissed)
+            voters = [place for place in places if not place.learner]
+            if self._can_be_spared(voters, dismissed):
+                return await self._start_as_learner(live, places)
+            # Listing the places was a write that all the other voters took, so only this one can be behind.
+            if (await self.holding()).end is not None:
+                return await self._start_from_disk(Start.RESUME)
+            return Wait("too few replicas vote for this one to be replaced: start those that are missing")
         except rpc.AioRpcError as error:
             return Wait(f"etcd refused a change of members: {error.details()}")
         except OSError as error:
@@ -134,10 +166,26 @@ class Voter:
     def _is_mine(self, place: Place) -> bool:
         return place.name == self._node.name or place.url == raft_url(self._node)
 
-    def _can_be_spared(self, places: list[Place]) -> bool:
+    async def _check_right_to_join(self, live: Majority, places: list[Place], dismissed: set[str]) -> None:
+        name, own_url = self._node.name, raft_url(self._node)
+        is_dismissed = own_url in dismissed and not any(place.url == own_url for place in places)
+        if is_dismissed and self._member.has_folder:
+            raise InputError(
+                f"{name} at this address was removed from the site, or replaced by another machine. "
+                f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
+            )
+        for url in [place.url for place in places if place.name == name and place.url != own_url]:
+            if await self._peers.raft_urls([url]):
+                raise InputError(f"another machine is running as {name}, at {url}: stop one of the two")
+            await live.dismiss(url)
+        if own_url in dismissed:
+            await live.readmit(own_url)
+
+    def _can_be_spared(self, voters: list[Place], dismissed: set[str]) -> bool:
         """Whether enough voters remain without this one, however many others are being replaced."""
-        voters = [self._is_mine(place) for place in places if not place.learner]
-        return not any(voters) or voters.count(False) >= majority(len(self._settings.replicas))
+        gone = dismissed - {raft_url(self._node), *(place.url for place in voters)}
+        mine = [self._is_mine(place) for place in voters]
+        return not any(mine) or mine.count(False) >= majority(len(self._urls) - len(gone))
 
     async def _start_as_learner(self, live: Majority, places: list[Place]) -> Wait | None:
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
@@ -174,9 +222,9 @@ class Voter:
     async def _start_from_disk(self, step: Start | Wait) -> Wait | None:
         if isinstance(step, Wait):
             return step
-        urls = {node.name: raft_url(node) for node in self._settings.replicas}
+        urls = self._urls
         if step is Start.STAND_IN:
-            listed = await self._peers.raft_urls(self._other_nodes)
+            listed = await self._peers.raft_urls(map(raft_url, self._other_nodes))
             if raft_url(self._node) not in listed:
                 return Wait("replicas with newer logs go first")
             urls = {name: url for name, url in urls.items() if url in listed}
@@ -192,9 +240,11 @@ class Voter:
 
     async def _compare_disks(self) -> Start | Wait:
         holdings = await self._peers.holdings(self._other_nodes)
+        holdings[self._node.name] = await self.holding()
+        for name in proved_outside(holdings, self._urls):
+            holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
             holdings[name] = holdings[name] or Holding(Origin(), archived=0)
-        holdings[self._node.name] = await self.holding()
         answers = {name: holding for name, holding in holdings.items() if holding is not None}
         if len(answers) < len(holdings):
             return decide(self._node.name, holdings)
@@ -216,18 +266,46 @@ class Voter:
             {name: each if each.origin == origin else empty for name, each in answers.items()},
         )
 
+    async def _keep_voting(self) -> None:
+        """Makes the member a voter in a majority, and then watches that it stays one."""
+        await self._until_voting()
+        while True:
+            voted_s = time.monotonic()
+            self._note_wait(None)
+            await asyncio.sleep(_CHECK_EVERY_S)
+            while await find_majority([self._own], self._settings.log.election_timeout_s) is None:
+                if time.monotonic() - voted_s > _QUIET_WAIT_S:
+                    self._note_wait("its etcd member is paused, or cut off from a majority")
+                await asyncio.sleep(_CHECK_EVERY_S)
+
     async def _until_voting(self) -> None:
-        """Returns once the member is a voter in a majority, or has exited."""
-        while self._member.running:
+        explained_s = time.monotonic()
+        while True:
             with contextlib.suppress(rpc.AioRpcError, OSError):
                 if await (self._try_promotion() if self.joining else self._try_majority()):
                     await asyncio.to_thread(self._member.sync_folders)
                     self._member.clear_mark()
                     self.joining = False
                     self._given_up.clear()
-                    self.has_voted.set()
                     return
+            if time.monotonic() - explained_s > _QUIET_WAIT_S:
+                self._note_wait(await self._explain_delay())
+                explained_s = time.monotonic()
             await asyncio.sleep(_RETRY_S)
+
+    async def _explain_delay(self) -> str:
+        """etcd calls the addresses that it has stored, and only a majority can change them."""
+        members = await self._peers.raft_urls([raft_url(self._node)])
+        moved = [url for url in members if url not in self._urls.values()]
+        if self.joining or len(members) - len(moved) >= majority(len(members)) or not moved:
+            return f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"
+        holdings = await self._peers.holdings(self._other_nodes) | {self._node.name: await self.holding()}
+        ends = [(each.end, name) for name, each in holdings.items() if each and each.end]
+        newest = max(ends)[1] if ends else self._node.name
+        return (
+            f"the replicas' addresses have changed from {', '.join(sorted(moved))}. "
+            f"Stop every node, run `soundfix recover --from-archive {newest}`, and start them again"
+        )
 
     async def _try_promotion(self) -> bool:
         live = await find_majority(self._others, self._settings.log.election_timeout_s)

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
@@ -12,8 +14,9 @@ from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.seats import Tenure
+from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.store.ledger import Outcome
+from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
 from soundfix.store.settings import TIES_KEY
 
@@ -21,6 +24,9 @@ from soundfix.store.settings import TIES_KEY
 _STUCK_S = 1800.0
 # After this many crashes in a row the cause is taken to be a stored report.
 _CRASHES_TO_SKIP = 2
+# After this many endings with no round between them the cause may be this machine, so another gets a turn.
+_ENDINGS_TO_YIELD = 4
+_YIELD_S = 15.0
 # Fewer names that came to nothing do less harm than the loss of what a calibrator has in memory.
 _ABSENT_TO_RESTART = 50
 
@@ -48,8 +54,19 @@ class CalibratorRole:
         self._options = options
         self._processes = processes
         self._crashes = Crashes()
+        self._num_endings = 0
+        self._yielded_s = -math.inf
         self._ties_changed = asyncio.Event()
         replica.observers.append(self._observe)
+
+    def able(self) -> bool:
+        """Return whether this node could calibrate now."""
+        return self._presence.ready and time.monotonic() - self._yielded_s > _YIELD_S
+
+    def fault(self) -> str | None:
+        """Return what an operator should know of, if anything."""
+        is_failing = SEAT in self._presence.holds and self._num_endings >= _ENDINGS_TO_YIELD
+        return "its calibrator keeps ending" if is_failing else None
 
     async def calibrate(self, tenure: Tenure) -> NoReturn:
         """Calibrate for one term."""
@@ -68,7 +85,12 @@ class CalibratorRole:
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)
                 self._metrics.restarts.labels("calibrator").inc()
+                self._num_endings += 1
                 await self._crashes.back_off(ended)
+                can_yield = self._presence.peers.other_is_able(SEAT, time.monotonic())
+                if can_yield and self._num_endings >= _ENDINGS_TO_YIELD:
+                    self._yielded_s = time.monotonic()
+                    raise SeatLost("its calibrator keeps ending") from ended
 
     async def _run_round(self, worker: Worker, tenure: Tenure) -> None:
         now_s = self._presence.now_s()
@@ -78,6 +100,7 @@ class CalibratorRole:
             worker.send(Calibrate(now_s, self._replica.ledger.setting(TIES_KEY).value))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
+        self._num_endings = 0
         block = result.block or b""
         for start in range(0, len(block), PART_BYTES):
             last = start + PART_BYTES >= len(block)

@@ -35,6 +35,8 @@ from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Reco
 # A core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
 _STUCK_S = 60.0
+# Longer than a restart takes.
+_MISSING_S = 20.0
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
 # Records on their way at once, so that a line does not wait for the commit of the one before.
@@ -74,6 +76,8 @@ class CoreRole:
         self._num_arrays = self._num_kinds = self._sent_id = self._read_id = 0
         self._pulse = Pulse(0, 0, {})
         self._pulsed_s = self._sent_s = -math.inf
+        self._worked_s = time.monotonic()
+        self._holds_backfill = False
         self._term: int | None = None
         self._steps: deque[tuple[float, bytes]] = deque()
         self._changed = asyncio.Event()
@@ -87,6 +91,12 @@ class CoreRole:
     def able(self) -> bool:
         """Return whether this node could lead now."""
         return time.monotonic() - self._pulsed_s < _SLOW_S and not self._replica.archiver.failure
+
+    def fault(self) -> str | None:
+        """Return what an operator should know of, if anything."""
+        if self.has_run and time.monotonic() - self._worked_s > _MISSING_S:
+            return "its core is not running"
+        return "its core keeps crashing, so it locates no late reports" if self._holds_backfill else None
 
     def lag(self) -> int:
         """Return how many applied reports the core has still to read."""
@@ -161,6 +171,7 @@ class CoreRole:
     def _begin(self, worker: Worker, num_crashes: int) -> None:
         roster, status, stop_id = self._ledger.roster, self._status(), self._ledger.state.next_report_id
         masked_id, held = stop_id if num_crashes >= _CRASHES_TO_MASK else 0, num_crashes >= _CRASHES_TO_HOLD
+        self._holds_backfill = held
         if held:
             _logger.error("the core still crashes, so late reports wait for a restart or another leader")
         elif masked_id:
@@ -173,7 +184,8 @@ class CoreRole:
         self._send_reports()
 
     def _take(self, message: Message) -> None:
-        self._pulsed_s, self.has_run = time.monotonic(), True
+        self._pulsed_s = self._worked_s = time.monotonic()
+        self.has_run = True
         if isinstance(message, Pulse):
             self._read_id, self._pulse = message.next_report_id, message
             for cause, count in message.ignored.items():

@@ -174,10 +174,13 @@ def _serve(parent: Parent) -> None:
     begin, *messages = messages
     assert isinstance(begin, Begin)
     threads = ThreadPoolExecutor(MOST_PARTS + 1, "core")
-    host = CoreHost(begin, BackfillProcess(), threads, most_parts=len(os.sched_getaffinity(0)))
+    backfill = BackfillProcess()
+    host = CoreHost(begin, backfill, threads, most_parts=len(os.sched_getaffinity(0)))
     room = Room()
     while True:
-        for reply in host.step(messages, room.cores()):
+        replies = host.step(messages, room.cores())
+        backfill.raise_damage()
+        for reply in replies:
             parent.send(reply)
         if Lead(None) in messages and not host.leading:
             gc.collect()

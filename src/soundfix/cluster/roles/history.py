@@ -23,7 +23,7 @@ from soundfix.site.history import Head, History, Revision, showing
 from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive
 from soundfix.store.archive_events import as_revision, revisions_between
-from soundfix.store.blocks import join
+from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.recent import RecentReports
 
 _NICENESS = 10  # after live reports, and before calibration
@@ -128,6 +128,12 @@ class BackfillProcess(Executor):
 
     def __init__(self) -> None:
         self._pool, self._waiter = ProcessPool(1), ThreadPoolExecutor(1, "backfill")
+        self._damage: ArchiveDamaged | None = None
+
+    def raise_damage(self) -> None:
+        """Raise any `ArchiveDamaged` that a job has met. Only another archive lets that job succeed."""
+        if self._damage:
+            raise self._damage
 
     def submit(
         self, fn: Callable[_Arguments, _Result], /, *args: _Arguments.args, **kwargs: _Arguments.kwargs
@@ -138,6 +144,9 @@ class BackfillProcess(Executor):
         try:
             self._pool.host([job])
             results: list[_Result] = self._pool.call(_politely, [()])
+        except ArchiveDamaged as damage:
+            self._damage = damage
+            raise
         except Exception:
             _logger.exception("a look at stored reports failed; any that cause this will be left out")
             raise

@@ -61,7 +61,7 @@ class ProcessPool:
     def _send(self, method: Callable[..., Any] | None, items: Sequence[Any]) -> None:
         with self._watching():
             for first, helper in enumerate(self.helpers):
-                helper.pipe.send((method, items[first :: self._num_processes]))
+                helper.send((method, items[first :: self._num_processes]))
 
     @contextlib.contextmanager
     def _watching(self) -> Iterator[None]:
@@ -73,16 +73,11 @@ class ProcessPool:
 
     def _replies(self) -> list[Any]:
         with self._watching():
-            replies = [self._receive(helper.pipe) for helper in self.helpers]
+            replies = [helper.receive(self._patience_s) for helper in self.helpers]
         for reply in replies:
             if isinstance(reply, Exception):
                 raise reply
         return replies
-
-    def _receive(self, pipe: Connection) -> Any:
-        if not pipe.poll(self._patience_s):
-            raise TimeoutError
-        return pipe.recv()
 
 
 class _Started:

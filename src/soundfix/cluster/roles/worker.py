@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import select
 import signal
 import socket
@@ -16,6 +17,7 @@ from typing import Protocol
 
 from soundfix.cluster import children
 from soundfix.cluster.roles.messages import Message, Unframer, frame
+from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.store.blocks import ArchiveDamaged
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
@@ -46,7 +48,7 @@ class Worker(Protocol):
         """Queue a message. It never waits and never raises."""
 
     async def receive(self, timeout_s: float | None) -> Message:
-        """Return the next message, or raise `WorkerEnded`."""
+        """Return the next message, or raise `WorkerEnded`. A child that has stalled is not waited for."""
 
 
 StartWorker = Callable[[str], contextlib.AbstractAsyncContextManager[Worker]]
@@ -130,12 +132,16 @@ class _Process:
         return self._messages.popleft()
 
     async def _read(self, timeout_s: float | None) -> bytes:
-        # The wait is in two halves, so that one pause of the whole node is not taken for the child's.
-        for _ in range(2):
+        # The wait is in short turns, so that one pause of the whole node is not taken for the child's.
+        vitals, left_s = Vitals(self._child.pid), timeout_s or math.inf
+        while left_s > 0:
             try:
-                async with asyncio.timeout(timeout_s and timeout_s / 2):
+                async with asyncio.timeout(LOOK_EVERY_S):
                     data = await self._reader.read(_READ_BYTES)
             except TimeoutError:
+                if vitals.has_stalled():
+                    raise WorkerEnded("it has stopped running", crashed=not vitals.is_paused) from None
+                left_s -= LOOK_EVERY_S
                 continue
             except ConnectionError:
                 data = b""
@@ -161,6 +167,9 @@ class Parent:
         self._socket = socket.socket(fileno=descriptor)
         self._socket.set_inheritable(False)
         self._unframer = Unframer()
+        # The descriptor has the number that it had in the node, which may be too high for `select`.
+        self._poll = select.poll()
+        self._poll.register(self._socket, select.POLLIN)
 
     def send(self, message: Message) -> None:
         """Send a message."""
@@ -168,7 +177,7 @@ class Parent:
 
     def receive(self, timeout_s: float | None) -> list[Message]:
         """Return the messages that have come, waiting this long for any; perhaps none."""
-        if not select.select([self._socket], [], [], timeout_s)[0]:
+        if not self._poll.poll(None if timeout_s is None else 1000 * timeout_s):
             return []
         if not (data := self._socket.recv(_READ_BYTES)):
             raise ConnectionError("the node has gone")

@@ -1,7 +1,8 @@
 """Answers searches of history. Once they are many, it does so from a process of its own.
 
 A thread that searches holds Python's lock, which the event loop then waits for at every turn. A process
-costs memory, and a second to start. So searches begin on the caller's thread, and stay there if it fails.
+costs memory, and a second to start. So searches begin on the caller's thread, and go back there if it ends
+or stalls.
 """
 
 import contextlib
@@ -61,9 +62,9 @@ class Historian:
             if self._helper is None and self._spent_s >= _WORTH_S:
                 self._helper = Helper(_serve, self._path)
             if self._helper is not None and (self._helper_is_up or self._helper.pipe.poll()):
-                self._helper_is_up = self._helper_is_up or self._helper.pipe.recv()
-                self._helper.pipe.send(question)
-                return (self._helper.pipe.recv(),)
+                self._helper_is_up = self._helper_is_up or self._helper.receive()
+                self._helper.send(question)
+                return (self._helper.receive(),)
         except (EOFError, OSError):
             self._end_helper()
         return None

@@ -19,6 +19,8 @@ _GONE_S = 20.0
 _SAMPLES = 4
 # Within this of the median, a machine's own clock is better than what beats can tell.
 _AGREE_S = 0.1
+# A clock that is further than this behind a time in the log is certainly wrong.
+_BEHIND_S = 1.0
 _SLEW = 0.001  # seconds a second: slow enough for the calibrator to take as drift
 
 
@@ -34,6 +36,8 @@ class NodeHealth:
     silent_s: float
     clock_error_s: float
     """Its machine's clock less the service's."""
+    faults: list[str]
+    """What on it does not work. A node with any is not `ready`, though it may still take reports."""
 
 
 @dataclass(slots=True)
@@ -50,6 +54,8 @@ class Peers:
         self.offset_s = wall_s - now_s
         """Of the service's clock."""
         self.clock_in_use = False
+        self.asked_offsets_s: dict[str, float] = {}
+        """Of other machines' clocks, as learnt outside the log. They count until the clock is in use."""
         self._name = name
         self._num_replicas = num_replicas
         self._peers: dict[str, _Peer] = {}
@@ -61,9 +67,15 @@ class Peers:
         peer.beat, peer.heard_s = beat, now_s
         peer.offsets_s.append(beat.wall_s - now_s)
 
-    def hears_majority(self, now_s: float) -> bool:
-        """Return whether as many nodes are alive as a majority of the replicas."""
-        return 2 * (1 + len(self._others(now_s))) > self._num_replicas
+    def knows_most_clocks(self, now_s: float) -> bool:
+        """Return whether as many machines' clocks are known as a majority of the replicas."""
+        return 2 * (1 + len(self._offsets_s(now_s))) > self._num_replicas
+
+    def lacks_clocks(self, now_s: float) -> bool:
+        """Return whether beats leave it open what the service's clock should be."""
+        others = self._others(now_s)
+        is_in_use = any(peer.beat.clock_s is not None for peer in others)
+        return 1 + len(others) < (self._num_replicas // 2 + 1 if is_in_use else self._num_replicas)
 
     def other_is_able(self, seat: SeatName, now_s: float) -> bool:
         """Return whether another node could take the seat."""
@@ -84,23 +96,29 @@ class Peers:
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""
-        target_s = self._median_offset_s(now_s, wall_s - now_s)
+        target_s = self._median_offset_s(now_s, wall_s - now_s, floor_s - now_s)
         if self.clock_in_use:
             target_s = max(target_s, self.offset_s - _SLEW * (now_s - self._steered_s))
         self.offset_s, self._steered_s = max(target_s, floor_s - now_s), now_s
 
-    def _median_offset_s(self, now_s: float, own_s: float) -> float:
+    def _median_offset_s(self, now_s: float, own_s: float, least_s: float) -> float:
         others = self._others(now_s)
-        votes_s = [own_s, *(max(peer.offsets_s) for peer in others)]
+        votes_s = [own_s, *self._offsets_s(now_s).values()]
         if self.clock_in_use:
             # A replica that is not heard is taken to agree with things as they are.
             votes_s += [self.offset_s] * (self._num_replicas - len(votes_s))
         if len(votes_s) % 2 == 0:
-            # The clock in use breaks a tie. Failing one, the earlier does: it can still be put forward.
+            # The clock in use breaks a tie. Failing one, the earliest that can be right does: it can still
+            # be put forward.
+            possible_s = [vote_s for vote_s in votes_s if vote_s > least_s - _BEHIND_S]
             in_use_s = [peer.beat.clock_s - peer.heard_s for peer in others if peer.beat.clock_s is not None]
-            votes_s.append(self.offset_s if self.clock_in_use else min(in_use_s or votes_s))
+            votes_s.append(self.offset_s if self.clock_in_use else min(in_use_s or possible_s or votes_s))
         median_s = statistics.median(votes_s)
         return own_s if abs(median_s - own_s) < _AGREE_S else median_s
+
+    def _offsets_s(self, now_s: float) -> dict[str, float]:
+        heard_s = {peer.beat.node: max(peer.offsets_s) for peer in self._others(now_s)}
+        return heard_s if self.clock_in_use else self.asked_offsets_s | heard_s
 
     def health(self, now_s: float) -> list[NodeHealth]:
         """Return the nodes heard in the last day, by name."""
@@ -108,10 +126,11 @@ class Peers:
             NodeHealth(
                 name=name,
                 alive=(alive := now_s - peer.heard_s < ALIVE_S),
-                ready=alive and peer.beat.clock_s is not None,
+                ready=alive and peer.beat.clock_s is not None and not peer.beat.faults,
                 roles=[seat for seat in peer.beat.holds if alive and self._holds_last(peer, seat)],
                 silent_s=round(now_s - peer.heard_s, 3),
                 clock_error_s=round(max(peer.offsets_s) - self.offset_s, 3),
+                faults=peer.beat.faults if alive else [],
             )
             for name, peer in sorted(self._peers.items())
             if now_s - peer.heard_s < _FORGET_S

@@ -10,7 +10,7 @@ import math
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from soundfix.cluster.errors import Unavailable
@@ -25,13 +25,15 @@ _BEAT_S = 0.25
 _LONE_BEAT_S = 0.5
 # A beat that is applied within this long of this node's last own is recent enough to read a clock by.
 _FRESH_S = 1.5
-# A starting node listens this long for the others' clocks, or up to the longer time for a majority's.
+# A starting node listens this long for the others' clocks. It never goes by less than a majority's.
 _LISTEN_S = 0.6
-_LONGEST_LISTEN_S = 15.0
 _ROUND_TRIPS = 16
 _CLOCK_WARNING_S = 1.0
 # A site's cursors start anywhere in this range, so that another site's are recognised.
 _CURSOR_BASES = range(2**48, 2**51)
+
+AskClocks = Callable[[], Awaitable[dict[str, float]]]
+"""Gives other machines' clocks, less this one's monotonic time, even if their services do not run."""
 
 _logger = logging.getLogger(__name__)
 
@@ -40,23 +42,31 @@ class Presence:
     """Beats, and listens to the others' beats."""
 
     def __init__(
-        self, name: str, num_replicas: int, replica: Replica, wall_clock: Callable[[], float]
+        self,
+        name: str,
+        num_replicas: int,
+        replica: Replica,
+        wall_clock: Callable[[], float],
+        ask_clocks: AskClocks | None,
     ) -> None:
         self.name = name
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
         self.able: dict[SeatName, Callable[[], bool]] = {}
         """For each seat, whether this node could work in it now."""
         self.holds: dict[SeatName, int] = {}
+        self.faults: Callable[[], list[str]] = list
         self.ready = False
         """What the other nodes are told."""
         self._alone = num_replicas == 1
         self._replica = replica
         self._wall_clock = wall_clock
+        self._ask_clocks = ask_clocks
         self._cursor_base = secrets.choice(_CURSOR_BASES)
         self._confirmed_s = -math.inf
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._clock_is_wrong = False
+        self._namesake_heard_s = -math.inf
         self._wanted = asyncio.Event()
         replica.observers.append(self._observe)
 
@@ -76,6 +86,11 @@ class Presence:
         ledger = self._replica.ledger
         has_senders = len(ledger.roster.senders) > 1
         return not ledger.guarded and has_senders and self.peers.all_know_senders(time.monotonic())
+
+    @property
+    def has_namesake(self) -> bool:
+        """Whether another machine is running under this node's name."""
+        return time.monotonic() - self._namesake_heard_s < ALIVE_S
 
     @property
     def round_trip_s(self) -> float:
@@ -99,7 +114,8 @@ class Presence:
                     self._listening_since_s = time.monotonic()
                 self._confirmed_s = sent_s
                 await self._end_upgrade()
-                self._steer_clock()
+                if self.peers.clock_in_use or await self._can_set_clock():
+                    self._steer_clock()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(sent_s + self._interval_s() - time.monotonic()):
                     await self._wanted.wait()
@@ -114,11 +130,23 @@ class Presence:
         holds = {seat: term for seat, term in self.holds.items() if seat in able}
         clock_s = self.now_s() if self.ready else None
         wall_s, base = self._wall_clock(), self._cursor_base
-        return Beat(self.name, wall_s, clock_s, able, holds, base, knows_senders=True, knows_guards=True)
+        return Beat(
+            self.name,
+            wall_s,
+            clock_s,
+            able,
+            holds,
+            base,
+            knows_senders=True,
+            knows_guards=True,
+            faults=self.faults(),
+        )
 
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
             self.peers.hear(record, now_s)
+            if record.node == self.name and record.origin != self._replica.origin:
+                self._namesake_heard_s = now_s
 
     def _fresh(self, now_s: float) -> bool:
         return now_s - self._confirmed_s < _FRESH_S + 2 * self.round_trip_s
@@ -133,11 +161,15 @@ class Presence:
         if founder or (has_listened and self.peers.all_know_guards(now_s, since_s)):
             await self._replica.commit(GuardedPut(GUARDED_KEY, 0, b"1"))
 
+    async def _can_set_clock(self) -> bool:
+        if not self._alone and time.monotonic() - self._listening_since_s < _LISTEN_S:
+            return False
+        if self._ask_clocks and self.peers.lacks_clocks(time.monotonic()):
+            self.peers.asked_offsets_s = await self._ask_clocks()
+        return self.peers.knows_most_clocks(time.monotonic())
+
     def _steer_clock(self) -> None:
         now_s, wall_s, state = time.monotonic(), self._wall_clock(), self._replica.ledger.state
-        listen_s = _LISTEN_S if self.peers.hears_majority(now_s) else _LONGEST_LISTEN_S
-        if not (self.peers.clock_in_use or self._alone) and now_s - self._listening_since_s < listen_s:
-            return
         self.peers.steer_clock(now_s, wall_s, max(state.received_s, state.published_s))
         self.peers.clock_in_use = True
         error_s = wall_s - self.now_s()

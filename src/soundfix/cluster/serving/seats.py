@@ -167,7 +167,8 @@ class SeatKeeper:
         return self._seen == seen
 
     def _is_vacant(self) -> bool:
-        return self._seat.origin == NOBODY or self._seat.node == self._presence.name
+        is_own = self._seat.node == self._presence.name and not self._presence.has_namesake
+        return self._seat.origin == NOBODY or is_own
 
     def _is_better_elsewhere(self) -> bool:
         busy = _MANNERS[self._name].other_seat in self._presence.holds

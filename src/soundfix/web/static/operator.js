@@ -205,7 +205,7 @@ function nodeRow(node) {
     : node.ready
       ? ["good", "ready"]
       : ["warn", "not ready"];
-  return item({ tone, title: node.name, aside, text: node.roles.join(", ") });
+  return item({ tone, title: node.name, aside, text: [...node.roles, ...(node.faults ?? [])].join(", ") });
 }
 
 const median = (values) => values.sort((a, b) => a - b)[Math.floor(values.length / 2)];
