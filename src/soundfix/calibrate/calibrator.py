@@ -11,7 +11,7 @@ Each round goes once through the same loop:
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.growing.found import Founder
@@ -104,6 +104,12 @@ class Calibrator:
         """Replace the ties."""
         self._publisher.set_ties(ties)
         self._due_s = -math.inf
+
+    def rename_frames(self) -> None:
+        """Publish every frame under a new name, since another map has been in force since its last."""
+        for sheet in self._chart.sheets:
+            sheet.published = sheet.published and replace(sheet.published, name="")
+        self._publisher.geometry_changed()
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""

@@ -1,7 +1,8 @@
 """Gives a published position and ellipse by a later epoch's map and ties.
 
 A sound was located against the arrays round it, so it moves as they have moved between the two epochs. That
-one rule covers first ties, corrected ties, and frames that have merged, split or been straightened.
+one rule covers first ties, corrected ties, and frames that have merged, split or been straightened. An array
+that was carried elsewhere has a new placement, and takes no earlier sound along.
 
 A published ellipse is the fix's own error plus the error of the map at its nearest reporting array, which
 includes the ties'. The first is kept, and the second is exchanged for the later epoch's.
@@ -49,9 +50,9 @@ class Survey:
         keys = placements["array"] * _KEY_STEP_S + placements["from_s"].clip(0, _KEY_STEP_S / 4)
         order = np.argsort(keys, kind="stable")
         position_m, region = placements["position_m"][order], placements["region"][order]
-        self.frames = calibration.frames
+        self.frames, self.strayed_m = calibration.frames, calibration.strayed_m
         self.keys: Floats = keys[order]
-        self.lasts_s: Floats = (placements["until_s"] - placements["from_s"].clip(0))[order]
+        self.until_s: Floats = placements["until_s"][order]
         self.xy_m: Points = position_m[:, 0] + 1j * position_m[:, 1]
         self.z_m: Floats = position_m[:, 2].astype(np.float32)
         self.shared_m2: Floats = placements["shared_covariance_m2"][order]
@@ -72,16 +73,27 @@ class Survey:
         starts, stops = self.keys.searchsorted([lows, lows + _KEY_STEP_S]).tolist()
         return [row for start, stop in zip(starts, stops, strict=True) for row in range(start, stop)]
 
-    def find(self, keys: Floats) -> Ints:
-        """Return for each key the same array's placement that began then, or else stood then, or NO_ROW."""
+    def partners(self, old: "Survey", rows: Ints) -> Ints:
+        """Return the same placements as some rows of an earlier epoch, or NO_ROW.
+
+        The same one began at the same time, or else spans all of it. A successor is never the same.
+        """
         if not len(self):
-            return np.full(len(keys), NO_ROW)
+            return np.full(len(rows), NO_ROW)
+        keys = old.keys[rows]
         after = self.keys.searchsorted(keys).clip(max=len(self) - 1)
         before = (after - 1).clip(0)
-        rows = np.where(np.abs(self.keys[before] - keys) < np.abs(self.keys[after] - keys), before, after)
-        since_s = keys - self.keys[before := np.where(self.keys[after] < keys, after, before)]
-        stood = (since_s >= 0) & (since_s < np.minimum(self.lasts_s[before], _KEY_STEP_S / 2))
-        return np.select([np.abs(self.keys[rows] - keys) < _SAME_START_S, stood], [rows, before], NO_ROW)
+        nearest = np.where(np.abs(self.keys[before] - keys) < np.abs(self.keys[after] - keys), before, after)
+        standing = self.standing(keys)
+        standing[self.until_s[standing] < old.until_s[rows] - _SAME_START_S] = NO_ROW
+        return np.where(np.abs(self.keys[nearest] - keys) < _SAME_START_S, nearest, standing)
+
+    def standing(self, keys: Floats) -> Ints:
+        """Return the placement in which each key's array stood at its time, or NO_ROW."""
+        rows = self.keys.searchsorted(keys, "right") - 1
+        arrays, times_s = np.divmod(keys, _KEY_STEP_S)
+        stood = (rows >= 0) & (self.keys[rows] // _KEY_STEP_S == arrays) & (times_s < self.until_s[rows])
+        return np.where(stood, rows, NO_ROW)
 
     def map_covariance_m2(self, row: int, xy_m: complex) -> _Covariance:
         """Return the error of the map, ties and scale for a sound beside this placement."""
@@ -132,11 +144,13 @@ class Passage:
     def __init__(self, old: Survey, frame: str, new: Survey) -> None:
         self._old, self._new = old, new
         self._rows = old.rows_of_frame(frame)
-        partners = new.find(old.keys[self._rows])
-        self._partners = partners[partners != NO_ROW]
-        self._from_m = old.xy_m[self._rows[partners != NO_ROW]]
-        self._from_z_m = old.z_m[self._rows[partners != NO_ROW]]
+        partners = new.partners(old, self._rows)
+        self._paired, self._partners = self._rows[partners != NO_ROW], partners[partners != NO_ROW]
+        self._from_m = old.xy_m[self._paired]
         self._motions: dict[int, _Motion | None] = {}
+        surveyed = any(each.name == frame and each.is_surveyed for each in old.frames)
+        self._left, self._successors = self._successions() if surveyed else (self._rows[:0], self._rows[:0])
+        """A survey hears of a move only after it, so it went on using these rows in place of those."""
 
     def __len__(self) -> int:
         """The number of the frame's placements that the later epoch has too."""
@@ -144,20 +158,36 @@ class Passage:
 
     def pairs(self) -> list[tuple[Frame, Points, Points]]:
         """Return each later frame that has some of the placements, with where they were and are."""
-        frames, to_m = self._new.frame[self._partners], self._new.xy_m[self._partners]
+        rows, partners = np.append(self._paired, self._left), np.append(self._partners, self._successors)
+        frames, from_m, to_m = self._new.frame[partners], self._old.xy_m[rows], self._new.xy_m[partners]
         return [
-            (self._new.frames[frame], self._from_m[frames == frame], to_m[frames == frame])
+            (self._new.frames[frame], from_m[frames == frame], to_m[frames == frame])
             for frame in np.unique(frames).tolist()
         ]
+
+    def moves_sounds(self) -> bool:
+        """Return whether a sound among the arrays may be restated, though its frame keeps its name."""
+        old, new = self._old, self._new
+        before_m, after_m = _radii_m(old.shared_m2[self._paired]), _radii_m(new.shared_m2[self._partners])
+        trifle_m = _TRIFLING * before_m + _ALONE_FLOOR_M
+        moved = np.abs(new.xy_m[self._partners] - self._from_m) > trifle_m
+        if len(self._left) or np.sum(moved | (np.abs(after_m - before_m) > trifle_m)) > _NEIGHBOURS / 2:
+            return True
+        # So few are outvoted, unless they stand together or have few neighbours.
+        for near in {each for row in self._paired[moved] for each in self._neighbours(row).tolist()}:
+            if motion := self._motion_at(int(self._paired[near])):
+                miss_m = motion.similarity.misses_m(self._from_m[[near]], self._from_m[[near]])[0]
+                if max(miss_m, math.sqrt(motion.variance_m2)) > trifle_m[near]:
+                    return True
+        return False
 
     def restate(self, line: Location, arrays: Sequence[int]) -> Location:
         """Return a located line by the later epoch, or itself if that says nothing new. `arrays` heard it."""
         assert line.x is not None and line.y is not None and line.z is not None and line.ellipse
+        assert line.time is not None
         old, new, xy_m = self._old, self._new, complex(line.x, line.y)
         row = self._nearest(xy_m, arrays)
-        if row not in self._motions:
-            self._motions[row] = self._motion_at(row)
-        if (motion := self._motions[row]) is None:
+        if (motion := self._motion_of_hearers(arrays, line.time) or self._motion_at(row)) is None:
             return line
         similarity, frame = motion.similarity, new.frames[new.frame[motion.row]]
         arm_m = xy_m - similarity.from_m
@@ -191,17 +221,45 @@ class Passage:
         rows = np.array([row for row in old.rows_of_arrays(arrays) if old.frame[row] == frame] or self._rows)
         return int(rows[np.abs(old.xy_m[rows] - xy_m).argmin()])
 
-    def _motion_at(self, row: int) -> _Motion | None:
+    def _successions(self) -> tuple[Ints, Ints]:
+        """Return pairs of rows, in which the later epoch has an array begin anew before the earlier ends."""
+        old, new = self._old, self._new
+        later = np.flatnonzero(new.keys % _KEY_STEP_S > 0)
+        later = later[~np.isin(later, self._partners)]
+        rows = old.standing(new.keys[later])
+        return rows[np.isin(rows, self._rows)], later[np.isin(rows, self._rows)]
+
+    def _motion_of_hearers(self, arrays: Sequence[int], time_s: float) -> _Motion | None:
+        """Return how the arrays that heard a sound have moved, if any was read in a place it had left."""
+        if not len(self._left):
+            return None
+        keys = np.array(arrays) * _KEY_STEP_S + time_s
+        rows, partners = self._old.standing(keys), self._new.standing(keys)
+        known = np.isin(rows, self._rows) & (partners != NO_ROW)
+        if not np.isin(partners[known], self._successors).any():
+            return None
+        return self._motion(rows[known], partners[known])
+
+    def _neighbours(self, row: int) -> Ints:
+        """Return the pairs that are nearest to a placement, nearest first."""
         away_m = np.abs(self._from_m - self._old.xy_m[row])
         near = np.argpartition(away_m, min(_NEIGHBOURS, len(away_m)) - 1)[:_NEIGHBOURS]
-        near = near[np.argsort(away_m[near], kind="stable")]
-        frames = self._new.frame[self._partners[near]]
+        return np.asarray(near[np.argsort(away_m[near], kind="stable")])
+
+    def _motion_at(self, row: int) -> _Motion | None:
+        if row not in self._motions:
+            near = self._neighbours(row)
+            self._motions[row] = self._motion(self._paired[near], self._partners[near])
+        return self._motions[row]
+
+    def _motion(self, rows: Ints, partners: Ints) -> _Motion | None:
+        frames = self._new.frame[partners]
         # Where the frame has been cut in two, the sound goes with most of its neighbours.
-        near = near[frames == np.bincount(frames).argmax()]
+        most = frames == np.bincount(frames).argmax()
+        near, partners = rows[most], partners[most]
         if len(near) < LEAST_SHARED:
             return None
-        partners = self._partners[near]
-        from_m, to_m = self._from_m[near], self._new.xy_m[partners]
+        from_m, to_m = self._old.xy_m[near], self._new.xy_m[partners]
         similarity = Similarity.fit(from_m, to_m)
         misses_m = similarity.misses_m(from_m, to_m)
         kept = np.arange(len(near))
@@ -214,7 +272,7 @@ class Passage:
             if misses_m.max() < _ALONE_RATIO * np.sort(rest_m)[len(rest_m) // 2]:
                 break
             kept, similarity, misses_m = others, without, rest_m
-        rise_m = float((self._new.z_m[partners[kept]] - self._from_z_m[near[kept]]).sum()) / len(kept)
+        rise_m = float((self._new.z_m[partners[kept]] - self._old.z_m[near[kept]]).sum()) / len(kept)
         variance_m2 = float(misses_m @ misses_m) / (2 * len(kept) - 4)
         return _Motion(similarity, rise_m, variance_m2, int(partners[kept[0]]))
 
@@ -223,15 +281,11 @@ def has_moved(old: Survey, new: Survey) -> bool:
     """Return whether sounds that are given by one epoch may be worth giving again by the other."""
     if {frame.name for frame in old.frames} != {frame.name for frame in new.frames}:
         return True
-    tied = np.array([frame.origin_lat_lon is not None for frame in old.frames], np.bool_)
-    partners = new.find(old.keys)
-    rows = np.flatnonzero(tied[old.frame] & (partners != NO_ROW))
-    before_m, after_m = (
-        SIGMAS_95 * np.sqrt(np.trace(shared_m2, axis1=1, axis2=2) / 2)
-        for shared_m2 in (old.shared_m2[rows], new.shared_m2[partners[rows]])
-    )
-    change_m = np.maximum(np.abs(new.xy_m[partners[rows]] - old.xy_m[rows]), np.abs(after_m - before_m))
-    return int(np.count_nonzero(change_m > _TRIFLING * before_m + _ALONE_FLOOR_M)) > _NEIGHBOURS / 2
+    return any(Passage(old, frame.name, new).moves_sounds() for frame in old.frames if frame.origin_lat_lon)
+
+
+def _radii_m(shared_m2: Floats) -> Floats:
+    return np.asarray(SIGMAS_95 * np.sqrt(np.trace(shared_m2, axis1=1, axis2=2) / 2))
 
 
 def _north_deg(frame: Frame, line: Location) -> float:

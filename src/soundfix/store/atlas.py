@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Iterator
 
 import msgspec
+import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.location import Location
@@ -22,6 +23,8 @@ _TABLES = ("placements", "regions")
 _KEPT_PLACEMENTS, _OVERHEAD_PLACEMENTS = 500_000, 50
 _LEAST_KEPT = 4  # the two epochs of a passage, and room to search for a third
 _KEPT_PASSAGES = 16
+# A map that has grown this many times is taken to have moved, so that callers ask from a newer epoch.
+_MOST_JOININGS = 16
 
 _atlases: "weakref.WeakKeyDictionary[Archive, Atlas]" = weakref.WeakKeyDictionary()
 
@@ -38,7 +41,7 @@ def moved_since(archive: Archive, epoch: int) -> tuple[int, bool]:
     atlas = atlas_of(archive)
     if 0 < epoch < atlas.epoch and not archive.select("SELECT 1 FROM epochs WHERE epoch = ?", epoch):
         return atlas.epoch, True  # A restore has lost it, so it may have said anything.
-    return atlas.epoch, epoch < atlas.epoch and has_moved(atlas.survey(epoch), atlas.survey(atlas.epoch))
+    return atlas.epoch, epoch < atlas.epoch and atlas.has_moved_since(epoch)
 
 
 class Atlas:
@@ -50,6 +53,7 @@ class Atlas:
         self._archive = archive
         self._surveys: LRUCache[int, Survey] = LRUCache(_KEPT_PLACEMENTS, _cost)
         self._passages: LRUCache[tuple[int, str], Passage | None] = LRUCache(_KEPT_PASSAGES)
+        self._moved: LRUCache[int, bool] = LRUCache(_KEPT_PASSAGES)
         self._arrays: dict[str, int] = {}
 
     def catch_up(self) -> "Atlas":
@@ -59,6 +63,7 @@ class Atlas:
             if epoch != self.epoch:
                 self.epoch = epoch
                 self._passages.clear()
+                self._moved.clear()
         return self
 
     def restate(self, line: Line) -> Line:
@@ -73,6 +78,27 @@ class Atlas:
         if (restated := passage.restate(whole, self._heard_by(whole))) is whole:
             return line
         return Line.of(line.cursor, msgspec.json.encode(restated))
+
+    def has_moved_since(self, epoch: int) -> bool:
+        """Return whether the map has moved. A placement that came later is compared with its first self."""
+        if epoch not in self._moved:
+            self._moved[epoch] = self._has_moved_since(epoch)
+        return self._moved[epoch]
+
+    def _has_moved_since(self, epoch: int) -> bool:
+        now = self.survey(self.epoch)
+        later = now.keys
+
+        def has_one(number: int) -> bool:
+            return bool(np.isin(later, self.survey(number).keys).any())
+
+        for _ in range(_MOST_JOININGS):
+            if has_moved(old := self.survey(epoch), now):
+                return True
+            if not len(later := np.setdiff1d(later, old.keys)):
+                return False
+            epoch += 1 + bisect.bisect_left(range(epoch + 1, self.epoch), True, key=has_one)
+        return True
 
     def is_steady(self, frame: str | None) -> bool:
         """Return whether a frame is in force and has no ties, so that nothing in it is ever restated."""

@@ -13,9 +13,10 @@ from soundfix.site.restating import LEAST_SHARED, Points, Similarity
 from soundfix.store.atlas import Atlas
 from soundfix.store.queries import Box, Query, halves, holds
 
-# Between the epochs that are sampled, new ties can move a frame by 50 m and back without renaming it. The
-# rest is for sounds outside the arrays.
-_SLACK_M = 75.0
+# Between the epochs that are sampled, a frame can move and come back without a new name. An epoch records how
+# far, but one of a release up to 0.4.0 does not, so what one change of ties can do is always allowed.
+_LEAST_STRAYED_M = 50.0
+_OUTSIDE_M = 25.0  # for sounds outside the arrays, and for the rounding of that record
 # No site reaches this far from its frame's origin, and the projection is well behaved within it.
 _REACH_DEG = 10.0
 
@@ -36,13 +37,19 @@ class Sieve:
     def learn(self, frame: str, epoch: int | None) -> None:
         """Begin to sift a frame's events, given an epoch that has it."""
         samples: dict[str, list[tuple[Frame, Points, Points]]] = {}
+        strayed_m = _LEAST_STRAYED_M
         if epoch is not None and not self._atlas.is_steady(frame):
             for number in sorted(self._atlas.life_of(frame, epoch)):
+                strayed_m = max(strayed_m, self._atlas.survey(number).strayed_m.get(frame, 0.0))
                 passage = self._atlas.passage(number, frame)
                 for pair in passage.pairs() if passage else ():
                     if len(pair[1]) >= LEAST_SHARED:
                         samples.setdefault(pair[0].name, []).append(pair)
-        terms = [_term(pairs, box_m) for pairs in samples.values() for box_m in self._in_metres(pairs[0][0])]
+        terms = [
+            _term(pairs, box_m, strayed_m)
+            for pairs in samples.values()
+            for box_m in self._in_metres(pairs[0][0])
+        ]
         self._terms[frame] = " OR ".join(terms) or "false"
 
     def condition(self) -> tuple[str, list[object]]:
@@ -80,10 +87,11 @@ class Sieve:
         return boxes_m
 
 
-def _term(pairs: list[tuple[Frame, Points, Points]], box_m: Box) -> str:
+def _term(pairs: list[tuple[Frame, Points, Points]], box_m: Box, strayed_m: float) -> str:
     fit = Similarity.fit(*(np.concatenate([pair[side] for pair in pairs]) for side in (1, 2)))
     # Fewer placements than this, that have moved by themselves, take no sound with them.
-    slack_m = _SLACK_M + max(np.sort(fit.misses_m(old_m, new_m))[-LEAST_SHARED] for _, old_m, new_m in pairs)
+    slack_m = max(np.sort(fit.misses_m(old_m, new_m))[-LEAST_SHARED] for _, old_m, new_m in pairs)
+    slack_m += strayed_m + _OUTSIDE_M
     turn, shift_m = fit.turn, fit.to_m - fit.turn * fit.from_m
     west, south, east, north = np.array(box_m) - [shift_m.real, shift_m.imag] * 2
     return (

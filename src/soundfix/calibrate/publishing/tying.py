@@ -156,7 +156,7 @@ class Tying:
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = sheet.published, motion
         stated = replace(stated, scale_sigma=sheet.scale_sigma, founded_s=sheet.founded_s)
-        if old is None or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
+        if not (old and old.name) or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
             self.last_number += 1
             sheet.published = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
         else:

@@ -44,7 +44,7 @@ from soundfix.model.tables import extended, joined, recast, renumbering
 WANDER = 2e-8
 SHARED_DRIFT_SIGMA = 7e-6  # crystals of one batch in one weather err alike, and only receipts show it
 # A backlog is not expected to be older than this, so clocks that ended before it are forgotten.
-_CLOCK_MEMORY_S = 30 * 86_400.0
+CLOCK_MEMORY_S = 30 * 86_400.0
 _FRAMES_APART_M = 1e7  # wider than any site
 # A filter that resumed with no uncertainty would never learn, be it a clock's or the air's.
 _LEAST_CLOCK_SIGMAS = {"offset_sigma_s": 1e-5, "drift_sigma": 1e-9, "wander": WANDER}
@@ -401,7 +401,7 @@ class Chart:
         present[self.arrays["clock"]] = True
         last_heard_s = self.clocks["updated_array_time_s"] - self.clocks["offset_s"]
         kept = ~placements[self.clocks["placement"]] & (
-            present[:-1] | (last_heard_s > now_s - _CLOCK_MEMORY_S)
+            present[:-1] | (last_heard_s > now_s - CLOCK_MEMORY_S)
         )
         new_placement, new_clock = renumbering(~placements), renumbering(kept)
         self.placements, self.clocks = self.placements[~placements], self.clocks[kept]

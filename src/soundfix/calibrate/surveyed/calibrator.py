@@ -1,10 +1,11 @@
 """The calibrator of a site whose clocks are true.
 
-It publishes the survey's map, while the site calibrates itself as any other does. The map from sounds takes
-over for good once it is tied and has nearly all the survey's arrays. Arrays that report no directions never
-get that far.
+The site calibrates itself as any other does, and one of two maps is published. The map from sounds takes over
+once it is tied and has nearly all the survey's arrays that have reported. The survey's comes back, as a new
+frame, whenever it has many that sounds have never placed. Arrays that report no directions never are.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -13,10 +14,12 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.surveyed.layout import Stay
 from soundfix.calibrate.surveyed.survey_map import SurveyMap, is_surveyed
 from soundfix.calibrate.workers import Workers
-from soundfix.model.arrays import Table
-from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model import earth
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, last_numbers
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -28,56 +31,130 @@ def calibrator_for(
     roster: Roster, previous: Calibration, options: CalibratorOptions, workers: Workers | None = None
 ) -> "AnyCalibrator":
     """Return the calibrator that carries on from a site's newest calibration."""
-    if options.true_clocks and (is_surveyed(previous) or not previous.frames):
+    if options.true_clocks:
         return SurveyedCalibrator(roster, previous, options, workers)
-    return Calibrator(roster, Calibration() if is_surveyed(previous) else previous, options, workers)
+    return Calibrator(roster, _from_sounds(previous), options, workers)
 
 
 class SurveyedCalibrator:
-    """For a site that has published no map but the survey's."""
+    """Chooses between the survey's map and the map from sounds."""
 
     def __init__(
         self, roster: Roster, previous: Calibration, options: CalibratorOptions, workers: Workers | None
     ) -> None:
-        self._calibrator = Calibrator(roster, Calibration(), options, workers)
-        self._survey: SurveyMap | None = SurveyMap(roster, previous, options)
-        self._from_sounds: Calibration | None = None
-        self._due_s = -np.inf
+        self._roster, self._published = roster, previous
+        self._calibrator = Calibrator(roster, _from_sounds(previous), options, workers)
+        self._survey = SurveyMap(roster, previous, options)
+        self._surveying = is_surveyed(previous) or not previous.frames
+        self._from_sounds = _from_sounds(previous)
+        self._known = set[int]()
+        """The arrays that the map from sounds has placed or judged, since it took over."""
+        self._due_s = -math.inf
         """When the calibrator asked to be run again. The survey's map is attended to more often."""
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
         self._calibrator.observe(reports)
-        if self._survey:
-            self._survey.observe(reports)
+        self._survey.observe(reports)
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the survey."""
         self._calibrator.set_ties(ties)
-        if self._survey:
-            self._survey.set_ties(ties)
+        self._survey.set_ties(ties)
+        self._due_s = -math.inf
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
-        if self._survey is None:
-            return self._calibrator.run(now_s)
         done, effort = Round(None, 0.0, _PAUSE_S), Effort()
         if now_s >= self._due_s:
             done = self._calibrator.run(now_s)
             self._due_s = now_s + done.delay_s + done.pause_s
             self._from_sounds = done.calibration or self._from_sounds
-        if self._from_sounds and _num_tied(self._from_sounds) >= _TAKEOVER_SHARE * self._survey.num_placed:
-            self._survey = None
-            return replace(done, calibration=self._from_sounds)
-        calibration = self._survey.update(now_s, effort)
-        return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S))
+        calibration = done.calibration
+        if self._surveying and self._from_sounds.frames and self._covers(_timed(self._from_sounds)):
+            self._surveying, calibration = False, self._from_sounds
+        elif not self._surveying and not self._covers(self._ever_known()):
+            self._return_to_survey()
+        if self._surveying:
+            calibration = self._survey.update(now_s, effort)
+        elif calibration:
+            calibration = _with_surveyed_starts(calibration, self._survey.stays, self._roster)
+        if calibration:
+            before, now = last_numbers(self._published), last_numbers(calibration)
+            numbers = {letter: max(number, before.get(letter, 0)) for letter, number in now.items()}
+            calibration = self._published = replace(calibration, last_numbers=numbers)
+        steps = () if self._surveying else done.steps
+        return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S), steps)
+
+    def _covers(self, arrays: Ints | list[int]) -> bool:
+        surveyed = self._survey.arrays
+        return bool(np.isin(surveyed, arrays).sum() >= _TAKEOVER_SHARE * len(surveyed))
+
+    def _ever_known(self) -> list[int]:
+        found = self._from_sounds
+        faulty = np.flatnonzero(np.isin(found.arrays["reason"], MAP_FAULTS))
+        self._known.update(_tied(found)["array"].tolist(), faulty.tolist(), self._refuted())
+        return list(self._known)
+
+    def _refuted(self) -> set[int]:
+        """Return the arrays that sounds have shown not to be where their newest ties put them."""
+        found, index = self._from_sounds, self._roster.arrays.index
+        newest = {index.get(stay.tie.array): stay.tie for stay in self._survey.stays}
+        left_s = dict(found.gaps[["array", "from_s"]].tolist())
+        left = {
+            array
+            for array, time_s in left_s.items()
+            if array in newest and (newest[array].time or 0) < time_s
+        }
+        rejected = found.ties[found.ties["rejection"] != NO_ROW][["array", "lat", "lon"]].tolist()
+        return left | {
+            array
+            for array, *place in rejected
+            if array in newest and place == [newest[array].lat, newest[array].lon]
+        }
+
+    def _return_to_survey(self) -> None:
+        self._survey.begin(self._published, self._refuted())
+        self._calibrator.rename_frames()
+        self._surveying, self._from_sounds, self._known = True, Calibration(), set()
 
 
 AnyCalibrator = Calibrator | SurveyedCalibrator
 
 
-def _num_tied(calibration: Calibration) -> int:
-    """Return how many arrays have a clock, and a place on the Earth."""
+def _from_sounds(previous: Calibration) -> Calibration:
+    return Calibration(last_numbers=last_numbers(previous)) if is_surveyed(previous) else previous
+
+
+def _tied(calibration: Calibration) -> Table:
+    """Return the placements that are on the Earth."""
     tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)
-    placed = calibration.arrays["placement"][calibration.arrays["clock"] != NO_ROW]
-    return int(tied[calibration.regions["frame"][calibration.placements["region"][placed]]].sum())
+    return np.asarray(
+        calibration.placements[tied[calibration.regions["frame"][calibration.placements["region"]]]]
+    )
+
+
+def _timed(calibration: Calibration) -> Ints:
+    """Return the arrays that have a clock, and a present place on the Earth."""
+    tied = _tied(calibration)
+    arrays = tied["array"][tied["until_s"] == np.inf]
+    return np.asarray(arrays[calibration.arrays["clock"][arrays] != NO_ROW])
+
+
+def _with_surveyed_starts(calibration: Calibration, stays: Sequence[Stay], roster: Roster) -> Calibration:
+    """Date the placement of each array that sounds first found after a move that the survey records.
+
+    It would otherwise pass for the place that the array had left, and take that place's sounds along.
+    """
+    moved = {stay.tie.array for stay in stays if stay.from_s > -math.inf}
+    placements = calibration.placements.copy()
+    for name in moved & roster.arrays.index.keys():
+        own = [stay for stay in stays if stay.tie.array == name]
+        first = (placements["array"] == roster.arrays.index[name]) & (placements["from_s"] == -np.inf)
+        for row in np.flatnonzero(first).tolist():
+            frame = calibration.frames[calibration.regions["frame"][placements["region"][row]]]
+            if frame.origin_lat_lon:
+                project, xy_m = earth.projection(frame.origin_lat_lon), placements["position_m"][row, :2]
+                nearest = min(own, key=lambda stay: math.dist(project(stay.tie.lon, stay.tie.lat), xy_m))
+                placements["from_s"][row] = min(nearest.from_s, placements["until_s"][row])
+    return replace(calibration, placements=placements)

@@ -1,9 +1,9 @@
 """The calibration that a survey and true clocks give. Sounds add the air, the noise and the orientations.
 
-An array's placement has the row of its tie. An epoch holds only the arrays that have reported.
+An epoch holds only the arrays that have reported. Sounds teach only of their present placements.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -11,38 +11,38 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.growing.scale import assumed_speed, is_plausible
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.surveyed.checks import Checks
-from soundfix.calibrate.surveyed.layout import lay_out, newest_ties, origin_of
+from soundfix.calibrate.surveyed.layout import FEWEST_ARRAYS, Stay, lay_out, origin_of, read_survey
+from soundfix.calibrate.surveyed.past import Boots, split_past, true_clocks, with_past
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import (
     ARRAY,
-    CLOCK,
     NO_ROW,
     REGION,
+    SURVEY_LETTER,
     UNKNOWN_HEADING_RAD,
     Calibration,
     Frame,
     Reason,
     State,
+    last_numbers,
 )
 from soundfix.model.noise import Noise
 from soundfix.model.orientation import is_reoriented
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tables import joined, recast
-from soundfix.model.tie import Tie
+from soundfix.model.tie import Tie, judged
 
-_FRAME_PREFIX = "s"
-_FEWEST_ARRAYS, _LEAST_COVER = 3, 0.5  # fewer ties, or ties for less of the site, are no survey
+_REFUTED = "sounds show that its array is somewhere else"
+_LEAST_COVER = 0.5  # ties for less of the site are no survey
 _SAME_AXES_M = 50.0
-_CLOCK_SIGMA_S = (
-    5e-4  # a receiver's pulse is far better than this, but a time may be rounded to a millisecond
-)
 _WIND_SIGMA_MPS = 1.5  # under trees or between houses
 _LESSON_GAP_S, _SETTLED_S, _RESTATE_S = 8.0, 4.0, 15.0
 # Matching on times alone costs this many times as much as with directions, so a lesson is kept short.
@@ -70,40 +70,57 @@ _FITTED = ("frame_from_array", "heading_sigma_rad", "tilt_sigma_rad", "num_obser
 
 def is_surveyed(calibration: Calibration) -> bool:
     """Return whether this is a survey's map, and not one from sounds."""
-    return any(frame.name.startswith(_FRAME_PREFIX) for frame in calibration.frames)
+    return any(frame.is_surveyed for frame in calibration.frames)
 
 
 class SurveyMap:
     """Give it the ties and the reports, and call `update`."""
 
     def __init__(self, roster: Roster, previous: Calibration, options: CalibratorOptions) -> None:
-        self._roster, self._options, self._last = roster, options, previous
-        self._ties: dict[str, Tie] = {}
-        self._boots = dict.fromkeys(previous.clocks[["array", "boot"]].tolist())
-        """Each array and boot that has reported."""
-        self._suspects = set(np.flatnonzero(previous.arrays["state"] == State.SUSPECT).tolist())
-        self._checks, self._spots_m = Checks(), np.zeros((0, 3))
+        self._roster, self._options = roster, options
+        self._ties: list[Tie] = []
+        self.stays: list[Stay] = []
+        self._causes: dict[Tie, str] = {}
+        self._boots = Boots(previous)
+        self._arrays: list[int] | None = None
         self._unsettled, self._temperatures_c = np.zeros(0, REPORT), dict[int, float]()
-        self._given = previous.placements
+        self.begin(previous, np.flatnonzero(previous.arrays["state"] == State.SUSPECT).tolist())
+
+    def begin(self, previous: Calibration, suspects: Iterable[int]) -> None:
+        """Carry on from a survey's map, or follow any other with a new one."""
+        if not is_surveyed(previous):
+            previous = Calibration(last_numbers=last_numbers(previous))
+        self._last, self._past = split_past(previous)
+        self._straying, self._suspects = Straying(previous), set(suspects)
+        self._checks, self._spots_m = Checks(), np.zeros((0, 3))
+        self._given = self._last.placements
         """The placements as the survey gives them."""
         self._air: Table | None = None
-        self._new_ties = self._news = self._learned = False
+        self._news, self._learned = bool(self._ties), False
         self._lesson_s = self._published_s = -np.inf
+        self._arrays = None
 
     @property
-    def num_placed(self) -> int:
-        return int(np.count_nonzero(self._last.arrays["clock"] != NO_ROW))
+    def arrays(self) -> list[int]:
+        """The arrays that have reported and have a place in it. There are none if the ties are no survey."""
+        if self._arrays is None:
+            names, heard = self._roster.arrays.names, self._boots.arrays()
+            tied = {stay.tie.array for stay in self.stays}
+            placed = [array for array in heard if names[array] in tied]
+            enough = len(placed) >= max(FEWEST_ARRAYS, _LEAST_COVER * len(heard))
+            self._arrays = placed if enough or self._last.frames else []
+        return self._arrays
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the survey. Arrays that were set aside get another chance."""
         if self._ties:
             self._checks, self._suspects = Checks(), set()
-        self._ties, self._new_ties = newest_ties(ties), True
+        self._ties, self._news, self._arrays = list(ties), True, None
+        self.stays, self._causes = read_survey(ties)
 
     def observe(self, reports: Table) -> None:
-        num_boots = len(self._boots)
-        self._boots |= dict.fromkeys(reports[["array", "boot"]].tolist())
-        self._news |= len(self._boots) > num_boots
+        if self._boots.observe(reports):
+            self._news, self._arrays = True, None
         read = reports[is_plausible(reports["temperature_c"])]
         self._temperatures_c.update(read[["array", "temperature_c"]].tolist())
         sounded = reports[reports["kind"] != HEARTBEAT_KIND]
@@ -111,60 +128,72 @@ class SurveyMap:
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
         """Return a new calibration, if one is worth its epoch."""
-        due = self._news or self._new_ties
-        if due:
-            self._last = self._from_survey(now_s)
-        if self.num_placed and len(self._unsettled) and now_s - self._lesson_s >= _LESSON_GAP_S:
+        if due := self._news:
+            self._from_survey(now_s)
+        if len(self._last.clocks) and len(self._unsettled) and now_s - self._lesson_s >= _LESSON_GAP_S:
             self._lesson_s, num_suspects, before = now_s, len(self._suspects), self._last.placements
             self._learn(now_s, effort)
             due |= bool(is_reoriented(before, self._last.placements).any())
             if len(self._suspects) > num_suspects:
-                self._last, due = self._from_survey(now_s), True
+                self._from_survey(now_s)
+                due = True
         due = (due and len(self._last.frames) > 0) or (
             self._learned and now_s - self._published_s >= _RESTATE_S
         )
         if not due:
             return None
         self._learned, self._published_s = False, now_s
-        return self._last
+        return self._straying.noted(with_past(self._last, self._past))
 
-    def _from_survey(self, now_s: float) -> Calibration:
+    def _from_survey(self, now_s: float) -> None:
         """Lay the survey out afresh, keeping what has been learned of the arrays that it has not moved."""
-        last, names, self._news, self._new_ties = self._last, self._roster.arrays.names, False, False
-        boots = np.array(list(self._boots), np.int64).reshape(-1, 2)
-        arrays = np.zeros(len(names), ARRAY)
+        last, self._news, placed = with_past(self._last, self._past), False, self.arrays
+        boots = self._boots.table(now_s)
+        arrays = np.zeros(len(self._roster.arrays), ARRAY)
         arrays["clock"], arrays["placement"], arrays["reason"] = NO_ROW, NO_ROW, Reason.UNLINKED
-        arrays["boot"][boots[:, 0]] = boots[:, 1]
-        tie_rows = {name: row for row, name in enumerate(self._ties)}
-        placed = [array for array in dict.fromkeys(boots[:, 0].tolist()) if names[array] in tie_rows]
-        if len(placed) < max(_FEWEST_ARRAYS, _LEAST_COVER * len(np.unique(boots[:, 0]))) and not (
-            last.frames and placed
-        ):
-            return replace(last, arrays=arrays, placements=last.placements[:0], clocks=last.clocks[:0])
-        ties = list(self._ties.values())
-        origin = origin_of(ties, last.frames[0].origin_lat_lon if last.frames else None)
-        everywhere = lay_out(ties, origin)
-        placements = everywhere[[tie_rows[names[array]] for array in placed]]
-        placements["array"], arrays["placement"][placed] = placed, np.arange(len(placed))
-        self._given = placements.copy()
+        arrays["boot"][boots["array"]] = boots["boot"]
+        if not placed:
+            empty = Calibration(last.frames, last.regions, arrays, noise=last.noise)
+            self._last, self._past = split_past(replace(empty, last_numbers=last.last_numbers))
+            return
+        before = last.frames[0].origin_lat_lon if last.frames else None
+        everywhere = lay_out(self.stays, origin := origin_of([stay.tie for stay in self.stays], before))
+        everywhere["array"] = [self._roster.arrays.index.get(stay.tie.array, NO_ROW) for stay in self.stays]
+        ranks = np.full(len(arrays) + 1, NO_ROW)
+        ranks[placed] = np.arange(len(placed))
+        placements = everywhere[ranks[everywhere["array"]] != NO_ROW]
+        placements = placements[np.lexsort((ranks[placements["array"]], placements["until_s"] < np.inf))]
+        arrays["placement"][placed], self._given = np.arange(len(placed)), placements[: len(placed)].copy()
         moved_m = _carry_over(last.placements, placements)
-        self._checks.presume(self._given, placements)
-        clocks = _true_clocks(boots[arrays["placement"][boots[:, 0]] != NO_ROW], arrays, placements)
-        clocks = clocks[~np.isin(clocks["array"], list(self._suspects))]
-        arrays["clock"][clocks["array"]] = np.arange(len(clocks))
+        self._checks.presume(self._given, placements[: len(placed)])
+        clocks = true_clocks(boots, placements)
+        clocks = clocks[~np.isin(clocks["placement"], arrays["placement"][list(self._suspects)])]
+        present = np.flatnonzero(clocks["placement"] < len(placed))
+        arrays["clock"][clocks["array"][present]] = present
         timed = arrays["clock"][placed] != NO_ROW
         arrays["state"][placed] = np.where(timed, State.CALIBRATED, State.SUSPECT)
         arrays["reason"][placed] = np.where(timed, Reason.NONE, Reason.RESIDUALS)
-        number = int(last.frames[0].name.removeprefix(_FRAME_PREFIX)) if last.frames else 0
-        if not last.frames or origin != last.frames[0].origin_lat_lon or moved_m > _SAME_AXES_M:
-            number = max(number, self._options.frame_floor) + 1
+        numbers = last_numbers(last)
+        if origin != before or moved_m > _SAME_AXES_M:
+            numbers[SURVEY_LETTER] = max(numbers[SURVEY_LETTER], self._options.frame_floor) + 1
         regions = last.regions
         if len(regions) != (count := int(everywhere["region"].max()) + 1):
             regions, self._air = self._still_air(count, now_s), None
         noise = last.noise if last.frames else _first_noise(self._roster)
-        return Calibration(
-            (Frame(f"{_FRAME_PREFIX}{number}", origin),), regions, arrays, placements, clocks, noise
+        frames, (ties, rejected) = (
+            (Frame(f"{SURVEY_LETTER}{numbers[SURVEY_LETTER]}", origin),),
+            self._judged(),
         )
+        whole = Calibration(frames, regions, arrays, placements, clocks, noise, rejected, ties=ties)
+        self._last, self._past = split_past(replace(whole, last_numbers=numbers))
+
+    def _judged(self) -> tuple[Table, tuple[tuple[int, str], ...]]:
+        """Return the verdicts on the ties of the arrays that have reported."""
+        index, heard = self._roster.arrays.index, set(self._boots.arrays())
+        present = (stay.tie for stay in self.stays if stay.until_s == np.inf)
+        causes = self._causes | {tie: _REFUTED for tie in present if index.get(tie.array) in self._suspects}
+        ties = (tie for tie in self._ties if index.get(tie.array) in heard)
+        return judged((index[tie.array], tie, causes.get(tie, "")) for tie in ties)
 
     def _still_air(self, count: int, now_s: float) -> Table:
         options = self._options
@@ -222,25 +251,14 @@ def _first_noise(roster: Roster) -> Noise:
 
 
 def _carry_over(old: Table, new: Table) -> float:
-    """Copy what was learned of each array. Return how far the survey has moved any of them."""
-    _, before, after = np.intersect1d(old["array"], new["array"], return_indices=True)
+    """Copy what was learned of each placement. Return how far the survey has moved any of them."""
+    keys = (rows["array"] + 1j * rows["from_s"].clip(0) for rows in (old, new))
+    _, before, after = np.intersect1d(*keys, return_indices=True)
     moved_m = np.linalg.norm(new["position_m"][after, :2] - old["position_m"][before, :2], axis=1)
-    fitted = (moved_m < _SAME_AXES_M) & (old["num_observations"][before] > 0)
+    fitted = (old["num_observations"][before] > 0) | (new["until_s"][after] < np.inf)
+    fitted &= moved_m < _SAME_AXES_M
     for name in _LEARNED:
         new[name][after] = old[name][before]
     for name in _FITTED:
         new[name][after[fitted]] = old[name][before[fitted]]
     return float(moved_m.max(initial=0.0))
-
-
-def _true_clocks(boots: Table, arrays: Table, placements: Table) -> Table:
-    """Return a `CLOCK` row for each pair of an array and a boot."""
-    clocks = np.zeros(len(boots), CLOCK)
-    clocks["array"], clocks["boot"] = boots.T
-    clocks["placement"] = arrays["placement"][clocks["array"]]
-    clocks["from_array_time_s"], clocks["until_array_time_s"] = (
-        placements["from_s"][clocks["placement"]],
-        np.inf,
-    )
-    clocks["offset_sigma_s"] = _CLOCK_SIGMA_S
-    return clocks
