@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.restating import judge, retie, shifted
+from soundfix.calibrate.publishing.straying import Straying
 from soundfix.model.location import SIGMAS_95, Location
 from soundfix.simulator.truth import make_world
 from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
@@ -193,3 +194,44 @@ def test_restated_ellipses_hold_the_truth_of_a_simulated_forest(node):
     _, _, live_error_m, live_major_m = judge(world, [line for line in late if line.frame == history[0].frame])
     assert tied == 1 and misses <= 0.05
     assert np.less([error_m, major_m], [1.3 * live_error_m, 1.3 * live_major_m]).all()
+
+
+def test_a_box_finds_a_sound_whose_frame_strayed_far_and_came_back(node):
+    straying = Straying(calibration(RIGHT))
+    for shift_m in [0] * 9 + [45, 90, 135, 90, 45] + [0] * 20:
+        axes = dataclasses.replace(RIGHT, shift_m=shift_m)
+        node.calibrate(straying.noted(calibration(axes)))
+        if shift_m == 135 or node.epoch == 1:
+            node.publish(shot(node, axes, time=float(node.epoch)))
+    assert len(get(node, f"events?{box_round(*RIGHT.degrees(TRUE_M))}")["events"]) == 2
+
+
+def test_new_ties_that_move_only_arrays_which_joined_later_are_a_restatement(node):
+    whole = calibration(RIGHT)
+    node.calibrate(dataclasses.replace(whole, placements=whole.placements[:15], arrays=whole.arrays[:15]))
+    adopt(node, RIGHT, grid_m=GRID_M + 45 * (np.arange(len(GRID_M)) >= 15))
+    assert not get(node, "restated?epoch=1")["restated"]
+    adopt(node, RIGHT)
+    assert get(node, "restated?epoch=1")["restated"]
+
+
+@pytest.mark.parametrize(
+    ("num_arrays", "wrong", "moves"), [(4, [0, 1, 2, 3], True), (25, [0, 1, 5, 6], True), (25, [12], False)]
+)
+def test_a_few_corrected_ties_are_a_restatement_if_they_move_a_sound(node, num_arrays, wrong, moves):
+    grid_m = GRID_M if num_arrays == len(GRID_M) else GRID_M[[0, 1, 5, 6]]
+    adopt(node, RIGHT, grid_m=grid_m + 45 * np.isin(np.arange(num_arrays), wrong))
+    node.publish(shot(node, RIGHT, complex(grid_m[wrong[0]]) + 50))
+    adopt(node, RIGHT, grid_m=grid_m)
+    (event,) = get(node, "events")["events"]
+    assert get(node, "restated?epoch=1")["restated"] == ("as_published" in event) == moves
+
+
+def test_sounds_stay_where_they_were_when_their_arrays_begin_anew_elsewhere(node):
+    adopt(node, RIGHT)
+    (line,) = node.publish(shot(node, RIGHT))
+    elsewhere = calibration(Axes("f4", shift_m=3000))
+    elsewhere.placements["from_s"] = line.time + 3600
+    node.calibrate(elsewhere)
+    (event,) = get(node, "events")["events"]
+    assert (event["frame"], event["lat"], event["lon"]) == ("f3", line.lat, line.lon)

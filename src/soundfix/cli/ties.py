@@ -57,17 +57,24 @@ async def _print_ties(client: Client, stored: dict[str, Any], just_stored: bool)
     arrays = {line["array"]: line for line in msgspec.json.Decoder().decode_lines(calibration)}
     rows = []
     for tie in stored["ties"]:
-        line = arrays.get(tie["array"], {})
         if tie["array"] in stored["unheard"]:
             state = "no array of this name has reported"
         elif just_stored:
             state = "stored"
-        elif "tie_rejected" in line:
-            state = f"set aside: {line['tie_rejected']}"
         else:
-            state = "in use" if "lat" in line else "waiting for the calibration"
+            state = _state(tie, arrays.get(tie["array"], {}))
         rows.append([tie["array"], tie["lat"], tie["lon"], tie["accuracy_m"], state])
     print_table(["ARRAY", "LAT", "LON", "ACCURACY_M", "STATE"], rows)
+
+
+def _state(tie: dict[str, Any], line: dict[str, Any]) -> str:
+    """An epoch of a release up to 0.4.0 has only one cause for all of an array's ties."""
+    for judged in line.get("ties", ()):
+        if all(judged.get(name) == tie.get(name) for name in ("lat", "lon", "accuracy_m", "time")):
+            return f"set aside: {judged['rejected']}" if "rejected" in judged else "in use"
+    if "tie_rejected" in line and "ties" not in line:
+        return f"set aside: {line['tie_rejected']}"
+    return "waiting for the calibration"
 
 
 def _print_history(sets: list[dict[str, Any]]) -> None:

@@ -63,9 +63,13 @@ export class Ties {
   }
 
   #row(tie, array) {
-    let [tone, state] =
-      array?.lat === undefined ? ["calibrating", "waiting for the calibration"] : ["good", "in use"];
-    if (array?.tie_rejected) [tone, state] = ["bad", `set aside: ${array.tie_rejected}`];
+    const judged = array?.ties?.find((each) =>
+      ["lat", "lon", "accuracy_m", "time"].every((name) => (each[name] ?? null) === (tie[name] ?? null)),
+    );
+    // An epoch of a release up to 0.4.0 has only one cause for all of an array's ties.
+    const cause = array?.ties ? judged?.rejected : array?.tie_rejected;
+    let [tone, state] = judged ? ["good", "in use"] : ["calibrating", "waiting for the calibration"];
+    if (cause) [tone, state] = ["bad", `set aside: ${cause}`];
     if (this.#set.unheard.includes(tie.array)) [tone, state] = ["warn", "no array of this name has reported"];
     const remove = element("button", "quiet", "Remove");
     // Two ties that differ only in a column that is not shown must still get rows of their own.

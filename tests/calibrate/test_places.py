@@ -1,0 +1,222 @@
+"""A published placement is ended, never deleted or moved, and each tie finds its own placement."""
+
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.publishing.pairing import AMBIGUOUS, UNCONFIRMED
+from soundfix.calibrate.publishing.publish import Publisher
+from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason
+from soundfix.model.earth import projection
+from soundfix.model.measurement import Sensing
+from soundfix.model.report import REPORT, Roster
+from soundfix.model.tie import Tie
+from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.restating import Passage, Survey
+from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+
+START_S, LAST_HEARD_S, HEARD_AGAIN_S = 1.8e9, 1.8e9 + 1000, 1.8e9 + 5000
+IN_GAP_S = LAST_HEARD_S + 2000
+ORIGIN, ALL = (10.0, 20.0), np.arange(12)
+PLACES_M = np.array([complex(x, y) for x in range(0, 1201, 400) for y in range(0, 801, 400)])
+# Array 9 is carried across its line to array 0, so that those two ties alone cannot tell its places apart.
+CARRIED_M = PLACES_M[9] * np.exp(0.17j)
+
+
+def tie(array, xy_m, time_s=None, accuracy_m=4.0):
+    lon, lat = projection(ORIGIN)(xy_m.real, xy_m.imag, inverse=True)
+    return Tie(f"a{array}", lat, lon, accuracy_m, time_s)
+
+
+class Site:
+    """A chart that is changed by hand, and its publisher. Frames have the axes of the true ground."""
+
+    def __init__(self, previous=None):
+        self.roster, self.last = Roster(), previous or Calibration()
+        for array in ALL:
+            self.roster.arrays.add(f"a{array}")
+        self.chart = Chart.resume(self.last)
+        self.chart.know_arrays(len(ALL))
+        self.chart.arrays["boot"] = self.chart.arrays["boot"].clip(0)
+        self.publisher = Publisher(
+            self.chart, Intake(self.chart), self.roster, self.last, CalibratorOptions()
+        )
+        if previous is None:
+            self.put(ALL, PLACES_M, self.new_frame())
+            self.chart.gaps.confirm(ALL, np.full(len(ALL), LAST_HEARD_S))
+
+    def new_frame(self):
+        air = np.zeros(1, WEATHER)
+        air["speed_mps"] = 343.0
+        return self.chart.add_frame(Sheet(0.002), air)
+
+    def put(self, arrays, xy_m, region, from_s=-np.inf, headings_rad=0.0):
+        placed, clocks = np.zeros(len(arrays), PLACED), np.zeros(len(arrays), TRACKED)
+        placed["array"], placed["region"], placed["from_s"], placed["until_s"] = (
+            arrays,
+            region,
+            from_s,
+            np.inf,
+        )
+        placed["position_m"][:, 0], placed["position_m"][:, 1] = np.real(xy_m), np.imag(xy_m)
+        placed["frame_from_array"] = Rotation.from_euler("z", np.reshape(headings_rad, (-1, 1))).as_matrix()
+        placed["shown"], placed["sensing"], placed["position_sigma_m"] = True, Sensing.FULL, 1.0
+        clocks["array"], clocks["boot"] = arrays, self.chart.arrays["boot"][arrays]
+        clocks["from_array_time_s"], clocks["reference_array_time_s"] = -np.inf, START_S
+        self.chart.place(placed)
+        self.chart.start_clocks(clocks)
+        self.chart.confine_clocks()
+
+    def reboot(self, array, time_s):
+        self.chart.changes.add(array, Reason.REBOOTED, time_s)
+        self.chart.arrays[["boot", "clock", "reason"]][array] = 1, NO_ROW, Reason.REBOOTED
+
+    def leave(self, arrays):
+        self.chart.unplace(arrays, LAST_HEARD_S, 0, Reason.MOVED)
+        self.chart.arrays["last_received_s"] = HEARD_AGAIN_S
+
+    def publish(self, ties=()):
+        self.publisher.set_ties(ties)
+        found = self.publisher.publish(HEARD_AGAIN_S, np.zeros(len(self.chart.placements), bool)) or self.last
+        block = pack_calibration(found, None)
+        self.last = unpack_calibration(block, unpack_tables([block], {}))
+        return self.last
+
+
+def errors_m(calibration, rows, true_m):
+    """Of some placements, on the Earth."""
+    placements = calibration.placements[rows]
+    frames = [calibration.frames[frame] for frame in calibration.regions["frame"][placements["region"]]]
+    degrees = [
+        projection(frame.origin_lat_lon)(*xyz_m[:2], inverse=True)
+        for frame, xyz_m in zip(frames, placements["position_m"], strict=True)
+    ]
+    return np.abs([complex(*projection(ORIGIN)(*each)) for each in degrees] - true_m)
+
+
+def causes(calibration):
+    return [cause for _, cause in calibration.rejected_ties]
+
+
+@pytest.mark.parametrize(("others", "rebooted"), [([0], True), ([0, 2, 11], True), ([0, 2, 11], False)])
+def test_a_tie_taken_before_a_moved_array_is_heard_again_goes_to_its_new_place(others, rebooted):
+    site = Site()
+    if rebooted:
+        site.reboot(9, IN_GAP_S - 120)
+    site.put([9], CARRIED_M, 0, HEARD_AGAIN_S)
+    ties = [*(tie(array, PLACES_M[array]) for array in others), tie(9, CARRIED_M, IN_GAP_S)]
+    for found in (site.publish(ties), Site(site.last).publish(ties[::-1])):
+        assert causes(found) == []
+        assert errors_m(found, slice(None), np.append(PLACES_M, CARRIED_M)).max() < 1
+
+
+def test_a_tie_of_the_old_place_from_that_time_stays_there_if_the_others_bear_it_out():
+    site = Site()
+    site.reboot(9, IN_GAP_S - 120)
+    site.put([9], CARRIED_M, 0, HEARD_AGAIN_S)
+    found = site.publish([tie(array, PLACES_M[array], IN_GAP_S) for array in (0, 2, 9, 11)])
+    assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
+
+
+def test_a_tie_that_may_be_of_either_place_is_set_aside():
+    site = Site()
+    site.put([9], CARRIED_M, 0, HEARD_AGAIN_S)
+    found = site.publish([tie(0, PLACES_M[0]), tie(9, CARRIED_M, IN_GAP_S)])
+    assert causes(found) == [AMBIGUOUS] and found.frames[0].origin_lat_lon is None
+
+
+def test_a_tie_taken_since_a_reboot_waits_for_a_sound_or_for_two_other_ties():
+    site = Site()
+    site.reboot(9, IN_GAP_S - 120)
+    assert causes(site.publish([tie(0, PLACES_M[0]), tie(9, CARRIED_M, IN_GAP_S)])) == [UNCONFIRMED]
+    for others, time_s in (([0], IN_GAP_S - 600), ([0, 2], IN_GAP_S)):
+        found = site.publish(
+            [*(tie(array, PLACES_M[array]) for array in others), tie(9, PLACES_M[9], time_s)]
+        )
+        assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
+
+
+@pytest.mark.parametrize("times_s", [(START_S, IN_GAP_S), (None, None)], ids=["dated", "undated"])
+def test_a_site_that_is_put_down_elsewhere_keeps_its_old_map_with_its_ties(times_s):
+    site, rng = Site(), np.random.default_rng(0)
+    there_m = 3000 + rng.permutation(PLACES_M) * 1.1
+    ties = [
+        tie(array, places_m[array], time_s)
+        for places_m, time_s in zip((PLACES_M, there_m), times_s, strict=True)
+        for array in (0, 2, 9, 11)
+    ]
+    before = site.publish(ties[:4])
+    site.leave(ALL)
+    site = Site(site.publish(ties[:4]))
+    site.chart.arrays["last_received_s"] = HEARD_AGAIN_S
+    site.put(ALL, there_m, site.new_frame(), headings_rad=rng.uniform(0, 6, len(ALL)))
+    found = site.publish(ties)
+    assert causes(found) == [] and errors_m(found, slice(None), np.append(PLACES_M, there_m)).max() < 1
+    ((frame, from_m, to_m),) = Passage(Survey(before), "f1", Survey(found)).pairs()
+    assert frame.name == "f1" and np.abs(from_m - to_m).max() < 1
+    reports = np.zeros(2, REPORT)
+    reports["array_time_s"] = reports["received_s"] = START_S, HEARD_AGAIN_S
+    reports["received_s"] += 0.2
+    assert found.clocks["placement"][ClockIndex(found.clocks).read(reports)[0]].tolist() == [0, len(ALL)]
+
+
+@pytest.mark.parametrize("turned", [False, True])
+def test_old_ties_serve_a_map_that_was_only_found_again_and_not_a_copy_of_its_layout(turned):
+    site = Site()
+    site.leave(ALL)
+    headings_rad = 1.0 + turned * np.random.default_rng(0).uniform(1, 5, len(ALL))
+    site.put(ALL, PLACES_M * np.exp(1j), site.new_frame(), headings_rad=headings_rad)
+    found = site.publish([tie(array, PLACES_M[array], START_S) for array in (0, 11)])
+    assert [frame.origin_lat_lon is None for frame in found.frames] == [False, turned]
+
+
+def test_a_successor_that_comes_to_nothing_leaves_the_next_no_earlier_a_start():
+    site = Site()
+    site.leave(ALL)
+    for _ in range(2):
+        site.put(ALL, PLACES_M + 3000, site.new_frame())
+        assert (site.chart.placements["from_s"][-len(ALL) :] == LAST_HEARD_S).all()
+        site.chart.drop(np.ones(len(site.chart.placements), bool), HEARD_AGAIN_S)
+
+
+def test_names_of_frames_and_regions_that_are_gone_are_not_given_again_after_a_restart():
+    site = Site()
+    site.chart.drop(ALL >= 6, START_S)
+    site.put(ALL[6:], PLACES_M[6:], site.new_frame())
+    assert [frame.name for frame in site.publish().frames] == ["f1", "f2"]
+    site.chart.drop(ALL >= 6, START_S)
+    site = Site(site.publish())
+    site.put(ALL[6:], PLACES_M[6:], site.new_frame())
+    found = site.publish()
+    assert [frame.name for frame in found.frames] == ["f1", "f3"]
+    assert found.regions["number"].tolist() == [1, 3]
+
+
+def test_each_tie_of_an_array_has_its_own_state():
+    site = Site()
+    ties = [tie(array, PLACES_M[array]) for array in (0, 2, 9, 11)]
+    ties += [tie(9, PLACES_M[9] + 250), tie(9, PLACES_M[9] + 101e3j, START_S)]
+    line = calibration_lines(1, START_S, site.publish(ties), site.roster)[9]
+    assert [(each.lat, each.time) for each in line.ties] == [
+        (each.lat, each.time) for each in (ties[2], *ties[4:])
+    ]
+    assert [(each.rejected or "")[:11] for each in line.ties] == ["", "it is 250 m", "it is over "]
+
+
+def test_a_tie_that_claims_no_error_at_all_is_used_like_any_other():
+    site = Site()
+    site.chart.placements["position_sigma_m"] = 0.0
+    found = site.publish([tie(array, PLACES_M[array], accuracy_m=1e-300) for array in (0, 2, 9, 11)])
+    assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
+    assert (site.chart.placements["tie_sigma_m"][[0, 2, 9, 11]] > 1e-3).all()
+
+
+def test_an_epoch_records_how_far_its_frame_has_ever_strayed_under_one_name():
+    site = Site()
+    for step, shift_m in enumerate((0, 45, 90, 135, 90, 45, 0)):
+        site = Site(site.last) if step == 2 else site
+        found = site.publish([tie(array, PLACES_M[array] + shift_m) for array in (0, 2, 9, 11)])
+    assert 115 <= found.strayed_m["f1"] <= 135
