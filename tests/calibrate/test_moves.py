@@ -1,6 +1,7 @@
 """Arrays are carried elsewhere while the calibrator runs."""
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.mending import audit
 from soundfix.model.calibration import Reason
@@ -18,7 +19,8 @@ def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypat
     new_m = old_m - [18.0, 0.0, 0.0]
     old_range_m, new_range_m = (np.linalg.norm(each, axis=1, keepdims=True) for each in (old_m, new_m))
     reports["array_time_s"][rows] += (new_range_m - old_range_m)[:, 0] / 343
-    doa = reports["doa"][rows] + (new_m / new_range_m - old_m / old_range_m) @ true["frame_from_array"]
+    turn = Rotation.from_quat(true["orientation"], scalar_first=True).as_matrix()
+    doa = reports["doa"][rows] + (new_m / new_range_m - old_m / old_range_m) @ turn
     reports["doa"][rows] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
     last = spoiled(reports, CHANGE_S + 150).last
     old, new = last.placements[last.placements["array"] == array]
