@@ -258,3 +258,35 @@ def test_the_cause_of_a_refused_tie_is_in_view_and_cites_no_line(node, visit):
     enter_tie(page, lat="north")
     expect(page.locator("#tie-error")).to_contain_text("Not saved: `lat`")
     expect(page.locator("#tie-error")).to_be_in_viewport()
+
+
+def test_a_verdict_that_waited_does_not_overrule_a_later_one_unasked(node, visit):
+    line, page = opened(node, visit)
+    page.route(MARK, lambda route: route.abort())
+    page.click("#verdicts [value=false]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    mark(node, line, "confirmed", token="admin")
+    expect(page.locator("#unsent")).to_contain_text("marked it confirmed meanwhile")
+    page.unroute(MARK)
+    assert words(node, line) == [("confirmed", "")]
+    page.click("#unsent button:text('Send')")
+    wait_for(lambda: words(node, line) == [("confirmed", ""), ("false", "")])
+
+
+def test_a_ranger_s_own_verdicts_that_waited_are_all_sent(node, visit):
+    line, page = opened(node, visit)
+    page.route(MARK, lambda route: route.abort())
+    page.click("#verdicts [value=false]")
+    page.click("#verdicts [value=confirmed]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    page.unroute(MARK)
+    wait_for(lambda: words(node, line) == [("false", ""), ("confirmed", "")])
+
+
+def test_an_incident_whose_newest_sound_leaves_is_shown_without_it(node, visit):
+    first = node.line()
+    _, second = node.publish(first, node.line(incident=first.incident), regions=[region()])
+    page = visit(node.url)
+    expect(rows(page)).to_contain_text("\N{MULTIPLICATION SIGN}2")
+    node.publish(node.line(revises=second, kind="other", incident="iz"))
+    expect(rows(page)).not_to_contain_text("\N{MULTIPLICATION SIGN}2")

@@ -211,3 +211,13 @@ def test_a_tie_may_give_an_eui_in_capitals(node):
 )
 def test_a_sorted_file_or_a_gpx_file_of_ties_is_refused_with_the_cause(node, text, cause):
     assert cause in node.ask("PUT", "/v1/ties", text).json["error"]
+
+
+def test_marks_follow_a_sound_that_was_not_the_incident_s_first(node):
+    first = node.line()
+    _, second = node.publish(first, node.line(incident=first.incident))
+    mark(node, first, "confirmed", "carcass")
+    _, moved = node.publish(
+        node.line(revises=first, status="retracted"), moved_on(node, second, kind="other")
+    )
+    assert [each["note"] for each in incident(node, moved)["marks"]] == ["carcass"]

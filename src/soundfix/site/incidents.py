@@ -44,7 +44,7 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     lon: float | None = None
     ellipse: Ellipse | None = None
     cursor: str
-    """That of its newest line. It rises with every change, so it serves as the incident's revision."""
+    """That of the newest line of its events. It falls back if that event leaves for another incident."""
 
 
 def summarise(events: Sequence[Location]) -> Incident:

@@ -7,6 +7,7 @@ or when it is retracted and its sound is located anew.
 from collections.abc import Iterator, Sequence
 
 from soundfix.model.ids import make_id, number_of
+from soundfix.site.incidents import Incident
 from soundfix.store.archive import Archive, as_json
 from soundfix.store.archive_events import founder_of, revisions_between, revisions_of
 from soundfix.store.records import decode_report_ids
@@ -16,19 +17,18 @@ _SAME_SOUND_S = 2.0  # two solutions from the same reports differ by less
 _MISDATED_S = 3600.0
 
 
-def heirs_of(
-    archive: Archive, incidents: Sequence[str], since_s: float, until_s: float
-) -> dict[str, set[str]]:
-    """Return, for those of the incidents that have ended, the ones that now have their sounds.
+def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident]) -> dict[str, set[str]]:
+    """Return, for those of the marked incidents that have ended, the ones that now have their sounds.
 
-    Only the sounds of about this span of time are followed.
+    Only what can lead to the incidents that are `shown` is followed.
     """
     sql = """SELECT value FROM json_each(?)
         WHERE NOT EXISTS (SELECT 1 FROM events WHERE incident = value AND NOT retracted)"""
-    ended = archive.select(sql, as_json([number_of(name) for name in incidents]))
-    span_us = 1e6 * (since_s - _MISDATED_S), 1e6 * (until_s + _MISDATED_S)
+    ended = archive.select(sql, as_json([number_of(name) for name in marked]))
+    times_s = [time_s or 0.0 for each in shown for time_s in (each.first_time, each.last_time)]
+    span_us = 1e6 * (min(times_s) - _MISDATED_S), 1e6 * (max(times_s) + _MISDATED_S)
     sql = "SELECT id FROM events WHERE (incident = ? OR id = ?) AND +time_us BETWEEN ? AND ?"
-    return {
+    heirs = {
         make_id("i", incident): {
             heir
             for (event,) in archive.select(sql, incident, founder_of(archive, incident), *span_us)
@@ -36,6 +36,13 @@ def heirs_of(
         }
         for (incident,) in ended
     }
+    # The index has only an event's newest incident, so one that has left is found from where it is now.
+    sql = "SELECT id FROM events WHERE incident IN (SELECT value FROM json_each(?)) AND revisions != '0 '"
+    revised = archive.select(sql, as_json([number_of(each.incident) for each in shown if heirs]))
+    for *earlier, newest in revisions_of(archive, [make_id("e", event) for (event,) in revised]).values():
+        for former in {line.location.incident or "" for line in earlier}.intersection(heirs):
+            heirs[former].update(filter(None, {newest.location.incident} - {former}))
+    return heirs
 
 
 def _holders(archive: Archive, event: str) -> Iterator[str]:

@@ -48,8 +48,7 @@ class Marks:
         await self._replica.barrier()
         heirs: dict[str, set[str]] = {}
         if incidents and (marked := marked_incidents(self._settings)):
-            times_s = [time_s or 0.0 for each in incidents for time_s in (each.first_time, each.last_time)]
-            heirs = await self._replica.archiver.read(heirs_of, marked, min(times_s), max(times_s), slow=True)
+            heirs = await self._replica.archiver.read(heirs_of, marked, incidents, slow=True)
         marks = []
         for name in (each.incident for each in incidents):
             names = [name, *(former for former in heirs if name in heirs[former])]

@@ -91,7 +91,7 @@ export class Marking {
     const incident = this.#ranger.store.incidents.get(this.#id);
     const wish = { ...(verdict ? { verdict, cursor: incident?.cursor } : NOTE), note: byId("note").value.trim() };
     const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
-    this.#sender.add(this.#id, about, wish);
+    this.#sender.add(this.#id, about, wish, this.#ranger.store.verdictsOf(this.#id));
     byId("note").value = "";
     this.#hasTapped = true;
     this.renderUnsent();

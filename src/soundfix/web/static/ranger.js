@@ -91,7 +91,7 @@ export class Ranger {
       // A line that comes meanwhile puts it in doubt again.
       store.stale.delete(id);
       try {
-        store.addSummary(await get(`incidents/${id}`));
+        store.addSummary(await get(`incidents/${id}`), true);
       } catch (error) {
         if (error.status === 404) store.dropSummary(id);
         else {

@@ -101,14 +101,15 @@ export class Store {
     this.stale.add(id);
   }
 
-  addSummary(summary) {
+  /** One that `isFresh` was asked for after the last, so it is newer even if its newest event has left. */
+  addSummary(summary, isFresh = false) {
     const incident = this.#incident(summary.incident);
     // The service's order is the one that counts, and its list lacks only marks that are newer still.
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
     for (const mark of known) this.addMark(mark, incident.id);
     const leftNoEvents = summary.status === "retracted";
-    if (!leftNoEvents && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
+    if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
     this.#settle(incident);
   }

@@ -1,13 +1,16 @@
 // Marks that the service has not confirmed. Each is in the browser's storage before it is sent, so it outlives
 // a lost link, the page and a signing out. Each has a key, so sending it again adds nothing.
 
-import { put, randomKey, signInId, sleep } from "./api.js";
+import { get, put, randomKey, signInId, sleep } from "./api.js";
+import { isNote } from "./store.js";
 
 const PREFIX = "soundfix-mark/";
 const TIMEOUT_MS = 10000;
 const RETRY_MS = 2000;
 // Any other refusal is of the mark itself, and would be the same again.
 const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
+
+const nameOf = (mark) => `${mark.time} ${mark.by}`;
 
 /** Oldest first. One that is `held` has the reason why it waits for the ranger's word. */
 export function unsentMarks() {
@@ -21,6 +24,13 @@ export function unsentMarks() {
 const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringify(unsent));
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
+/** Return another's verdict that came while this one waited, and that this one would overrule. */
+async function overtaking({ incident, wish, shown, madeMs }) {
+  if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
+  const { mark } = await get(`incidents/${incident}`);
+  return mark && ![wish.verdict, "seen"].includes(mark.verdict) && !shown.includes(nameOf(mark)) && mark;
+}
+
 export class Sender {
   /** Why the last try failed, until one succeeds. */
   failure = "";
@@ -32,15 +42,17 @@ export class Sender {
     this.send();
   }
 
-  /** `wish` is the request's body, and `about` names the incident for the ranger. */
-  add(incident, about, wish) {
+  /** `wish` is the request's body, and `about` names the incident for the ranger, who was shown `verdicts`. */
+  add(incident, about, wish, verdicts) {
     const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
-    this.release({ key: randomKey(), number, madeMs: Date.now(), incident, about, wish });
+    const shown = isNote(wish) ? undefined : verdicts.map(nameOf);
+    keep({ key: randomKey(), number, madeMs: Date.now(), incident, about, wish, shown, signIn: signInId() });
+    this.send();
   }
 
-  /** Send a mark with the present token. */
+  /** Send a mark with the present token, whatever others have said. */
   release(unsent) {
-    keep({ ...unsent, held: undefined, signIn: signInId() });
+    keep({ ...unsent, held: undefined, shown: undefined, signIn: signInId() });
     this.send();
   }
 
@@ -53,8 +65,15 @@ export class Sender {
     for (let unsent; (unsent = unsentMarks().find((each) => !each.held)); ) {
       const options = { key: unsent.key, keepalive: true, timeoutMs: TIMEOUT_MS };
       try {
+        const rival = await overtaking(unsent);
+        if (rival) {
+          keep({ ...unsent, held: `${rival.by} has marked it ${rival.verdict} meanwhile` });
+          continue;
+        }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
         discard(unsent);
+        for (const later of unsentMarks().filter((each) => each.shown && !each.held))
+          keep({ ...later, shown: [...later.shown, nameOf(mark)] });
         this.failure = "";
         this.#onSaved(mark);
       } catch (error) {
