@@ -1,10 +1,19 @@
 """A node replaces a damaged archive only by a sound copy, and takes nothing else for damage."""
 
+import asyncio
 import contextlib
 import sqlite3
 import sys
 
+import pytest
+
+from soundfix.cluster import scrubbing
+from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
+from soundfix.cluster.tasks import running
+from soundfix.store.blocks import ArchiveDamaged
+from tests.cluster.folders import add_reports
+from tests.cluster.logs import within_deadline
 from tests.cluster.sites import eventually
 
 # A node whose syncs of the archive fail for as long as a file exists. It counts them in that file.
@@ -45,6 +54,27 @@ def test_no_archive_is_set_aside_until_a_sound_copy_has_come(site):
     site.restart(site.nodes[0])
     site.assert_every_report_is_kept_once()
     assert [len(archives_set_aside(folder)) for folder in folders] == [0, 1, 1]
+
+
+def test_the_daily_check_notes_a_damaged_old_block_and_stops_at_other_damage(tmp_path, monkeypatch):
+    async def scrub_until(condition):
+        async with running(scrubbing.keep_scrubbing(folder)):
+            while not condition():
+                await asyncio.sleep(0.05)
+
+    def change(sql):
+        with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
+            db.execute(sql)
+
+    monkeypatch.setattr(scrubbing, "_FIRST_AFTER_S", 0.0)
+    add_reports(tmp_path, 9000)
+    (folder := NodeFolder(tmp_path)).inspect_archive()
+    change("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    asyncio.run(within_deadline(scrub_until(lambda: folder.damage)))
+    assert folder.archived == 0 < folder.synced
+    change("DELETE FROM reports WHERE first = 0")
+    with pytest.raises(ArchiveDamaged, match="some reports are missing"):
+        asyncio.run(within_deadline(scrub_until(lambda: False)))
 
 
 def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):

@@ -1,5 +1,6 @@
 """The archive gives back what it was given, compactly, or says that it is damaged."""
 
+import contextlib
 import dataclasses
 import random
 import resource
@@ -22,6 +23,7 @@ from soundfix.store.archive_files import check_archive, export_archive, restore_
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
+from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
 from soundfix.store.records import NewerFormat, Put
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
@@ -265,6 +267,42 @@ def test_damage_to_the_header_or_the_schema_is_found(tmp_path, text, offset, bit
     path.write_bytes(data)
     with pytest.raises(ArchiveDamaged):
         take_over(path)
+
+
+def change_unseen(path, change):
+    """Changes a table as a flipped bit would, leaving its indexes as they are."""
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as db:
+        indexes = db.execute("SELECT * FROM sqlite_master WHERE type = 'index' AND sql NOT NULL").fetchall()
+        db.execute("PRAGMA writable_schema = ON")
+        db.execute("DELETE FROM sqlite_master WHERE type = 'index' AND sql NOT NULL")
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as db:
+        assert db.execute(change).rowcount
+        db.execute("PRAGMA writable_schema = ON")
+        db.executemany("INSERT INTO sqlite_master VALUES (?, ?, ?, ?, ?)", indexes)
+
+
+@pytest.mark.parametrize(
+    ("change", "read"),
+    [
+        ("UPDATE epochs SET key_frame = 1 WHERE epoch = 2", lambda archive: archive.calibration(2)),
+        ("UPDATE epochs SET published_s = published_s + 64", lambda archive: archive.epoch(1)),
+        ("UPDATE marks SET stop_id = stop_id - 1", Ledger),
+        ("UPDATE lines SET first = first + 1", lambda archive: archive.entries([BASE + 2])),
+        ("UPDATE events SET retracted = 1", None),
+        ("UPDATE events SET x = 5.5", None),
+        ("UPDATE events SET revisions = '0 0 '", None),
+        ("UPDATE report_times SET chunk = 1", None),
+    ],
+)
+def test_damage_outside_the_blocks_is_found(tmp_path, monkeypatch, change, read):
+    monkeypatch.setattr("soundfix.store.ledger._MARKS_EVERY", 1)
+    path = write_small_site(tmp_path / "archive.sqlite")
+    change_unseen(path, change)
+    with pytest.raises(ArchiveDamaged):
+        check_archive(path)
+    if read:
+        with contextlib.closing(Archive(path)) as archive, pytest.raises(ArchiveDamaged):
+            read(archive)
 
 
 def test_a_lack_of_descriptors_fails_no_sync_and_is_no_damage(store):

@@ -26,6 +26,7 @@ from soundfix.cluster.flushing import answer_flushes
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start
+from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
@@ -81,6 +82,7 @@ async def run_node(
                     relay=backing.relay,
                     post=backing.post,
                     vote_fault=backing.vote_fault,
+                    damage=lambda: folder.damage,
                     ask_clocks=backing.ask_clocks,
                 )
                 await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
@@ -125,7 +127,7 @@ class _Node:
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived)
-            async with running(service.run(), flushes), self.port.serving(app):
+            async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
                 await not_ready.aclose()
                 await self.backing.until_replaceable()
         raise ArchiveDamaged(self.folder.damage)

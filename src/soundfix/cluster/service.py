@@ -77,6 +77,8 @@ class ServiceOptions:
     start_worker: StartWorker = start_process
     vote_fault: Callable[[], str | None] = lambda: None
     """Why this node does not count toward the majority, while it should."""
+    damage: Callable[[], str | None] = lambda: None
+    """What is known to be wrong with the archive's old history."""
 
 
 class Service(SendersDesk):
@@ -155,7 +157,8 @@ class Service(SendersDesk):
     def faults(self) -> list[str]:
         """Return what on this node does not work."""
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
-        parts = (self._archiver.failure, self._core.fault(), self._calibrator.fault())
+        damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
+        parts = (damage, self._archiver.failure, self._core.fault(), self._calibrator.fault())
         return list(filter(None, (self.vote_fault, namesake, *parts)))
 
     @property

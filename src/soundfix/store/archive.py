@@ -25,6 +25,7 @@ from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
+from soundfix.store.mirrors import check_mirror
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
@@ -156,6 +157,7 @@ class Archive:
 
     def marks(self) -> tuple[int, Table | None]:
         """Return a report id, and each array's `STORED_MARK` from the reports below it."""
+        check_mirror(self.select, "marks")
         for stop_id, block in self.select("SELECT stop_id, block FROM marks"):
             return stop_id, recast(unpack_table(block), STORED_MARK)
         return 0, None
@@ -213,6 +215,7 @@ class Archive:
         entries = self._lines.get(chunk)
         if entries is None:
             entries = {}
+            check_mirror(self.select, "lines", chunk * CHUNK_LINES, (chunk + 1) * CHUNK_LINES - 1)
             for first, block in self._blocks("lines", chunk, CHUNK_LINES):
                 entries.update(enumerate(unseal(block, list[Entry]), first))
             if (chunk + 1) * CHUNK_LINES - 1 in entries:
@@ -244,6 +247,7 @@ class Archive:
         if number == 0:
             return _NO_EPOCH
         if number != self._last_epoch.number:
+            check_mirror(self.select, "epochs", number, number)
             sql = "SELECT published_s, block FROM epochs WHERE epoch = ? AND published_s NOT NULL"
             if not (rows := self.select(sql, number)):
                 return None
@@ -259,6 +263,7 @@ class Archive:
         sql = "SELECT epoch FROM epochs WHERE epoch <= ? AND key_frame ORDER BY epoch DESC LIMIT 1"
         key_frames = self.select(sql, epoch)
         first = key_frames[0][0] if key_frames else epoch
+        check_mirror(self.select, "epochs", first, epoch)
         unpacked, base = self._unpacked.get(tables, (0, {}))
         first, base = (unpacked + 1, base) if first <= unpacked < epoch else (first, {})
         sql = "SELECT block FROM epochs WHERE epoch BETWEEN ? AND ? ORDER BY epoch"

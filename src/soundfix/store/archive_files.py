@@ -33,9 +33,9 @@ RESTORED_POSITION = 1
 """Where a restored archive stands. Its new log begins after it."""
 
 # An archive up to this size is read whole at start-up, in about a second. In a larger one, damage
-# to old history is found when that is next read.
+# to old history is found when that is next read, or by the node's daily check.
 _SMALL_BYTES = 128 * 2**20
-_BLOCK_TABLES = ("reports", "lines", "epochs", "marks")
+_BLOCK_TABLES = ("reports", "lines", "epochs")
 _COLUMNS = """
 SELECT m.name, c.cid, c.name, c.pk FROM sqlite_master AS m, pragma_table_info(m.name) AS c
 UNION SELECT m.name, c.seqno, c.name, c.cid FROM sqlite_master AS m, pragma_index_info(m.name) AS c
@@ -55,6 +55,10 @@ _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 _Value = TypeVar("_Value")
 
 
+class OldBlockDamaged(ArchiveDamaged):
+    """Only old history is lost: a read of it fails, and every other answer is right."""
+
+
 def read_state(path: Path) -> State:
     """Return where an archive stands."""
     with contextlib.closing(Archive(path)) as archive:
@@ -70,6 +74,7 @@ def check_archive(path: Path, *, whole: bool = False) -> int:
         state = archive.state()
         archive.roster()
         archive.settings()
+        archive.marks()
         archive.calibration(state.stored_epoch)
         archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
         archive.line_chunk(state.cursor // CHUNK_LINES)
@@ -121,12 +126,15 @@ def _check_everything(archive: Archive, state: State) -> None:
     (verdict,) = archive.select("PRAGMA integrity_check(1)")[0]
     if verdict != "ok":
         raise ArchiveDamaged(verdict)
-    for table in _BLOCK_TABLES:
-        for (block,) in archive.scan(f"SELECT block FROM {table}"):
-            verify(block)
     for table, expected in (("reports", state.next_report_id), ("lines", state.num_lines)):
         if archive.select(f"SELECT total(count) FROM {table}")[0][0] != expected:
             raise ArchiveDamaged(f"some {table} are missing")
+    for table in _BLOCK_TABLES:
+        for (block,) in archive.scan(f"SELECT block FROM {table}"):
+            try:
+                verify(block)
+            except ArchiveDamaged as error:
+                raise OldBlockDamaged(f"among the {table}, {error}") from error
 
 
 def export_archive(

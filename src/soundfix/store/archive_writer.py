@@ -30,6 +30,7 @@ from soundfix.store.archive_events import INDEX_COLUMNS, index_values
 from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
 from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
+from soundfix.store.mirrors import add_mirrors
 from soundfix.store.records import Entry
 from soundfix.store.state import Changes, Committed, State
 
@@ -136,6 +137,7 @@ class ArchiveWriter:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._has_mirrors = False
         with contextlib.ExitStack() as files, naming_damage():
             self._db = files.enter_context(contextlib.closing(connect(path)))
             self._db.execute("PRAGMA journal_mode = WAL")
@@ -169,7 +171,11 @@ class ArchiveWriter:
         with naming_damage():
             self._db.execute("BEGIN IMMEDIATE")
             with self._db:
+                if not self._has_mirrors:
+                    num_indexed(self._db)  # makes its tables
+                    add_mirrors(self._db)
                 self._write(changes)
+        self._has_mirrors = True
 
     def _write(self, changes: Changes) -> None:
         execute = self._db.execute

@@ -76,8 +76,11 @@ class NodeFolder:
 
     @property
     def archived(self) -> int:
-        if self.damage:
-            return 0
+        """What other nodes may rely on."""
+        return 0 if self.damage else self.synced
+
+    @property
+    def synced(self) -> int:
         return self._archived if self._synced is None else max(self._archived, self._synced())
 
     @property
@@ -107,7 +110,7 @@ class NodeFolder:
         try:
             yield
         finally:
-            self._archived, self._synced = self.archived, None
+            self._archived, self._synced = self.synced, None
 
     def inspect_archive(self, *, whole: bool = False) -> None:
         """Learns how far the archive reaches, or its `damage`. It must not be open. It blocks.

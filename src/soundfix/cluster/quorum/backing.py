@@ -120,7 +120,7 @@ async def _embedded(settings: LogSettings, folder: NodeFolder) -> AsyncIterator[
     async def keep_trimming() -> None:
         trimmer = Trimmer(settings)
         while True:
-            await _trim(log, trimmer.trim_through(time.monotonic(), [folder.archived], folder.archived))
+            await _trim(log, trimmer.trim_through(time.monotonic(), [folder.synced], folder.synced))
             await asyncio.sleep(settings.keep_s / _TRIMS_PER_KEEP)
 
     if folder.origin.base and not folder.archive.exists():
