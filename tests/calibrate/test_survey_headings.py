@@ -3,9 +3,16 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.surveyed.headings import judge_headings
-from soundfix.model.calibration import PLACEMENT, has_heading
+from soundfix.calibrate.surveyed.survey_map import SurveyMap
+from soundfix.model import earth
+from soundfix.model.calibration import PLACEMENT, Calibration, has_heading
 from soundfix.model.orientation import is_reoriented
+from soundfix.model.report import Names, Roster
+from soundfix.model.tie import Tie
+from tests.locate.forest import START_S, drone, forest
 
 
 def judged(errors_deg, num_sounds):
@@ -39,3 +46,23 @@ def test_headings_that_are_anyhow_are_not_used():
 def test_one_wrong_heading_is_dropped_after_three_sounds():
     given, result = judged([60, *np.zeros(11)], 3)
     assert is_reoriented(given, result).tolist() == (~has_heading(result)).tolist() == [True] + [False] * 11
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_running_saw_does_not_discredit_true_headings(seed):
+    site, to_plane = forest(), earth.projection((54.0, -2.0))
+    site.clocks["offset_s"], site.placements["frame_from_array"] = 0.0, np.eye(3)
+    roster = Roster(Names(f"a{n}" for n in range(49)))
+    survey = SurveyMap(roster, Calibration(), CalibratorOptions(true_clocks=True))
+    survey.set_ties(
+        [
+            Tie(f"a{n}", *to_plane(x_m, y_m, inverse=True)[::-1], 2.0, alt_m=0.0, heading_deg=90.0)
+            for n, (x_m, y_m, _) in enumerate(site.placements["position_m"])
+        ]
+    )
+    reports = drone(site, [-130.0, -120.0, 0.0], 0, 300, half_range_m=480, seed=seed)
+    epochs = []
+    for now_s in START_S + np.arange(10, 320, 10):
+        survey.observe(reports[(now_s - 10 <= reports["received_s"]) & (reports["received_s"] < now_s)])
+        epochs += filter(None, [survey.update(now_s, Effort())])
+    assert len(epochs[-1].placements) > 5 and all(has_heading(each.placements).all() for each in epochs)

@@ -15,6 +15,7 @@ from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.surveyed.chance import without_chance_bangs
 from soundfix.calibrate.surveyed.checks import Checks
 from soundfix.calibrate.surveyed.layout import FEWEST_ARRAYS, Stay, lay_out, origin_of, read_survey
 from soundfix.calibrate.surveyed.past import Boots, split_past, true_clocks, with_past
@@ -215,7 +216,7 @@ class SurveyMap:
         effort.spend(Task.ASSOCIATE_REPORT, _UNAIMED_COST * len(self._unsettled) * float(unproven.mean()))
         hearing = Hearing.of(self._unsettled, chart, effort)
         done = hearing.settled(now_s - _SETTLED_S)
-        self._unsettled, settled = hearing.reports[~done], hearing.part(done)
+        self._unsettled, settled = hearing.reports[~done], without_chance_bangs(hearing.part(done))
         if not len((trusted := settled.trusted()).sounds):
             return
         learned = learn_noise(settled.reports, Sounds(settled.sounds, settled.matches), last)
