@@ -10,7 +10,7 @@ from soundfix.model.report import HEARTBEAT_KIND, REPORT, Names, Roster
 from soundfix.site.memory import MemoryHistory
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from tests.locate.forest import RADIO_S, START_S, forest, hear, numbered
 from tests.site.feed_rules import check_order
 
@@ -56,7 +56,8 @@ class Stage:
 
     def __init__(self, *reports, calibration=GROVE, executor=None):
         self.reports, self.executor = numbered(*reports), executor or Inline()
-        self.history, self.roster = MemoryHistory(self.reports), Roster(Names(f"a{n}" for n in range(49)))
+        self.shown = self.reports.copy()
+        self.history, self.roster = MemoryHistory(self.shown), Roster(Names(f"a{n}" for n in range(49)))
         self.now_s, self.feed, self.states, self.withdrawals = 0.0, [], [], []
         self.epoch, self.calibration = 1, calibration
         self.history.store(1, calibration, START_S)
@@ -75,13 +76,17 @@ class Stage:
 
     def withdraw(self, *arrays, cancelled=False):
         """Replace all withdrawals with those of these arrays."""
-        self.withdrawals = [
-            Withdrawn(f"{array}/{cancelled}", "array", array, 0.0, math.inf, 0, cancelled) for array in arrays
-        ]
+        self.exclude([Withdrawn(f"{n}/{cancelled}", "array", n, 0.0, math.inf, 0, cancelled) for n in arrays])
+
+    def exclude(self, withdrawals):
+        """As on a node, history shows their reports as heartbeats without a time."""
+        self.withdrawals, self.shown[:] = withdrawals, self.reports
+        hidden = is_withdrawn(self.reports, withdrawals)
+        self.shown["kind"][hidden], self.shown["array_time_s"][hidden] = HEARTBEAT_KIND, np.nan
         self.site.exclude(self.withdrawals, np.zeros(0, bool))
 
     def leap(self, time_s):
-        self.now_s = time_s
+        self.now_s = float(time_s)
 
     def until(self, time_s, step_s=0.25, writing=True):
         """Unless the log is `writing`, reports are stamped with their receipt and then wait."""

@@ -152,7 +152,7 @@ def test_a_delayed_line_is_settled_soon_after_its_outage(trouble):
     assert stage.standing("delayed")
     if trouble == "restart":
         stage.until(stage.now_s + 0.25)
-        stage.reports["kind"][np.isin(stage.reports["array"], pair["array"])] = 0
+        stage.shown["kind"][np.isin(stage.reports["array"], pair["array"])] = 0
         stage.restart()
     stage.until(115)
     assert stage.standing("delayed")

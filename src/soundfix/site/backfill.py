@@ -10,7 +10,6 @@ association fail holds back only its own array's part in one window. Whatever ca
 stays owed, and is tried again later, while the sweep goes on without it.
 """
 
-import logging
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -47,8 +46,6 @@ _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
 
 _Sounds = tuple[list[bytes], Epoch]
-
-_logger = logging.getLogger(__name__)
 
 
 class _Found(NamedTuple):
@@ -242,7 +239,6 @@ class Backfill:
                 break
             if shunned[harmful]:
                 return None
-            _logger.error("reports of array number %d make a look fail, so they are put off", harmful)
             shunned[harmful] = True
         return found
 

@@ -1,0 +1,113 @@
+"""The core and the calibrator together, through troubles in any order and at any rate of sounds."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
+from soundfix.model import earth
+from soundfix.model.calibration import Calibration
+from soundfix.model.tie import Tie
+from soundfix.site.withdrawals import Withdrawn, is_withdrawn, without_withdrawn
+from tests.locate.forest import START_S
+from tests.site import troubles
+from tests.site.feed_rules import check_order
+from tests.site.stage import GROVE, Stage
+
+TO_PLANE = earth.projection((54.0, -2.0))
+TIES = [
+    Tie(f"a{array}", *TO_PLANE(*GROVE.placements["position_m"][array, :2], inverse=True)[::-1], 3.0)
+    for array in (0, 3, 6, 21, 24, 27, 42, 45, 48)
+]
+LEAST_REPORTS, NEAR_M, NEAR_S = 5, 50.0, 1.0
+
+
+class CalibratedStage(Stage):
+    """The calibrator runs beside the core, as on a node. An idle clock leaps, as in a replay."""
+
+    def __init__(self, reports):
+        super().__init__(reports, calibration=Calibration())
+        self.received_s, self.pending = (self.reports["received_s"] - START_S).tolist(), None
+        self.restart_calibrator()
+
+    def restart_calibrator(self):
+        self.calibrator = Calibrator(self.roster, self.calibration, CalibratorOptions())
+        self.calibrator.set_ties(TIES)
+        memory_s = Calibrator.memory_s(self.calibration, START_S + self.now_s)
+        newest_s = self.received_s[max(self.history.head().next_report_id - 1, 0)]
+        self.observed_id = bisect.bisect_left(self.received_s, newest_s - memory_s)
+        self.pending, self.due_s = None, self.now_s
+
+    def withdraw_past(self, arrays, until_s, cancelled):
+        kept = [each for each in self.withdrawals if each.until_s != START_S + until_s]
+        new = [
+            Withdrawn(f"{array}/{until_s}/{cancelled}", "array", array, 0.0, START_S + until_s, 0, cancelled)
+            for array in arrays.tolist()
+        ]
+        self.exclude(kept + new)
+        self.restart_calibrator()
+
+    def play(self, until_s):
+        active_s = self.now_s
+        while self.now_s < until_s:
+            self.until(self.now_s + 0.01, step_s=0.05 if self.site.busy else 0.5)
+            self._calibrate()
+            next_id = self.history.head().next_report_id
+            active_s = max(active_s, self.received_s[max(next_id - 1, 0)])
+            if (idle_s := self.now_s - active_s) > 25 and self.site.settled and not self.pending:
+                self.leap(max(self.now_s, min(self.now_s + idle_s, until_s, *self.received_s[next_id:][:1])))
+
+    def _calibrate(self):
+        if self.pending and self.now_s >= self.pending[0]:
+            self.adopt(self.pending[1])
+            self.pending = None
+        if self.now_s >= self.due_s and not self.pending:
+            new = self.reports[self.observed_id : self.history.head().next_report_id]
+            self.observed_id += len(new)
+            self.calibrator.observe(without_withdrawn(new, self.withdrawals))
+            done = self.calibrator.run(START_S + self.now_s)
+            self.pending = done.calibration and (self.now_s + done.delay_s, done.calibration)
+            self.due_s = self.now_s + done.delay_s + done.pause_s
+
+
+def faults_of(world):
+    """Play a world to its end. Return the times of the shots that went wrong, by what did."""
+    reports, shot_of, datable = troubles.report(world)
+    stage = CalibratedStage(reports)
+    for time_s, name, arguments in world.cues:
+        stage.play(time_s)
+        getattr(stage, name)(*arguments)
+    stage.play(stage.received_s[-1] + 900)
+    counting, faults, events = ~is_withdrawn(reports, stage.withdrawals), defaultdict(list), Counter()
+    for event in check_order(stage.feed).values():
+        if not (ids := event.report_ids):
+            continue
+        line, ((shot, shared),) = event.location, Counter(shot_of[ids].tolist()).most_common(1)
+        time_s, *xy_m = world.shots[shot]
+        events[shot] += 1
+        if line.status != "located" or not counting[ids].all():
+            faults["unsettled" if line.status != "located" else "withdrawn"].append(time_s)
+        elif 2 * shared <= len(ids):
+            faults["invented"].append(time_s)
+        elif abs(line.time - START_S - time_s) > NEAR_S:
+            faults["misdated"].append(time_s)
+        elif (
+            line.lat
+            and math.dist(TO_PLANE(line.lon, line.lat), xy_m) > NEAR_M + 2 * line.ellipse.semi_major_m
+        ):
+            faults["misplaced"].append(time_s)
+    heard_by = np.bincount(shot_of[counting & datable & (shot_of >= 0)], minlength=len(world.shots))
+    for shot, (time_s, *_) in enumerate(world.shots):
+        if events[shot] > 1 or (not events[shot] and heard_by[shot] >= LEAST_REPORTS):
+            faults["doubled" if events[shot] else "lost"].append(time_s)
+    assert events.total() > troubles.PEAK_HZ * troubles.CALIBRATED_S / 2 or faults
+    return dict(faults)
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
+    world = troubles.draw(seed)
+    assert not faults_of(world), "\n".join(world.story)
