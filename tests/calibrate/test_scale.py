@@ -60,6 +60,30 @@ def test_with_no_plausible_reading_there_is_no_scale():
     assert measure_scale(np.arange(2), np.zeros(2), np.array([np.nan, 85.0]), np.full(2, 340.0)) is None
 
 
+def with_stuck(stuck_c, share):
+    """Fifty thermometers in air of 22 degrees, some of which always give one reading."""
+    rng, array = np.random.default_rng(0), np.arange(5000) % 50
+    read_c = np.where(array < 50 * share, stuck_c, 22 + rng.normal(0, 0.6, 50)[array])
+    return measure_scale(array, np.zeros(5000), read_c, dry_speed_mps(np.full(5000, 22.0)) / TRUE_FACTOR)
+
+
+def test_readings_of_exactly_zero_are_no_readings():
+    found = with_stuck(0.0, 0.6)
+    assert error(found) < 2 * found.sigma < 2e-3
+    assert with_stuck(0.0, 1.0) is None
+
+
+@pytest.mark.parametrize(("stuck_c", "share"), [(10.0, 0.6), (35.0, 0.6), (-1.0, 0.9)])
+def test_the_sigma_covers_the_sound_thermometers_when_most_are_stuck(stuck_c, share):
+    found = with_stuck(stuck_c, share)
+    assert 0.01 < error(found) < SIGMAS_95 * found.sigma
+
+
+def test_a_few_stuck_thermometers_cost_nothing():
+    found = with_stuck(10.0, 0.15)
+    assert error(found) < 2 * found.sigma < 2e-3
+
+
 def test_damp_and_warmth_are_covered_but_not_added():
     cold_mps, warm_mps, hot_mps = dry_speed_mps(np.array([0.0, 2.0, 27.0]))
     assert SIGMAS_95 * on_the_earth(0.0, cold_mps, 1.0) == pytest.approx(warm_mps / cold_mps - 1, rel=0.06)

@@ -49,7 +49,7 @@ def examine(banks: Banks, first_id: int, chart: Chart, intake: Intake, effort: E
     aligner = Aligner(guest, host, draft, intake, landmarks, effort)
     timed = np.append(aligner.timed(guest), aligner.timed(host))
     own, other = (
-        arrays[np.isin(arrays, timed)] for arrays in (chart.placements["array"][rows] for rows in banks)
+        chart.placements["array"][rows[np.isin(rows, chart.arrays["placement"][timed])]] for rows in banks
     )
     places_m, speed_mps = chart.placements["position_m"][banks.smaller], float(air["speed_mps"][0])
     if isinstance(found := aligner.align(own[:_PROBES], other[:_PROBES]), Unaligned):

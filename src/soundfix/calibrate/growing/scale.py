@@ -32,6 +32,9 @@ _HOUR_S, _NIGHT_SHARE, _SUNLIT_C = 3600.0, 0.33, 1.0
 _SETTING_SIGMA_C = 1.5
 _SAME_AIR_S = 300.0  # even a front changes the air little in this time
 _OUTLIER_SIGMAS = 3.0
+# Thermometers that are far from the rest may be the right ones if they are this share of all, or if they are
+# this many and most of the rest read exactly alike, as stuck ones do.
+_RIVAL_SHARE, _RIVAL_THERMOMETERS = 0.25, 3
 SIGMAS_PER_MEDIAN = 1.48
 
 
@@ -69,7 +72,8 @@ def _unseen_sigma(speed_mps: float) -> float:
 
 
 def is_plausible(temperature_c: Floats) -> Mask:
-    return (temperature_c > _PLAUSIBLE_C[0]) & (temperature_c < _PLAUSIBLE_C[1])
+    """Exactly 0 is what firmware sends for a field that it never set. A thermometer seldom stays there."""
+    return (temperature_c > _PLAUSIBLE_C[0]) & (temperature_c < _PLAUSIBLE_C[1]) & (temperature_c != 0)
 
 
 def measure_scale(
@@ -77,7 +81,7 @@ def measure_scale(
 ) -> Scale | None:
     """Compare each report's thermometer with the speed, in the frame's metres, at which its sound came.
 
-    A thermometer's error repeats, so each counts once, and those far from the rest not at all.
+    A thermometer's error repeats, so each counts once, and a few that are far from the rest not at all.
     """
     read = is_plausible(temperature_c)
     if not read.any():
@@ -93,7 +97,11 @@ def measure_scale(
     agreed = off <= _OUTLIER_SIGMAS * spread
     heated = _HEAT_PER_SPREAD**2 * max(seen**2 - (_INSTRUMENT_SIGMA_C * _RISE_PER_C) ** 2, 0.0)
     variance = spread**2 / agreed.sum() + heated + (_SHARED_SIGMA_C * _RISE_PER_C) ** 2
-    return Scale(float(factors[agreed].mean()), float(np.sqrt(variance)))
+    factor, readings_c = factors[agreed].mean(), means(array[shaded], temperature_c[shaded])[0].round(3)
+    stuck = np.median(np.abs(readings_c - np.median(readings_c))) == 0
+    if np.mean(~agreed) >= _RIVAL_SHARE or (stuck and np.sum(~agreed) >= _RIVAL_THERMOMETERS):
+        variance += (np.median(np.abs(factors[~agreed] - factor)) / _WORST_SIGMAS) ** 2
+    return Scale(float(factor), float(np.sqrt(variance)))
 
 
 def assumed_scale(assumed: tuple[float, float], age_s: Floats, speed_mps: Floats) -> Scale | None:

@@ -32,6 +32,13 @@ _START_HEADING_RAD, _START_SHARE = 0.15, 0.15
 _DOUBT_NATS = 2.0
 # Inverse iterations, which free the headings from the pose that they were first spread from.
 _SMOOTHINGS = 3
+LEAST_BASELINE_S = 0.002
+"""Onsets cannot show a shorter one. Times that are cut to whole seconds make every baseline seem zero."""
+
+
+def usual_baseline_s(links: Table) -> float:
+    """Return the median length of some links."""
+    return float(np.median(np.abs(baselines(links["value"]))))
 
 
 def assemble(count: int, ends: Ints, blocks: Table) -> csc_array:
@@ -80,7 +87,7 @@ def misfits(poses: Floats, links: Table) -> Floats:
 def start_poses(count: int, links: Table) -> Floats:
     """Return rough poses: headings first, as complex numbers so that no loop can wind, and then the rest."""
     ends, values = ends_of(links), links["value"]
-    turn, length_s = np.exp(1j * values[:, HEADING]), np.median(np.abs(baselines(values)))
+    turn, length_s = np.exp(1j * values[:, HEADING]), max(usual_baseline_s(links), LEAST_BASELINE_S)
     # One false link between far places would twist the whole start, so doubtful links count for very little.
     weight = trust = np.exp(np.minimum(links["evidence"] - BINDING_NATS, 0.0) / _DOUBT_NATS)
     pointer = np.eye(1, count, dtype=complex)[0]

@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.calibrate.link.bind import SURE_NATS, bind, split
 from soundfix.calibrate.link.fit import fit_links
 from soundfix.calibrate.link.frame import LinkedFrame
+from soundfix.calibrate.link.graph import LEAST_BASELINE_S, usual_baseline_s
 from soundfix.calibrate.link.jobs import MapJobs
 from soundfix.calibrate.link.link import CANDIDATE, Hearing, ends_of
 from soundfix.calibrate.link.network import Network
@@ -181,7 +182,11 @@ def _cluster_sizes(network: Network) -> Ints:
 
 
 def _cluster_links(network: Network) -> list[Table]:
-    """Return the links of each cluster that is still bound once every stream has been given its side."""
+    """Return the links of each cluster that is still bound once every stream has been given its side.
+
+    A cluster whose streams all seem to stand on one spot is no map.
+    """
     links = choose_sides(network.trusted())
     group = bind(2 * len(network.picks), ends_of(links), links["evidence"])
-    return [links[inside] for inside in split(links, group)]
+    clusters = (links[inside] for inside in split(links, group))
+    return [each for each in clusters if usual_baseline_s(each) >= LEAST_BASELINE_S]
