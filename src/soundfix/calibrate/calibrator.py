@@ -25,6 +25,7 @@ from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
 from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.coarse import CoarseTimes
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
@@ -83,7 +84,7 @@ class Calibrator:
     ) -> None:
         chart, evidence, workers = Chart.resume(previous), Evidence(), workers or InProcess()
         intake = self._intake = Intake(chart)
-        self._chart = chart
+        self._chart, self._coarse = chart, CoarseTimes()
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
         self._upkeep = Upkeep(chart, intake, evidence)
@@ -98,7 +99,7 @@ class Calibrator:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
-        self._intake.observe(reports)
+        self._intake.observe(self._coarse.muted(reports, self._chart.arrays))
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""

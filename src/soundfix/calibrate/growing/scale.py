@@ -73,7 +73,8 @@ def _unseen_sigma(speed_mps: float) -> float:
 
 def is_plausible(temperature_c: Floats) -> Mask:
     """Exactly 0 is what firmware sends for a field that it never set. A thermometer seldom stays there."""
-    return (temperature_c > _PLAUSIBLE_C[0]) & (temperature_c < _PLAUSIBLE_C[1]) & (temperature_c != 0)
+    possible = (temperature_c > _PLAUSIBLE_C[0]) & (temperature_c < _PLAUSIBLE_C[1])
+    return np.asarray(possible & (temperature_c != 0))
 
 
 def measure_scale(
