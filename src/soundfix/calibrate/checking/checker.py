@@ -7,8 +7,9 @@
 | A region has begun to miss more sounds      | Its clocks are set against each other, or else withdrawn. |
 | A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
 | A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.   |
-| A frame explains nothing that can be linked | Its clocks are withdrawn.                                 |
-| It fails a third time, or is not mended     | Its placements are dropped, and found afresh.             |
+| A linked map locates what a frame cannot    | Its clocks are withdrawn.                                 |
+| It is not mended                            | Its placements are ended, and its arrays found afresh.    |
+| It fails a third time                       | They are dropped, and found afresh from then on.          |
 
 The arrays concerned stop being published at once. An answer that moves or renumbers placements waits until
 no solve is running.
@@ -24,12 +25,13 @@ from soundfix.calibrate.checking.findings import Banks, Findings, districts, fil
 from soundfix.calibrate.checking.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
-from soundfix.calibrate.checking.second_opinion import hear_the_same_sounds
+from soundfix.calibrate.checking.second_opinion import Opinion, second_opinion
 from soundfix.calibrate.checking.slumps import Slump, Slumps
 from soundfix.calibrate.checking.trials import Window, apart_by_frame, hold_trials
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS
 from soundfix.calibrate.growing.survey import Area, unsettled_frames
 from soundfix.calibrate.growing.upkeep import Upkeep
+from soundfix.calibrate.link.streams import MAX_REPORTS
 from soundfix.calibrate.mending.resync import Resync
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
@@ -61,8 +63,9 @@ _STRAINED_M, _STRAINED_RADII = 500.0, 0.9
 _UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
-# reports an array, and each time that they double, if they came this many times as fast as its false ones.
-_IDLE_SHARE, _IDLE_REPORTS, _IDLE_RATE = 0.1, 45, 1.5
+# reports an array, and each time that they have doubled, or have filled the linker's window anew.
+_IDLE_SHARE, _IDLE_REPORTS = 0.1, 45
+_SURE_REPORTS = 5  # a wrong map seldom matches so many by chance in a quiet round
 
 
 class Checker:
@@ -112,7 +115,7 @@ class Checker:
         for window in (self._short, self._long):
             if window.is_due(thorough) and (found := self._look(window, effort)):
                 self._answer(found, effort)
-        self._doubt_idle_frames(now_s, effort)
+        self._doubt_idle_frames(effort)
         reshaped = may_reshape and self._reshape(now_s)
         if may_reshape:
             waiting = self._upkeep.hastened_frames()
@@ -161,7 +164,7 @@ class Checker:
             body = rigid_bodies(
                 placements, np.isin(placements["id"], self._record.proven_ids), self._evidence
             )
-            sizes = np.bincount(body, placements["shown"], 1)
+            sizes = np.bincount(body, placements["shown"] & (placements["until_s"] == np.inf), 1)
             for each in np.setdiff1d(np.flatnonzero(sizes > 1), sizes.argmax()):
                 self._loosen(rows[body == each], Reason.DETACHED)
 
@@ -289,23 +292,31 @@ class Checker:
         )
         for frame in np.flatnonzero(sent).tolist():
             since_s, num_sent, wanted = self._idle.pop(frame, (calm["received_s"][0], 0, _IDLE_REPORTS))
-            if matched[frame] < _IDLE_SHARE * sent[frame]:
+            # On a large and quiet site, the false reports alone outnumber a sound's ten times over.
+            clutter_hz = self._chart.placements["clutter_hz"][self._chart.members(frame)].sum()
+            num_false = clutter_hz * np.ptp(calm["received_s"]) * (matched[frame] >= _SURE_REPORTS)
+            if matched[frame] < _IDLE_SHARE * (sent[frame] - num_false):
                 self._idle[frame] = since_s, num_sent + sent[frame], wanted
 
-    def _doubt_idle_frames(self, now_s: float, effort: Effort) -> None:
-        chart = self._chart
-        for frame, (since_s, num_sent, wanted) in self._idle.items():
-            rows = chart.members(frame)
-            if num_sent > wanted * len(rows) > 0:
-                self._idle[frame], first_id = (
-                    (since_s, num_sent, 2 * wanted),
-                    self._intake.first_id_after(since_s),
-                )
-                busy = num_sent > _IDLE_RATE * chart.placements["clutter_hz"][rows].sum() * (now_s - since_s)
-                if busy and hear_the_same_sounds(
-                    self._arrays_of(rows), first_id, chart, self._intake, effort
-                ):
-                    self._withdraw(rows, since_s, Reason.UNEXPLAINED)
+    def _doubt_idle_frames(self, effort: Effort) -> None:
+        """Right places get one chance with new clocks, as after a step, before they count as a fault."""
+        chart, intake = self._chart, self._intake
+        for frame, (since_s, num_sent, wanted) in list(self._idle.items()):
+            arrays = np.flatnonzero((chart.frame_of_arrays() == frame) & (chart.arrays["clock"] != NO_ROW))
+            if not num_sent > wanted * len(arrays) > 0:
+                continue
+            self._idle[frame] = since_s, num_sent, wanted + min(wanted, MAX_REPORTS)
+            first_id = intake.first_id_after(since_s)
+            if (
+                opinion := second_opinion(arrays, first_id, chart, intake, effort)
+            ) == Opinion.NOTHING_AGAINST:
+                continue
+            del self._idle[frame]
+            if opinion == Opinion.MISTIMED and not self._record.num_failures(arrays):
+                self._record.note_failure(arrays)
+                chart.withdraw_clocks(arrays, since_s, first_id, intake.since(first_id), Reason.CLOCK_STEPPED)
+            else:
+                self._withdraw(chart.members(frame), since_s, Reason.UNEXPLAINED)
 
     def _is_busy(self, since_s: float) -> Mask:
         """Return the placements that have sent more since this time than their usual false reports."""
@@ -357,18 +368,22 @@ class Checker:
         self._evidence.forget_landmarks(frame, lambda found: (found["time_s"] > since_s) & area.holds(found))
 
     def _reshape(self, now_s: float) -> bool:
-        """Part the loose groups, and drop what is past mending. Return whether there was any of either."""
+        """Part the loose groups, and end what is past mending. Return whether there was any of either."""
         chart, loose, self._loose = self._chart, self._loose, []
         lost = (self._record.entries["fault"] != Reason.NONE) & (chart.arrays["clock"] == NO_ROW)
         lost &= chart.arrays["num_reports"] - chart.arrays["since_reports"] >= _UNMENDED_REPORTS
+        lost &= chart.arrays["placement"] != NO_ROW
         dropped = np.isin(np.arange(len(chart.placements)), chart.arrays["placement"][lost])
+        dropped &= ~chart.placements["shown"]
+        chart.vacate(np.flatnonzero(lost))
         for rows in filter(len, (np.flatnonzero(np.isin(chart.placements["id"], ids)) for ids in loose)):
             part(rows, chart, self._evidence, now_s)
-            hopeless = self._record.num_failures(self._arrays_of(rows)) >= _MOST_FAILURES
+            if hopeless := self._record.num_failures(self._arrays_of(rows)) >= _MOST_FAILURES:
+                chart.gaps.open(self._arrays_of(rows))
             dropped[rows] |= hopeless or len(rows) < MIN_GROUP_ARRAYS
         if dropped.any():
             chart.drop(dropped, now_s)
-        return bool(loose or dropped.any())
+        return bool(loose or lost.any())
 
     def _arrays_of(self, rows: Ints) -> Ints:
         """Return the arrays whose present placements are among these."""

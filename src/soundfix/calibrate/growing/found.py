@@ -1,7 +1,8 @@
 """Calls the linker when enough arrays lack a place or a clock, and takes what it finds into the chart.
 
-A linked frame that overlaps a known one is laid over it, and gives it arrays and clocks. That is also how a
-site recovers when so many arrays reboot together that no sound is located. Any other becomes a new frame.
+A linked frame that agrees with a known one is laid over it, and gives it arrays and clocks. That is also how
+a site recovers when so many arrays reboot together that no sound is located. One that refutes the places of
+arrays without clocks ends them. The arrays that are then without a place become a new frame.
 """
 
 from collections.abc import Callable, Iterable
@@ -9,17 +10,20 @@ from typing import Any
 
 import numpy as np
 from scipy.spatial import KDTree
-from scipy.spatial.transform import Rotation
 
+from soundfix.calibrate.growing.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay, rough_air
 from soundfix.calibrate.growing.refine import Step
 from soundfix.calibrate.growing.scale import assumed_speed
 from soundfix.calibrate.growing.site_clock import lag_s
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
+from soundfix.calibrate.mending.diagnose import is_turned, turn_rad
+from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
+from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, Sheet
 from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion, Warp
 from soundfix.calibrate.workers import Workers
@@ -48,13 +52,9 @@ _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
 _POCKET_REPORTS = 60
 # Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
 _MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
-_ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5  # the linker knows nothing of either
 _BORROWED_SIGMA = 0.005  # of a speed measured some way off, and at another hour
-# Two maps agree if they share this many arrays, whose median misfit is under this much plus this share of
-# their extent. They are fitted this often, each time without the arrays that are so many medians out.
-_OVERLAP_ARRAYS, _OVERLAP_M, _OVERLAP_BEND = 4, 20.0, 0.01
-_OVERLAY_ROUNDS, _OUTLIER_MEDIANS = 3, 3.0
-_LEVER_M = 100.0  # an array's axes weigh as much as a position this far from the middle
+# An array has stayed if the link puts it within this much, and so many sigmas, of its place among the others.
+_STAYED_M, _STAYED_SIGMAS = 20.0, 3.0
 
 
 class Founder:
@@ -98,13 +98,17 @@ class Founder:
             least = self._least_frame(len(linked[0]), may_be_small, wanting)
             if may_be_small and not whole and (sent[rows["array"]] >= _POCKET_REPORTS).all():
                 least = MIN_FRAME_ARRAYS
-            if (arrays["placement"][rows["array"]] != NO_ROW).any():
-                self._lay_over(rows, first_id)
-            elif len(rows) >= least:
+            if (shared := self._shared(rows)).sum() >= OVERLAP_ARRAYS:
+                if motion := overlay(rows[shared], self._known(rows[shared])):
+                    self._lay_over(rows, shared, motion, first_id)
+                    continue
+                self._end_refuted(rows[shared], reports, speed_mps, effort)
+            if len(rows := rows[arrays["placement"][rows["array"]] == NO_ROW]) >= least:
                 sheet = Sheet(scale_sigma, passes_due=NEW_FRAME_PASSES, window_id=first_id, rough=True)
                 sheet.founded_s, sheet.assumed = now_s, (speed_mps, scale_sigma)
                 self._found(rows, sheet, speed_mps, now_s)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
+        self._chart.confine_clocks()
         return steps
 
     def _fragments_due(self, wanting: Mask, waited_s: float) -> int:
@@ -139,24 +143,48 @@ class Founder:
         return assumed_speed(self._options)
 
     def _found(self, linked: Table, sheet: Sheet, speed_mps: float, now_s: float) -> None:
-        air = np.zeros(1, WEATHER)
-        air["speed_mps"], air["air_time_s"] = speed_mps, now_s
-        air["speed_sigma_mps"], air["wind_sigma_mps"] = _ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS
         placements = recast(linked, PLACED)
-        placements["region"] = self._chart.add_frame(sheet, air)
+        placements["region"] = self._chart.add_frame(sheet, rough_air(speed_mps, now_s))
         self._enter(placements, linked, fresh=True)
         self._anchor(sheet.window_id or 0, linked["array"])
 
-    def _lay_over(self, linked: Table, first_id: int) -> None:
+    def _shared(self, linked: Table) -> Mask:
+        """Return the linked arrays that stand in the known frame which has most of them."""
+        frames = self._chart.frame_of_arrays()[linked["array"]]
+        return np.asarray(frames == np.bincount(frames[frames != NO_ROW], minlength=1).argmax())
+
+    def _known(self, linked: Table) -> Table:
+        return np.asarray(self._chart.placements[self._chart.arrays["placement"][linked["array"]]])
+
+    def _end_refuted(self, linked: Table, reports: Table, speed_mps: float, effort: Effort) -> None:
+        """Arrays that have clocks are left to the checker, which has the sounds that they locate to go by."""
         chart = self._chart
-        frames, watched = chart.frame_of_arrays()[linked["array"]], chart.arrays[linked["array"]]
-        frame = int(np.bincount(frames[frames != NO_ROW]).argmax())
-        known = chart.placements[watched["placement"][frames == frame]]
-        if (motion := _overlay(linked[frames == frame], known)) is None:
+        untimed = linked[chart.arrays["clock"][linked["array"]] == NO_ROW]
+        if len(untimed) < OVERLAP_ARRAYS:
             return
+        if Witness(untimed, reports, speed_mps, chart, effort).refutes_places():
+            for array in untimed["array"].tolist():
+                self._note_change(array, Reason.MOVED)
+            chart.vacate(untimed["array"].astype(np.int64), Reason.MOVED)
+
+    def _note_change(self, array: int, what: Reason) -> float:
+        """Record that an array changed when it lost its clock, and return that time."""
+        since_id = int(self._chart.arrays["since_id"][array])
+        since_s = float(self._intake.since(since_id)["received_s"][0])
+        self._chart.changes.add(array, what, since_s, since_id)
+        return since_s
+
+    def _lay_over(self, linked: Table, shared: Mask, motion: Motion, first_id: int) -> None:
+        chart = self._chart
+        known, watched = self._known(linked[shared]), chart.arrays[linked["array"]]
+        frame = int(chart.regions["frame"][known["region"][0]])
         placements, linked = motion.placements(recast(linked, PLACED)), linked.copy()
-        timed = (frames == frame) & (watched["clock"] != NO_ROW)
-        if anchored := bool(timed.sum() >= _OVERLAP_ARRAYS):
+        rebooted = shared & (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
+        rebooted[shared] &= _has_stayed(placements[shared], known)
+        faced = placements[shared]
+        faced["frame_from_array"] = local_turns(faced, known) @ faced["frame_from_array"]
+        timed = shared & (watched["clock"] != NO_ROW)
+        if anchored := bool(timed.sum() >= OVERLAP_ARRAYS):
             clocks, before_m = chart.clocks[watched["clock"][timed]], placements["position_m"][timed]
             since_s = linked["reference_array_time_s"][timed] - clocks["reference_array_time_s"]
             earlier_s = clocks["offset_s"] + clocks["drift"] * since_s - linked["offset_s"][timed]
@@ -164,8 +192,8 @@ class Founder:
             moved_m, earlier_s = Warp(before_m, moved_m, earlier_s).at(placements["position_m"])
             placements["position_m"] += moved_m
             linked["offset_s"] += earlier_s
-        new, rebooted = frames == NO_ROW, (frames == frame) & (watched["clock"] == NO_ROW)
-        rebooted &= watched["reason"] == Reason.REBOOTED
+        new = watched["placement"] == NO_ROW
+        self._turn(faced[rebooted[shared]])
         self._enter(placements[:0], linked[rebooted], fresh=False)
         if anchored and new.any():
             nearest = KDTree(known["position_m"]).query(placements["position_m"][new])[1]
@@ -174,6 +202,23 @@ class Founder:
             chart.sheets[frame].passes_due, chart.sheets[frame].window_id = NEW_FRAME_PASSES, first_id
         if not anchored:
             self._anchor(first_id, linked["array"][rebooted])
+
+    def _turn(self, faced: Table) -> None:
+        """Give a new placement to each array that was hung back on its spot, but faces another way."""
+        chart = self._chart
+        for old, now in zip(self._known(faced), faced, strict=True):
+            turned_rad = turn_rad(now["frame_from_array"], old["frame_from_array"])
+            sigma_rad = np.hypot(now["heading_sigma_rad"], now["tilt_sigma_rad"])
+            if is_turned(now["frame_from_array"], old["frame_from_array"]) and (
+                turned_rad > _STAYED_SIGMAS * sigma_rad
+            ):
+                placed, array = np.array([old]), int(old["array"])
+                for name in ("frame_from_array", "heading_sigma_rad", "tilt_sigma_rad"):
+                    placed[name] = now[name]
+                placed["from_s"] = self._note_change(array, Reason.TURNED)
+                chart.changes.measure(array, 0.0, turned_rad)
+                chart.place(placed)
+                confirm(chart, chart.arrays["placement"][array], PLAIN_SPOTS * ~old["provisional"])
 
     def _enter(self, placements: Table, linked: Table, fresh: bool) -> None:
         placements["from_s"], placements["until_s"] = -np.inf, np.inf
@@ -194,6 +239,14 @@ class Founder:
         return self._workers.call(work, [()] * len(jobs))
 
 
+def _has_stayed(laid: Table, known: Table) -> Mask:
+    """Return the arrays that a linked map, laid over the known one, puts where they were."""
+    moved_m = known["position_m"] - laid["position_m"]
+    bent_m, _ = Warp(laid["position_m"], moved_m, np.zeros(len(laid))).at(laid["position_m"])
+    off_m = np.linalg.norm((moved_m - bent_m)[:, :2], axis=1)
+    return np.asarray(off_m < _STAYED_M + _STAYED_SIGMAS * laid["position_sigma_m"])
+
+
 def _charge(effort: Effort, num_arrays: int) -> None:
     effort.spend(Task.LINK_ARRAY, num_arrays)
     effort.spend(Task.LINK_PAIR, num_arrays**2 / 2)
@@ -207,25 +260,3 @@ def _usual(sent: Ints) -> int:
 
 def _next_try(tried_reports: float, patience: float) -> float:
     return float(tried_reports + min(patience * tried_reports, _MAX_WAIT_REPORTS))
-
-
-def _overlay(linked: Table, known: Table) -> Motion | None:
-    """Return what lays linked arrays over the same arrays' known placements, if the two maps agree."""
-    if len(known) < _OVERLAP_ARRAYS:
-        return None
-    agree = np.ones(len(known), bool)
-    for _ in range(_OVERLAY_ROUNDS):
-        middles_m = [rows["position_m"][agree].mean(axis=0) for rows in (linked, known)]
-        here_m, there_m = (
-            rows["position_m"][agree] - m for rows, m in zip((linked, known), middles_m, strict=True)
-        )
-        here, there = (
-            _LEVER_M * rows["frame_from_array"][agree].mT.reshape(-1, 3) for rows in (linked, known)
-        )
-        turn, *_ = Rotation.align_vectors(np.vstack([there_m, there]), np.vstack([here_m, here]))
-        rotation = turn.as_matrix()
-        scale = float(np.linalg.norm(there_m) / np.linalg.norm(here_m))
-        motion = Motion(scale, rotation, middles_m[1] - scale * rotation @ middles_m[0])
-        off_m = np.linalg.norm((motion.apply(linked["position_m"]) - known["position_m"])[:, :2], axis=1)
-        agree = off_m <= _OUTLIER_MEDIANS * np.median(off_m)
-    return motion if np.median(off_m) < _OVERLAP_M + _OVERLAP_BEND * np.abs(there_m).max() else None

@@ -78,6 +78,8 @@ class Aligner:
 
     def align(self, guest_probes: Ints, host_probes: Ints, scale: float = 1.0) -> RigidFit | Unaligned:
         """Try the probes in turn. `scale` is the host's metres for each of the guest's."""
+        if not (len(self.timed(self._guest)) and len(self.timed(self._host))):
+            return Unaligned.NO_CONTACT
         refusal, pairs = Unaligned.NO_CONTACT, zip_longest(guest_probes.tolist(), host_probes.tolist())
         for probe, there in self._proposals([each for each in chain(*pairs) if each is not None]):
             if (found := self._fit_round(probe, there, scale)).score >= _SURE_SCORE:
@@ -107,7 +109,7 @@ class Aligner:
             elif found.varied_score > _PROBE_SCORE:
                 doubtful.append((found.varied_score, probe, found.guess))
         if doubtful:
-            yield max(doubtful)[1:]
+            yield max(doubtful, key=lambda each: each[0])[1:]
 
     def _judged(self, found: RigidFit) -> RigidFit | Unaligned:
         guest_m = found.alignment.motion.apply(self._places_m(self.timed(self._guest)))

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 from scipy.spatial import KDTree
 
 from soundfix.locate.batch import Sounds
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.ground import measure_ground
 from soundfix.model.measurement import Sensing
@@ -38,6 +38,9 @@ _MOST_SOUNDS = 1500
 _LEAST_ONSET_SIGMA_S = 5e-4
 _LEAST_SOUNDS_HZ_PER_KM2 = 1e-3
 _LEAST_CLUTTER_HZ = 2e-3
+# A frame is cramped for a sound if its arrays' RMS range is under this many half ranges. Such sounds are seen
+# to fade only if their hearers' mean square range is under this share of all the arrays'.
+_CRAMPED_HALF_RANGES, _FADED_SHARE = 0.3, 0.8
 _RANGE_SCALE = (0.6, 1.5)
 # A greater lag is an error in the speed of sound, which is for the calibration to find.
 _MOST_LAG_S = 0.02
@@ -60,7 +63,7 @@ def learn_noise(reports: Table, sounds: Sounds, calibration: Calibration) -> Cal
     noise = _learn_lag(window, _learn_timing(window, noise))
     noise, placements["direction_scale"] = _learn_directions(window, noise, placements["direction_scale"])
     noise = _learn_cues(
-        window, _learn_kinds(window, _learn_lateness(window, noise)), placements["range_scale"]
+        window, _learn_kinds(window, _learn_lateness(window, noise), placements), placements["range_scale"]
     )
     noise, placements["range_scale"] = _learn_detection(window, noise, placements)
     noise, placements["clutter_hz"] = _learn_clutter(window, noise, placements)
@@ -82,7 +85,7 @@ class _Window:
         self.placement = calibration.clocks["placement"][self.matches["clock"]]
         self._full = calibration.placements["sensing"][self.placement] == Sensing.FULL
         self.listening = np.unique(self.placement)
-        self._frames = calibration.regions["frame"]
+        self.frames = calibration.regions["frame"]
         self.duration_s = max(float(np.ptp(self.matches["site_time_s"])), 1.0) if usable.any() else 1.0
         self.members = np.flatnonzero(self.matches["sound"] != NO_ROW)
         supported = self.sounds["support"][self.matches["sound"][self.members]] >= _LEAST_SUPPORT
@@ -95,7 +98,7 @@ class _Window:
     def apart(self, places: Table) -> Floats:
         """Return the positions of sounds or placements, with each frame moved out of the others' reach."""
         return np.asarray(
-            places["position_m"] + np.outer(self._frames[places["region"]], [_FRAME_APART_M, 0, 0])
+            places["position_m"] + np.outer(self.frames[places["region"]], [_FRAME_APART_M, 0, 0])
         )
 
     def kind(self, rows: Ints) -> Ints:
@@ -278,15 +281,27 @@ def _learn_cues(window: _Window, noise: Noise, range_scale: Floats) -> Noise:
     return replace(noise, cue_mean=means, cue_sigma=sigmas)
 
 
-def _learn_kinds(window: _Window, noise: Noise) -> Noise:
-    kind, range_m, memory = (
-        window.kind(window.used),
-        window.matches["range_m"][window.used],
-        window.site_memory,
-    )
-    counts = np.bincount(kind, minlength=MAX_KINDS).astype(float)
+def _shows_range(window: _Window, noise: Noise, placements: Table) -> Mask:
+    """Return the used reports that show how far sounds carry. In a yard, where all hear all, none does."""
+    listeners, sounds = placements[window.listening], window.sounds[window.matches["sound"][window.used]]
+    all_m2 = np.zeros(len(sounds))
+    for frame in np.unique(frames := window.frames[listeners["region"]]):
+        places_m, own = listeners["position_m"][frames == frame], window.frames[sounds["region"]] == frame
+        all_m2[own] = np.square(sounds["position_m"][own] - places_m.mean(axis=0)).sum(axis=1)
+        all_m2[own] += places_m.var(axis=0).sum()
+    kind, shares = sounds["kind"], window.matches["range_m"][window.used] ** 2 / all_m2
+    cramped = np.sqrt(all_m2) < _CRAMPED_HALF_RANGES * noise.half_range_m[kind]
+    faded = np.bincount(kind, cramped * (shares - _FADED_SHARE), MAX_KINDS) < 0
+    return np.asarray(~cramped | faded[kind])
+
+
+def _learn_kinds(window: _Window, noise: Noise, placements: Table) -> Noise:
+    kind, memory = window.kind(window.used), window.site_memory
+    telling = _shows_range(window, noise, placements)
+    counts = np.bincount(kind, telling, MAX_KINDS)
+    total_m = np.bincount(kind, telling * window.matches["range_m"][window.used], MAX_KINDS)
     # Arrays spread evenly over a disc have a mean range of two thirds of its radius.
-    half_range_m = _blend(noise.half_range_m, 1.5 * np.bincount(kind, range_m, MAX_KINDS), counts, memory)
+    half_range_m = _blend(noise.half_range_m, 1.5 * total_m, counts, memory)
     made = np.bincount(window.sounds["kind"], minlength=MAX_KINDS).astype(float)
     wrong = float((window.labels[window.used] != kind).sum())
     return replace(

@@ -1,0 +1,113 @@
+"""Only evidence against a map ends it, and such evidence always does."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.mending.mend import Mender
+from soundfix.model.calibration import Reason
+from tests.calibrate.driving import calibrated
+from tests.calibrate.plain import Plain
+
+ARRAYS, NEW_ARRAYS = range(25), range(25, 50)
+CALIBRATED_S, LATER_S = 120.0, 200.0
+
+
+def calibrated_plain(seed=1):
+    plain = Plain(seed)
+    plain.put(ARRAYS, plain.grid())
+    plain.sounds(0, CALIBRATED_S - 5, 1.5)
+    return plain
+
+
+def is_mapped(plain, drive, arrays):
+    errors_m = plain.map_errors_m(drive.last, arrays)
+    return len(errors_m) >= 0.9 * len(arrays) and errors_m.max() < 15
+
+
+def fewest_in_use(drive, since_s=CALIBRATED_S):
+    first = max(k for k, (time_s, _) in enumerate(drive.epochs) if time_s < since_s)
+    return min(len(calibrated(found)) for _, found in drive.epochs[first:])
+
+
+def changed(drive, what):
+    return np.unique(drive.last.changes["array"][drive.last.changes["what"] == what])
+
+
+@pytest.mark.parametrize("middle", [3000, 0], ids=["elsewhere", "on the same ground"])
+def test_arrays_that_are_all_switched_off_and_redeployed_are_placed_again(middle):
+    plain = calibrated_plain()
+    plain.put(ARRAYS, plain.grid(middle=middle))
+    plain.sounds(LATER_S, LATER_S + 150, 1.5, middle)
+    drive = plain.drive(LATER_S + 150)
+    assert is_mapped(plain, drive, ARRAYS) and len(changed(drive, Reason.MOVED)) > 20
+
+
+def test_arrays_that_are_all_hung_back_facing_any_way_keep_their_frame():
+    plain = calibrated_plain()
+    plain.put(ARRAYS, list(plain.places.values()))
+    plain.sounds(LATER_S, LATER_S + 150, 1.5)
+    shots = plain.shots(LATER_S + 160, 20)
+    drive = plain.drive(LATER_S + 360)
+    assert is_mapped(plain, drive, ARRAYS) and len(changed(drive, Reason.TURNED)) > 20
+    assert {frame.name for _, found in drive.epochs for frame in found.frames} == {"f1"}
+    assert len(missed := plain.misses(drive, *shots)) > 15 and missed.mean() < 0.2
+
+
+def test_an_array_that_is_taken_to_a_new_district_does_not_keep_it_from_calibrating():
+    plain, district = calibrated_plain(), [12, *NEW_ARRAYS[:-1]]
+    plain.put(district, plain.grid(middle=5000))
+    for middle in (0, 5000):
+        plain.sounds(CALIBRATED_S, 400, 1.5, middle)
+    drive = plain.drive(400)
+    assert is_mapped(plain, drive, district) and is_mapped(plain, drive, np.delete(ARRAYS, 12))
+    assert 12 in changed(drive, Reason.MOVED)
+
+
+@pytest.mark.parametrize("arrays", [ARRAYS, NEW_ARRAYS], ids=["same names", "new names"])
+def test_a_trial_in_a_yard_does_not_keep_the_forest_from_calibrating(arrays):
+    plain = Plain(1)
+    plain.put(ARRAYS, plain.grid(spacing_m=6))
+    plain.sounds(0, 300, 0.5, width_m=60)
+    plain.take_up(ARRAYS)
+    plain.put(arrays, plain.grid())
+    plain.sounds(400, 680, 1.5)
+    drive = plain.drive(680)
+    assert drive.first_time_s(lambda found: len(calibrated(found)) > 20, 0) < 300
+    assert is_mapped(plain, drive, arrays)
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+@pytest.mark.parametrize("spread_rad", [np.pi / 2, 2 * np.pi])
+def test_bangs_from_far_beyond_a_quiet_site_do_not_end_its_map(spread_rad, rebooted):
+    plain = calibrated_plain()
+    if rebooted:
+        plain.put(ARRAYS, list(plain.places.values()), list(plain.headings.values()))
+    for time_s in np.arange(LATER_S, 1200, 10):
+        place = 2800 * np.exp(1j * plain.rng.uniform(0, spread_rad))
+        plain.sound(time_s + plain.rng.uniform(0, 5), place, half_range_m=4000)
+    drive = plain.drive(1200)
+    assert (drive.last.arrays["placement"] >= 0).all() and [each.name for each in drive.last.frames] == ["f1"]
+    assert rebooted or fewest_in_use(drive) == 25
+
+
+def test_a_quiet_site_that_is_moved_among_many_false_reports_is_set_aside_and_placed_again():
+    plain = calibrated_plain()
+    plain.false_reports(0, 1200, 0.1)
+    plain.sounds(CALIBRATED_S, 1190, 0.05)
+    plain.put(ARRAYS, plain.grid(middle=3000), reboot=False)
+    plain.false_reports(1200, 4800, 0.1)
+    plain.sounds(1200, 4800, 0.05, 3000)
+    drive = plain.drive(4800)
+    assert drive.first_time_s(lambda found: len(calibrated(found)) < 4, 1200) < 1200 + 1800
+    assert [frame.name for frame in drive.last.frames] == ["f1", "f2"]
+    assert is_mapped(plain, drive, ARRAYS)
+
+
+def test_a_site_whose_clocks_alone_have_all_gone_wrong_keeps_its_frame(monkeypatch):
+    monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
+    plain = calibrated_plain()
+    plain.clocks = {array: (boot, plain.rng.uniform(-3, 3)) for array, (boot, _) in plain.clocks.items()}
+    plain.sounds(LATER_S, 1400, 0.2)
+    drive = plain.drive(1400)
+    assert is_mapped(plain, drive, ARRAYS) and [each.name for each in drive.last.frames] == ["f1"]
+    assert len(plain.misses(drive, *plain.shots(1410, 10))) == 10
