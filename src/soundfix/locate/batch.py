@@ -12,6 +12,7 @@ from soundfix.locate.ellipse import honest_covariance
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.measure import compare, leverage, robust_weights
 from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
+from soundfix.locate.mirror import allow_for_mirror
 from soundfix.locate.onsets import allow_for_run
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
@@ -181,7 +182,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         covariance = sound["covariance_m2"]
         as_bang = allow_for_cracks(track, honest_covariance(scene, memory, track))
         whole = allow_for_distance(scene, memory, track, allow_for_run(scene, memory, track, as_bang))
-        covariance[0, 0], covariance[0, 1], covariance[1, 1] = whole
+        covariance[0, 0], covariance[0, 1], covariance[1, 1] = allow_for_mirror(scene, memory, track, whole)
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]

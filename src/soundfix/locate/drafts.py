@@ -156,7 +156,7 @@ def absorb_twin(scene: Scene, memory: Memory) -> bool:
         ) ** 2
         if apart_m2 > reach_m2 or abs(draft["source"][3] - other["source"][3]) > _TWIN_S:
             continue
-        if 2 * _clashes(memory, draft, other) > min(draft["count"], other["count"]):
+        if 2 * count_clashes(memory, draft, other) > min(draft["count"], other["count"]):
             continue
         # Either may be the truer view, and a robust fit does not stray far from where it starts.
         for base, rest in ((draft, other), (other, draft)):
@@ -175,7 +175,7 @@ def _surplus(memory: Memory, draft: Record) -> float:
 
 
 @kernel
-def _clashes(memory: Memory, track: Record, other: Record) -> int:
+def count_clashes(memory: Memory, track: Record, other: Record) -> int:
     """Return how many arrays gave one report to each, which shows two sounds."""
     clashes = 0
     for k in range(track["count"]):

@@ -22,10 +22,12 @@ from soundfix.locate.events import (
     revise,
 )
 from soundfix.locate.evidence import count_aimed
+from soundfix.locate.fringe import is_fringe
 from soundfix.locate.fuse import fit, remove_member, weigh_members
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
 from soundfix.locate.mimics import find_cracks_event, may_be_mimic
+from soundfix.locate.mirror import allow_for_mirror
 from soundfix.locate.onsets import allow_for_run, is_in_beams
 from soundfix.locate.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.scene import Scene
@@ -157,7 +159,9 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
         return False
     if track["count"] == 2:
         return bool(memory.desk["now_s"] >= track["born_s"] + PAIR_WAIT_S)
-    return can_be_located(memory, track) and not may_be_mixture(scene, memory, track)
+    if not can_be_located(memory, track) or may_be_mixture(scene, memory, track):
+        return False
+    return not is_fringe(scene, memory, track)
 
 
 @kernel
@@ -245,4 +249,5 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     if line["count"] > 2:
         covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
         covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
+        covariance = allow_for_mirror(scene, memory, line, covariance)
     revise(memory, number, line, covariance)
