@@ -31,6 +31,9 @@ class Service:
         self.ready, self.flooding, self._tokens = ready, frozenset(flooding), tokens
         self.stored = []
 
+    def now_s(self):
+        return 1.8e9
+
     async def tokens(self):
         return self._tokens
 
@@ -197,3 +200,30 @@ def test_a_damaged_file_gives_what_is_sound_and_is_replaced(tmp_path, old, new, 
     hold_and_stop(tmp_path, [("elm", 3)])
     assert stored_after_a_start(tmp_path) == [*left, ("elm", 3)]
     assert list((tmp_path / "set-aside").rglob(HOLD_FILE))
+
+
+@pytest.mark.parametrize("where", [18, 47, b"block BLOB"], ids=["read only", "format", "schema"])
+@pytest.mark.parametrize("bit", [0x04, 0x80])
+def test_a_flipped_bit_in_the_file_s_head_does_not_stop_it_taking_uplinks(tmp_path, where, bit):
+    hold_and_stop(tmp_path, [("oak", 1)])
+    data = bytearray((tmp_path / HOLD_FILE).read_bytes())
+    data[data.index(where) if isinstance(where, bytes) else where] ^= bit
+    (tmp_path / HOLD_FILE).write_bytes(data)
+    hold_and_stop(tmp_path, [("elm", 3)])
+    assert ("elm", 3) in stored_after_a_start(tmp_path)
+
+
+def test_a_live_uplink_does_not_wait_for_an_old_one(tmp_path):
+    class SlowBacklog(Service):
+        async def submit(self, reports, sender):
+            if any(report.time < 1e9 for report in reports):
+                await asyncio.Event().wait()
+            return await super().submit(reports, sender)
+
+    async def run():
+        async with node(tmp_path) as uplinks, uplinks.storing(SlowBacklog()):
+            uplinks.take(Uplink(GATEWAY.name, "ash", frame(1, time_s=1e8)), GATEWAY)
+            live = take(uplinks, "oak", 2)
+            await uplinks.hold.until(lambda: live.settled)
+
+    asyncio.run(run())

@@ -317,10 +317,25 @@ def test_a_subscription_ends_even_if_its_library_swallows_a_cancellation(broker,
     assert not node._thread.is_alive()
 
 
-def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, monkeypatch):
-    def packet(first_byte, body):
-        return bytes([first_byte, len(body) & 127 | 128, len(body) >> 7]) + body
+def packet(first_byte, body):
+    return bytes([first_byte, len(body) & 127 | 128, len(body) >> 7]) + body
 
+
+def test_uplinks_that_come_before_the_subscription_is_answered_are_stored(tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
+    topic = b"v3/forest/devices/oak/up"
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(DEADLINE_S)
+        port = server.getsockname()[1]
+        settings = MqttSettings(name="raw", server="things-stack", host="127.0.0.1", port=port, tls=False)
+        with Node(tmp_path, brokers=[settings]) as node, server.accept()[0] as link:
+            link.recv(1024)
+            link.sendall(b"\x20\x02\x00\x00")
+            link.sendall(packet(0x30, len(topic).to_bytes(2) + topic + things_stack(frame(1)).encode()))
+            wait_for(lambda: stored(node))
+
+
+def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, monkeypatch):
     # So that nothing but the reset can end the first connection.
     monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
     reading, loop_read = threading.Event(), PahoClient.loop_read

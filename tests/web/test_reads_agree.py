@@ -221,3 +221,11 @@ def test_marks_follow_a_sound_that_was_not_the_incident_s_first(node):
         node.line(revises=first, status="retracted"), moved_on(node, second, kind="other")
     )
     assert [each["note"] for each in incident(node, moved)["marks"]] == ["carcass"]
+
+
+@pytest.mark.xfail(strict=True, reason="the archive has no index of the events that have left an incident")
+def test_an_incident_s_cursor_does_not_fall_when_its_newest_sound_leaves(node):
+    first = node.line()
+    _, second = node.publish(first, node.line(incident=first.incident))
+    node.publish(moved_on(node, second, kind="other"))
+    assert int(incident(node, first)["cursor"]) >= int(second.cursor)

@@ -37,6 +37,7 @@ _TOPICS: dict[RadioServer, str] = {
     "things-stack": "v3/+/devices/+/up",
 }
 _KEEPALIVE_S = 5
+_SUBSCRIBE_S = 120.0
 _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
 # The most that MQTT 5 allows. With a broker's usual 20, the wait for the disk would overflow its queue.
@@ -175,7 +176,7 @@ class _Connection:
             await asyncio.sleep(_RECONNECT_S)
 
     async def _listen(self, receive: _Receive) -> None:
-        settings, topic = self._settings, self.topic
+        settings = self._settings
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         lasting = settings.server == "chirpstack"
         client = aiomqtt.Client(
@@ -190,20 +191,24 @@ class _Connection:
         )
         link = _Link(client)
         try:
-            async with client:
-                (granted,) = await client.subscribe(topic, qos=int(lasting))
-                if granted not in (0, 1):
-                    raise aiomqtt.MqttError(f"it refuses the topic {topic}")
-                if lasting and topic != _TOPICS[settings.server]:
-                    await client.unsubscribe(_TOPICS[settings.server])
-                _logger.info("%s: subscribed to %s", settings.name, topic)
-                self._complaints = _Complaints(settings.name)
-                self._connected.set(True)
+            # A broker first sends all that it has kept, and only then answers a subscription.
+            async with client, running(self._subscribe(client, lasting)):
                 async for message in client.messages:
                     receive(message, link)
         finally:
             link.lost = True
             self._connected.set(False)
+
+    async def _subscribe(self, client: aiomqtt.Client, lasting: bool) -> None:
+        usual = _TOPICS[self._settings.server]
+        (granted,) = await client.subscribe(self.topic, qos=int(lasting), timeout=_SUBSCRIBE_S)
+        if granted not in (0, 1):
+            raise aiomqtt.MqttError(f"it refuses the topic {self.topic}")
+        if lasting and self.topic != usual:
+            await client.unsubscribe(usual, timeout=_SUBSCRIBE_S)
+        _logger.info("%s: subscribed to %s", self._settings.name, self.topic)
+        self._complaints = _Complaints(self._settings.name)
+        self._connected.set(True)
 
 
 class _Complaints:

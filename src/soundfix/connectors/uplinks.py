@@ -19,6 +19,7 @@ from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.flood_gate import Flooding
+from soundfix.cluster.serving.intake import LIVE_S
 from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.envelopes import read_uplink
 from soundfix.connectors.hold import Held, Hold
@@ -41,6 +42,8 @@ class _Queue(NamedTuple):
     limits: Sender | None = None
     """For a first try. A retry looks the sender up again, since an admin may have changed it meanwhile."""
     flooding: str | None = None
+    late: bool = False
+    """Old reports may have to wait for other backlogs, and live ones must not wait with them."""
 
 
 class Uplinks:
@@ -76,8 +79,11 @@ class Uplinks:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
         held = self.hold.take(uplink)
         if held.copies == 1:
-            ready = self._service is not None and self._service.ready
-            self._put(_Queue(sender.name, sender if ready else None), [held])
+            queue = _Queue(sender.name)
+            if (service := self._service) and service.ready:
+                oldest_s = min(report.time for report in decode_frame(uplink.array, uplink.frame))
+                queue = _Queue(sender.name, sender, late=oldest_s < service.now_s() - LIVE_S)
+            self._put(queue, [held])
         return held
 
     @contextlib.asynccontextmanager

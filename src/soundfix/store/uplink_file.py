@@ -3,6 +3,7 @@
 It is no part of the site's history: a catch-up, a restore and a backup all leave it alone.
 """
 
+import contextlib
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
@@ -11,7 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from soundfix.store.archive import connect, naming_damage
+from soundfix.store.archive import connect, may_pass, naming_damage
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
@@ -43,7 +44,7 @@ class UplinkFile:
     def read(self) -> Iterator[Uplink]:
         """Yield the uplinks, oldest first. Damage is raised after all those that can still be read."""
         num_damaged = 0
-        with naming_damage():
+        with _naming_faults():
             db = self._connection()
             for (block,) in db.execute("SELECT CAST(block AS BLOB) FROM uplinks ORDER BY rowid"):
                 if block and block == _with_checksum(block[_CHECKSUM_BYTES:]):
@@ -51,12 +52,13 @@ class UplinkFile:
                 else:
                     num_damaged += 1
             (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
+            db.executescript("BEGIN IMMEDIATE; DELETE FROM uplinks WHERE block IS NULL; ROLLBACK")
         if num_damaged or verdict != "ok":
             raise ArchiveDamaged(f"{num_damaged} uplinks fail their checksums" if num_damaged else verdict)
 
     def change(self, removed: Iterable[Uplink], added: Iterable[Uplink]) -> None:
         """Remove some and then add others, all safe from a power cut on return."""
-        with naming_damage(), self._connection() as db:
+        with _naming_faults(), self._connection() as db:
             db.execute("BEGIN IMMEDIATE")
             db.executemany("DELETE FROM uplinks WHERE block = ?", map(_row, removed))
             db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", map(_row, added))
@@ -78,6 +80,18 @@ class UplinkFile:
                 self.close()
                 raise
         return self._db
+
+
+@contextlib.contextmanager
+def _naming_faults() -> Iterator[None]:
+    """A file that can never be written is as bad as a damaged one: a new one can take its uplinks."""
+    try:
+        with naming_damage():
+            yield
+    except sqlite3.Error as error:
+        if may_pass(error):
+            raise
+        raise ArchiveDamaged(str(error)) from error
 
 
 def _row(uplink: Uplink) -> tuple[bytes]:

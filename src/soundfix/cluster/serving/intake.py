@@ -36,7 +36,7 @@ MAX_REQUEST_REPORTS = 10_000
 # Tabulating this many holds the event loop for about 2 ms, and their record is far below the log's limit.
 _RECORD_REPORTS = 1000
 # A request with nothing newer than this is a backlog, or comes from clocks that are badly wrong.
-_LIVE_S = 60.0
+LIVE_S = 60.0
 # Looking up reports of so few different minutes reads little of the archive.
 _LOOK_UP_MINUTES = 4
 
@@ -175,9 +175,7 @@ class Intake:
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
         if len(reports) <= _RECORD_REPORTS // 10:
             return True
-        return (
-            len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < _LIVE_S
-        )
+        return len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < LIVE_S
 
     async def _store(self, sender: Sender, reports: Sequence[Report]) -> dict[str, str]:
         refused: dict[str, str] = {}
@@ -236,7 +234,7 @@ class Intake:
             _fail(group, "this node is stopping")
 
     def _charge(self, stored: Table, lane: _Lane) -> None:
-        live = stored[stored["array_time_s"] > self._clock() - _LIVE_S] if lane is self._backlog else stored
+        live = stored[stored["array_time_s"] > self._clock() - LIVE_S] if lane is self._backlog else stored
         names = self._replica.ledger.roster.arrays.names
         for gate, reports in ((self._whole_gate, stored), (self._live_gate, live)):
             gate.charge(Counter([names[array] for array in reports["array"].tolist()]), time.monotonic())
