@@ -251,6 +251,26 @@ def test_the_naive_restart_on_an_old_disk_does_lose_records(check, monkeypatch):
     check(test)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="No node can tell: journal/bugs/r5-r6-an-old-copy-that-votes.md",
+)
+@pytest.mark.parametrize("how", ["memory snapshot", "recover --without"])
+def test_an_old_copy_loses_nothing_though_the_only_newer_disk_is_away(check, how):
+    async def test(cluster):
+        acknowledged, leader, others = await lose_a_disk_and_the_leader(cluster, "old")
+        await cluster.start(*others)
+        if how == "memory snapshot":
+            for name in others:
+                cluster.backings[name]._voter._interrupted = True
+        else:
+            await recovery.go_on_without(cluster.settings, [leader])
+        assert min(await write(cluster, others[0], b"after", 1)) > max(acknowledged)
+
+    check(test)
+
+
 @pytest.mark.parametrize("count", [3, 5])
 def test_a_power_cut_under_load_loses_nothing(check, count):
     async def test(cluster):

@@ -1,0 +1,19 @@
+# An old copy can vote after a memory snapshot, or after `recover --without` (open)
+
+- **Found by** a review of the known limits (by a model). Neither has been seen outside a test.
+- **How it shows.** Records are on two disks of three. One of those goes back to an old copy, and the other is away. If the old copy
+  and the lagging third then run, the records are lost. Nodes prevent that when they start. It takes a virtual machine that is resumed
+  from a snapshot of its memory, or the operator's word that the newer disk is lost.
+- **Why the snapshot has no fix.** To itself and to the lagging member, the resumed machine is exactly one that was paused at the moment of
+  the snapshot, which must be let vote. Treating each long pause as a restart would come too late, as etcd can vote before its node has
+  read a clock. While a leader lives it does notice: the member exits, and is replaced.
+- **Why `--without` has none.** If the disk is lost, no copy of those records exists. If it is only away, the nodes already
+  [wait for it](r52-one-dead-replica.md), and the command is how the operator ends that wait.
+- **Test.** `test_an_old_copy_loses_nothing_though_the_only_newer_disk_is_away`, which is expected to fail.
+
+## Also open
+
+- After a power cut, a member resumes from etcd's database, whose revision count and applied index have no checksum. Damage to
+  just those would shift that member's positions. It could be caught by comparing revisions between members before any node reads
+  from them; that was not built.
+- The order of syncs has not been tested on a disk that drops writes, and etcd 3.6 has not been run.
