@@ -14,7 +14,7 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.leader import Checkpoint
 from soundfix.site.replay import Inline
 from soundfix.site.second_look import look_again
-from tests.locate.forest import START_S, changed, hear, numbered
+from tests.locate.forest import START_S, changed, drone, hear, numbered
 from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
 
 IN_BOOT_5 = changed(changed(GROVE, "clocks", boot=5), "arrays", boot=5)
@@ -80,9 +80,18 @@ def test_sounds_between_two_frames_are_located_although_the_leader_changes_as_th
     assert stage.times_s() == [10]
 
 
+class Elsewhere(Inline):
+    """A job is not yet done when it is first asked after, as in another process."""
+
+    def submit(self, *arguments):
+        future, answers = super().submit(*arguments), iter([False])
+        future.done = lambda: next(answers, True)
+        return future
+
+
 def test_a_new_backlog_does_not_wait_for_the_sweep_of_a_long_one():
     old = numbered(*(hear(GROVE, 0.0, 0.0, -60.0 * minute, count=1) for minute in range(1, 400)))
-    stage = Stage(held_until(old, 1), held_until(shots(-5), 16))
+    stage = Stage(held_until(old, 1), held_until(shots(-5), 16), executor=Elsewhere())
     stage.until(30)
     assert stage.times_s() == [-5]
 
@@ -171,8 +180,8 @@ def test_a_shot_whose_reports_come_round_a_restart_is_located(shot_s, held_s):
 
 
 def test_a_late_shot_is_located_although_its_write_to_the_log_was_slow():
-    stage = Stage(shots(1, 15), held_until(shots(10), 18))
-    stage.until(17.5)
+    stage = Stage(drone(GROVE, [600.0, -600.0, 0.0], 0, 18), held_until(shots(10), 18.5))
+    stage.until(18.25)
     stage.until(26, writing=False)
     stage.until(60)
-    assert stage.times_s() == [1, 10, 15]
+    assert [round(line.time - START_S, 1) for line in stage.standing() if line.kind == "gunshot"] == [10]

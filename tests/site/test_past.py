@@ -160,3 +160,9 @@ def test_the_backfill_publishes_nothing_in_a_frame_that_has_gone():
     stage.until(120)
     assert {each.location.frame for each in stage.feed if each.location.epoch == 2} == {"f2"}
     assert len(stage.standing()) == 120
+
+
+def test_a_backlog_that_is_a_week_old_is_located_by_the_clocks_of_its_time():
+    stage = aged(7, a_week_on(), held_until(shots(10, 20, 30, 40), 7 * DAY_S + 5))
+    stage.until(stage.now_s + 20)
+    assert_at_their_spots(stage, [10, 20, 30, 40])

@@ -1,12 +1,18 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.model.calibration import Calibration
+from soundfix.model.noise import Noise
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.epoch import Epoch
 from soundfix.site.reachability import Reachability
-from tests.site.stage import Stage, heartbeats, shots
+from soundfix.site.replay import Inline
+from soundfix.site.site import Site
+from tests.locate.forest import START_S, changed, hear, numbered
+from tests.site.stage import GROVE, Stage, heartbeats, shots
 from tests.store.ledgers import Store
 
 
@@ -30,12 +36,12 @@ def test_a_heartbeat_from_before_the_clock_was_set_does_not_hide_an_outage():
     assert [state for _, state in stage.states] == ["healthy", "degraded"]
 
 
-@pytest.mark.parametrize("restart_s", [30, 45])
+@pytest.mark.parametrize("restart_s", [60, 95])
 def test_an_outage_is_marked_whenever_the_core_restarts(restart_s):
-    stage = Stage(heartbeats(np.arange(1, 30, 6.0)))
+    stage = Stage(heartbeats(np.arange(1, 50, 12.0)))
     stage.until(restart_s)
     stage.restart()
-    stage.until(restart_s + 30)
+    stage.until(restart_s + 40)
     assert [state for _, state in stage.states] == ["healthy", "degraded"]
 
 
@@ -56,3 +62,40 @@ def test_reports_that_are_hidden_from_the_locator_do_not_pass_for_heartbeats(tmp
     stage = Stage(hidden)
     stage.until(60)
     assert not stage.feed and [state for _, state in stage.states] == ["healthy"]
+
+
+@pytest.mark.xfail(strict=True, reason="its reports are those of a forest that has fallen silent")
+def test_the_outage_of_a_whole_site_without_heartbeats_is_marked():
+    reports = numbered(*(hear(GROVE, 0.0, 0.0, time_s, count=1) for time_s in np.arange(0, 60, 0.2)))
+    reports["array"] = np.random.default_rng(0).integers(0, 49, len(reports))
+    stage = Stage(reports, calibration=changed(GROVE, "placements", clutter_hz=0.1))
+    stage.until(90)
+    assert [state for _, state in stage.states] == ["healthy", "degraded"]
+
+
+def test_a_degraded_region_stays_so_when_a_standby_that_began_in_the_outage_takes_over():
+    stage = Stage(heartbeats(np.arange(1, 30, 6.0)), heartbeats(np.arange(31, 200, 6.0), range(10)))
+    stage.until(41)
+    standby = Site(stage.roster, stage.history, Inline())
+    standby.adopt(stage.epoch, GROVE)
+    while stage.states[-1][1] == "healthy":
+        stage.until(stage.now_s + 0.25)
+        standby.receive(stage.history.reports_by_id(standby.next_report_id, len(stage.reports)))
+        standby.decide(START_S + stage.now_s)
+    stage.site = standby
+    standby.lead()
+    stage.until(150)
+    assert [state for _, state in stage.states] == ["healthy", "degraded"]
+
+
+def test_two_reports_in_a_degraded_region_get_a_line_however_long_it_has_been_quiet():
+    rng, times_s = np.random.default_rng(0), 900.0 * np.arange(1, 21)
+    pair = hear(GROVE, 0.0, 0.0, count=8)["array"][[5, 7]]
+    sounds = [hear(GROVE, *rng.uniform(-200, 200, 2), time_s, count=49) for time_s in times_s]
+    sounds = [each[np.isin(each["array"], pair)] for each in sounds]
+    beats = heartbeats(np.arange(1, 300, 100.0)), heartbeats(np.arange(301, 19_000, 100.0), pair)
+    stage = Stage(shots(1, 4, 7, 10, count=49), *sounds, *beats, calibration=replace(GROVE, noise=Noise()))
+    for time_s in times_s:
+        stage.until(time_s - 10, step_s=10.0)
+        stage.until(time_s + 10)
+    assert len(stage.standing("delayed")) == len(times_s)

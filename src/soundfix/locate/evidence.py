@@ -151,7 +151,7 @@ def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> 
             heard["stray_focus"] * heard["cue_chance"] / cue_density(scene.laws, heard, relative_range)
         )
     # Just after a known sound, how busy the district has lately been says little of the next.
-    stirred = (1 - _nearest(scene, memory, track)["activity"]) * _usual_hz_per_m2(scene, track)
+    stirred = (1 - _activity(scene, memory, track)) * _usual_hz_per_m2(scene, track)
     images = likeness * (_images_hz_per_m2(scene, memory, track) + 1e-30)
     images /= track["sounds_hz_per_m2"] + stirred
     track["originality"] = unheard + _IMAGE_ODDS_PER_REPORT * track["count"] - math.log(images)
@@ -163,6 +163,13 @@ def pass_verdict(scene: Scene, memory: Memory, track: Record, agreed: float) -> 
 def against_both(odds: float, other_odds: float) -> float:
     """Return the log odds against either of two explanations, given those against each."""
     return min(odds, other_odds) - math.log1p(math.exp(-abs(odds - other_odds)))
+
+
+@kernel
+def _activity(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return how busy the track's district has been. An outage hides its sounds, so it only seems quiet."""
+    activity = float(_nearest(scene, memory, track)["activity"])
+    return max(activity, 1.0) if memory.degraded[track["region"]] else activity
 
 
 @kernel
@@ -256,7 +263,7 @@ def _usual_hz_per_m2(scene: Scene, track: Record) -> float:
 @kernel
 def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how often sounds are made at the track's place: more often where one has just been made."""
-    rate = _usual_hz_per_m2(scene, track) * _nearest(scene, memory, track)["activity"]
+    rate = _usual_hz_per_m2(scene, track) * _activity(scene, memory, track)
     source, covariance = track["source"], track["covariance"]
     array = scene.placements[track["placement"]]["array"]
     rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
