@@ -290,3 +290,20 @@ def test_an_incident_whose_newest_sound_leaves_is_shown_without_it(node, visit):
     expect(rows(page)).to_contain_text("\N{MULTIPLICATION SIGN}2")
     node.publish(node.line(revises=second, kind="other", incident="iz"))
     expect(rows(page)).not_to_contain_text("\N{MULTIPLICATION SIGN}2")
+
+
+def test_a_summary_that_was_on_its_way_does_not_bring_back_a_retracted_shot(node, visit):
+    (line,) = node.publish(node.line(), regions=[region()])
+    page, held = visit(node.url), []
+    summary = re.compile(r"/v1/incidents/\w+$")
+    page.route(summary, lambda route: route.fallback() if held else held.append((route, route.fetch())))
+    rows(page).click()
+    until(page, lambda: held)
+    node.publish(node.line(revises=line, status="retracted"))
+    expect(page.get_by_role("heading", name="Withdrawn")).to_be_visible()
+    page.get_by_role("button", name="All incidents").click()
+    with page.expect_response(re.compile(r"/v1/marks\?")):
+        held[0][0].fulfill(response=held[0][1])
+    node.publish(node.line(100, 100, kind="chainsaw"))
+    expect(rows(page).first).to_contain_text("Chainsaw")
+    expect(rows(page)).to_have_count(1)

@@ -15,6 +15,7 @@ from soundfix.site.history import Batch, Revision
 from soundfix.site.incidents import summarise
 from soundfix.store import pinning
 from soundfix.store.records import encode_steps
+from soundfix.web import downloads
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Author, Node, region, wait_for
 from tests.web.test_feed_stream import BULK
@@ -194,6 +195,26 @@ def test_an_export_that_is_cut_off_does_not_pass_for_whole_by_http_1_0(node, mon
         link.sendall(b"GET /v1/reports HTTP/1.0\r\nAuthorization: Bearer admin\r\n\r\n")
         with pytest.raises(ConnectionResetError) if is_cut else contextlib.nullcontext():
             assert link.makefile("rb").read().endswith(b"first\nlast\n")
+
+
+def test_an_export_by_http_1_0_stays_cut_off_until_the_kernel_has_all_of_it(node, monkeypatch):
+    async def reports(*_):
+        for _ in range(200):
+            yield bytes(1000)
+
+    def reset_on_close(request, reset):
+        request.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        request.transport.set_write_buffer_limits(1 << 20)
+        unsent.append(request.transport.get_write_buffer_size())
+
+    unsent = []
+    monkeypatch.setattr(node.service, "reports", reports)
+    monkeypatch.setattr(downloads, "_reset_on_close", reset_on_close)
+    with socket.create_connection(("127.0.0.1", node.port)) as link:
+        link.sendall(b"GET /v1/reports HTTP/1.0\r\nAuthorization: Bearer admin\r\n\r\n")
+        while link.recv(16):
+            pass
+    assert unsent == [0, 0]
 
 
 def test_a_tie_may_give_an_eui_in_capitals(node):

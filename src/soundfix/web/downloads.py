@@ -5,7 +5,7 @@ import socket
 import struct
 from collections.abc import AsyncIterator
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from soundfix.cluster.errors import Revoked, Unavailable
 from soundfix.web.calls import check_token
@@ -33,6 +33,10 @@ async def download(
             async with while_client_reads(request.transport):
                 await response.write(piece)
             await asyncio.sleep(0)  # The live feed comes first.
+        if request.version < HttpVersion11 and request.transport is not None:
+            request.transport.set_write_buffer_limits(1)
+            async with while_client_reads(request.transport):
+                await request.writer.drain()
         _reset_on_close(request, False)
     except (Revoked, Unavailable, ConnectionError, TimeoutError):
         if request.transport is not None:

@@ -90,6 +90,7 @@ export class Ranger {
     for (const id of [...store.stale]) {
       // A line that comes meanwhile puts it in doubt again.
       store.stale.delete(id);
+      store.asking = id;
       try {
         store.addSummary(await get(`incidents/${id}`), true);
       } catch (error) {
@@ -100,6 +101,7 @@ export class Ranger {
         }
       }
     }
+    store.asking = null;
     const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S });
     for (const mark of marks) store.addMark(mark);
     this.#marksSinceS = askedS;

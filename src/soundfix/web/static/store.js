@@ -64,6 +64,8 @@ export class Store {
   stale = new Set();
   /** Whether older incidents have been dropped to keep the page light. */
   trimmed = false;
+  /** The incident whose summary is on its way, and may be overtaken by a line. */
+  asking = null;
   #incidentOf = new Map();
   #marks = new Map();
 
@@ -125,6 +127,9 @@ export class Store {
     this.unlocated.delete(line.event);
     if (line.status === "delayed") this.unlocated.set(line.event, line);
     line.joined = (before === after && before?.events.get(line.event).joined) || Number(line.cursor);
+    const asked = this.incidents.get(this.asking);
+    if (line.revision > 1 && asked && (asked === before || asked.summary?.last_event === line.event))
+      this.stale.add(asked.id);
     if (line.revision > 1) this.#doubtSummariesOf(line, before);
     if (before && before !== after) {
       before.events.delete(line.event);
