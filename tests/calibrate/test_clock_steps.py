@@ -107,6 +107,7 @@ def test_a_backlog_that_spans_a_step_is_read_rightly_on_both_sides(arrays, step_
     held = after(world, reports, cut_off, CHANGE_S - 15) & ~after(world, reports, cut_off, CHANGE_S + 40)
     reports["received_s"][held] = world.header.start + CHANGE_S + 40
     last = spoiled(in_order_of_receipt(reports), CHANGE_S + 80).last
+    reports["id"][np.argsort(reports["received_s"], kind="stable")] = np.arange(len(reports))
     errors_s = ClockIndex(last.clocks).read(reports)[1] - world.origins["time_s"]
     assert np.mean(np.abs(errors_s[held] - np.nanmedian(errors_s)) < 0.06) > 0.85
 

@@ -207,6 +207,7 @@ FRAME_LETTER, SURVEY_LETTER, REGION_LETTER = "f", "s", "r"
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
 # that is late. It is not ruled out, because site time may be a little ahead of the service's.
 _EARLY_PENALTY = 20.0
+_EARLY_S = 3.0  # a report from before a row's first, which by it came this long before its sound, is not its
 _BACKLOG_S = 12.0  # of a report that is later than this, the receipt says less than the order of delivery
 
 
@@ -329,6 +330,8 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
                 read_s = time_s - clock["offset_s"] - clock["drift"] * since_s
                 delay_s = reports[i]["received_s"] - read_s
                 out_s = max(delay_s, -_EARLY_PENALTY * delay_s)
+                if delay_s < -_EARLY_S and reports[i]["id"] < clock["first_id"]:
+                    continue
                 if delay_s > _BACKLOG_S and reports[i]["id"] < clock["first_id"]:
                     out_s = np.inf
                 if rows[i] == NO_ROW or out_s <= least_s:

@@ -15,6 +15,7 @@ from soundfix.calibrate.mending.resector import blur_of, guess_of
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
+from soundfix.calibrate.state.boots import last_ended_clocks
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.gate import admit, confirm
@@ -61,13 +62,14 @@ class Amender:
         chart, clock = self._chart, np.zeros(1, TRACKED)
         clock["array"], clock["boot"] = array, chart.arrays["boot"][array]
         clock["from_array_time_s"] = -np.inf
-        _write_clock(clock, found)
-        earlier = np.flatnonzero((chart.clocks["array"] == array) & (chart.clocks["boot"] == clock["boot"]))
-        spans_s = chart.clocks[["from_array_time_s", "until_array_time_s"]][earlier].tolist()
-        if ended := [row for row, (low, high) in zip(earlier, spans_s, strict=True) if low < high < np.inf]:
-            clock["from_array_time_s"] = _first_match_s(found)
-            if chart.clocks["placement"][ended[-1]] == chart.arrays["placement"][array]:
-                self._splice(np.array(ended[-1:]), clock)
+        write_clock(clock, found)
+        if (ended := last_ended_clocks(chart)[array]) != NO_ROW:
+            clock["from_array_time_s"], clock["first_id"] = (
+                _first_match_s(found),
+                chart.clocks["first_id"][ended],
+            )
+            if chart.clocks["placement"][ended] == chart.arrays["placement"][array]:
+                self._splice(np.array([ended]), clock)
         chart.start_clocks(clock)
 
     def step_clocks(
@@ -171,7 +173,7 @@ class Amender:
             held = guess_of(placed[0], clock[0]).about(found.guess.reference_array_time_s)
             self._evidence.retime_reports(placed["id"][0], found.guess.offset_s - held.offset_s)
             self._write_placement(array, found, among_shown)
-            _write_clock(clock, found)
+            write_clock(clock, found)
 
     def misplaced(self, array: int, frame: int, case: Case, start: Guess) -> None:
         """Correct a placement that was never right. What it had matched would pull it back."""
@@ -203,7 +205,8 @@ class Amender:
         confirm(chart, rows, found.spots.number)
 
 
-def _write_clock(clock: Table, found: Fit) -> None:
+def write_clock(clock: Table, found: Fit) -> None:
+    """Fill in the line of one `TRACKED` row, and its errors."""
     for name in ("reference_array_time_s", "offset_s", "drift"):
         clock[name] = getattr(found.guess, name)
     clock["offset_sigma_s"] = max(_OVERFIT * found.sigmas[OFFSET], _LEAST_OFFSET_SIGMA_S)

@@ -8,19 +8,24 @@ import numpy as np
 
 from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit, review
+from soundfix.calibrate.mending.dating import StepDater
 from soundfix.calibrate.mending.district import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.mending.past_runs import PastRuns
 from soundfix.calibrate.mending.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
 from soundfix.calibrate.mending.steps import StepFinder
 from soundfix.calibrate.resect.case import Case, Guess
 from soundfix.calibrate.resect.fit import Fit, expected_matches
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.chart import Chart, site_time_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason
+from soundfix.model.report import REPORT
+from soundfix.model.tables import recast
 
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
@@ -41,6 +46,8 @@ class Mender:
         self._chart, self._intake, self._evidence = chart, intake, evidence
         self._amender = Amender(chart, evidence)
         self._steps = StepFinder(chart, intake, evidence)
+        self._dater, self._past_runs = StepDater(chart, intake), PastRuns(chart, intake)
+        self._next_clock_id = chart.next_id
         self.behind = False
         """Whether the last round ran out of budget while it was still placing arrays."""
 
@@ -63,6 +70,33 @@ class Mender:
         self._intake.bar_shared_names(now_s)
         self._work_on_due(newest, effort)
         provide_stand_ins(self._chart, self._intake, now_s)
+        self._past_runs.seek(now_s, effort)
+        self._record_overlaps()
+        self._dater.date(now_s, effort)
+
+    def _record_overlaps(self) -> None:
+        """Record a step wherever an older row has been reading a new clock's reports as a backlog.
+
+        That is after a restart that kept its boot number or took an old one, and has the events corrected.
+        """
+        chart, clocks = self._chart, self._chart.clocks
+        new = (clocks["id"] >= self._next_clock_id) & (clocks["until_array_time_s"] == np.inf)
+        older, self._next_clock_id = clocks[clocks["until_array_time_s"] < np.inf], chart.next_id
+        if not new.any() or not len(older):
+            return
+        clocks = clocks[new & (clocks["first_id"] > 0)]
+        probes = recast(clocks, REPORT)
+        probes["array_time_s"], probes["id"] = clocks["reference_array_time_s"], clocks["first_id"]
+        probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
+        steps_s = ClockIndex(recast(older, CLOCK)).read(probes)[1] - probes["received_s"]
+        recorded = chart.changes.table[chart.changes.table["what"] == Reason.CLOCK_STEPPED]
+        for probe, step_s in zip(
+            probes[steps_s < -LONGEST_DELAY_S], steps_s[steps_s < -LONGEST_DELAY_S], strict=True
+        ):
+            own = recorded[recorded["array"] == probe["array"]]
+            if not np.isclose(own["step_s"], step_s, atol=LONGEST_DELAY_S / 4, rtol=0).any():
+                time_s = self._intake.since(int(probe["id"]))["received_s"][:1].sum() or probe["received_s"]
+                chart.changes.add(int(probe["array"]), Reason.CLOCK_STEPPED, time_s, int(probe["id"]), step_s)
 
     def _work_on_due(self, newest: Table, effort: Effort) -> None:
         chart, arrays, sent = self._chart, self._chart.arrays, self._sent()

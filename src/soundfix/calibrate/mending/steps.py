@@ -30,7 +30,8 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
+from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason, clock_sigma_s
+from soundfix.model.tables import recast
 
 # So many suspects, each with another among its nearest, could locate a sound of their own.
 _LEAST_GROUP, _NEIGHBOURS = 3, 12
@@ -39,7 +40,9 @@ _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # A common step needs so many votes, and so many times those for the old clocks. Chance gives one report in
 # fifty a vote for any one step.
 _STEP_VOTES, _STEP_LEAD = 6, 3.0
-_ACQUITTING_VOTES = 2
+# So many votes acquit a suspect. One whose reports are too late to use needs more, and this share of its
+# reports, since to take that delay for usual would stop live locating.
+_ACQUITTING_VOTES, _UNUSABLE_VOTES, _UNUSABLE_SHARE = 2, 3, 0.3
 _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes about a quarter of them
 # A run that nothing has decided in this time is a slow radio's. But it is a step if it is so late that the
 # tracker cannot use it, and this share of the arrays that deliver have one.
@@ -70,11 +73,13 @@ class _Votes:
     steps_s: Floats
     """The step of each pair that is near what the receipts say, and next its suspect."""
     voters: Ints
+    needed: Floats
+    """By suspect: the votes for its old clock that acquit it."""
 
     @property
     def acquitted(self) -> Mask:
         others = np.bincount(self.voters, minlength=len(self.for_old))
-        return np.asarray((self.for_old >= _ACQUITTING_VOTES) & (self.for_old > others))
+        return np.asarray((self.for_old >= self.needed) & (self.for_old > others))
 
     def count(self, step_s: float) -> Ints:
         """Return each suspect's votes for a step."""
@@ -102,6 +107,8 @@ class StepFinder:
         self._amender = Amender(chart, evidence)
         self._common, self._common_at_s = _Step(), -np.inf
         """The last step that a group took, and when its latest array took it."""
+        self._whole_at_s = -np.inf
+        """When the arrays first showed that the whole site had stepped, alike or not."""
         self._looked_s = -np.inf
 
     def find(self, effort: Effort) -> bool:
@@ -124,18 +131,44 @@ class StepFinder:
         ]
         arrays, firm, proven = arrays[~explained], firm[~explained], proven[~explained]
         following = self._follow_common_step(arrays)
-        grouped = (firm | self._leap_together(arrays, proven)) & ~following
+        # A report that has the whole site's step is not one that was held up for just as long.
+        sure = self._common.unanimous and self._common_at_s <= self._whole_at_s + _STRAGGLING_S
+        proven |= following & sure & self._are_unusable(arrays)
+        stragglers = arrays[straggling := self._straggle(arrays) & ~following]
+        grouped = (firm | self._leap_together(arrays, proven)) & ~following & ~straggling
         grouped[grouped] = self._have_company(arrays[grouped])
         # The other reports of a sound come within seconds. After that, only a new delivery adds anything.
         following &= jumps.rows["last_received_s"][arrays] > self._looked_s - _LEAD_S
+        grouped &= (jumps.rows["last_received_s"][arrays[grouped]] > self._looked_s - _LEAD_S).any()
         self._looked_s = float(chart.arrays["last_received_s"].max(initial=-np.inf))
         stepped = False
+        if len(stragglers):
+            stepped = self._act(
+                stragglers, np.ones(len(stragglers), bool), self._vote(stragglers, effort), _Step()
+            )
         if len(followers := arrays[following]):
-            stepped = self._act(followers, proven[following], self._vote(followers, effort), self._common)
+            stepped |= self._act(followers, proven[following], self._vote(followers, effort), self._common)
         if grouped.sum() >= _LEAST_GROUP:
             stepped |= self._try_group(arrays[grouped], proven[grouped], effort)
         self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
         return stepped
+
+    def _are_unusable(self, arrays: Ints) -> Mask:
+        """Return whose runs are so late that the tracker passes them over."""
+        return np.asarray(self._intake.jumps.shifts_s(arrays) < -_UNUSABLE_S)
+
+    def _acquit(self, arrays: Ints) -> None:
+        """End some runs that sounds speak against. An unusable one must first have lasted."""
+        rows = self._intake.jumps.rows[arrays]
+        lasted = rows["last_received_s"] - rows["first_received_s"] > _UNDECIDED_S
+        self._intake.jumps.accept(arrays[lasted | ~self._are_unusable(arrays)])
+
+    def _straggle(self, arrays: Ints) -> Mask:
+        """Return whose unusable runs have lasted, and follow a silence in which the whole site stepped."""
+        rows = self._intake.jumps.rows[arrays]
+        lasting = rows["last_received_s"] - rows["first_received_s"] > _UNDECIDED_S / 2
+        silent = rows["usual_received_s"] < self._whole_at_s + _STRAGGLING_S
+        return np.asarray(lasting & silent & self._are_unusable(arrays))
 
     def _reach_s(self, steps_s: Floats | float) -> Floats:
         """Return how far receipts may be from a step and still speak for it, and not for none."""
@@ -204,13 +237,18 @@ class StepFinder:
         )
         if (step := votes.common_step(shifts_s)) is None:
             rows, usual_s = jumps.rows[group], float(np.median(shifts_s))
-            as_usual = (jumps.rows["usual_received_s"] > np.median(rows["first_received_s"])).sum()
+            # Only an array that has kept its clock since before the runs began speaks against them.
+            clock_ids = np.append(self._chart.clocks["first_id"], np.inf)[self._chart.arrays["clock"]]
+            kept = clock_ids < rows["first_id"].min()
+            as_usual = (jumps.rows["usual_received_s"][kept] > np.median(rows["first_received_s"])).sum()
             whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual)
             lasting = np.median(rows["last_received_s"] - rows["first_received_s"]) > _UNDECIDED_S / 2
             certain = proven.mean() > _PROVEN_SHARE or (whole and lasting and usual_s < -_UNUSABLE_S)
             if not certain or votes.acquitted.mean() > _PROVEN_SHARE:
-                jumps.accept(group[votes.acquitted])
+                self._acquit(group[votes.acquitted])
                 return False
+            if whole:
+                self._whole_at_s = float(np.median(rows["first_received_s"]))
             # With no other clocks to agree with, it does not matter that receipts tell the step roughly.
             alike = np.mean(np.abs(shifts_s - usual_s) < jumps.tolerance_s) > _WHOLE_SHARE
             step = _Step(usual_s, _UNHEARD_SIGMA_S, unanimous=True) if whole and alike else _Step()
@@ -224,7 +262,7 @@ class StepFinder:
         slight = jumps.are_slight(group)
         alike = votes.count(step.size_s) > votes.for_old + slight
         stepped = alike | ~slight & ~votes.acquitted & (proven | jumps.are_firm(group))
-        jumps.accept(group[votes.acquitted & ~stepped])
+        self._acquit(group[votes.acquitted & ~stepped])
         if not stepped.any():
             return False
         # One that has not stepped alike after all matches nothing, and is audited.
@@ -272,9 +310,13 @@ class StepFinder:
         near = chart.arrays_near(group, EARSHOT * chart.half_range_m) & (chart.arrays["clock"] != NO_ROW)
         first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
         reports = intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
-        rows = jumps.rows[["score", "first_id"]][reports["array"]]
+        rows = jumps.rows[["score", "first_id", "usual_id"]][reports["array"]]
         in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
-        return reports[in_run], Hearing.of(reports[~in_run], chart, effort).trusted().landmarks(chart)
+        # Suspects would only bear each other out, by their backlogs or by a delay that they share.
+        doubted = in_run | (rows["score"] > 0) & (reports["id"] > rows["usual_id"])
+        late_s = reports["received_s"] - ClockIndex(recast(chart.clocks, CLOCK)).read(reports)[1]
+        witnesses = reports[~doubted & (np.abs(late_s - chart.radio.usual_s) < _UNUSABLE_S)]
+        return reports[in_run], Hearing.of(witnesses, chart, effort).trusted().landmarks(chart)
 
     def _vote(self, group: Ints, effort: Effort) -> _Votes:
         chart, tolerance_s = self._chart, self._intake.jumps.tolerance_s
@@ -297,13 +339,15 @@ class StepFinder:
             own_s = shift_s + lags_s[np.abs(lags_s) < tolerance_s]
             steps_s.append(own_s[np.abs(own_s) > 2 * SAME_LAG_S])
         voters = np.repeat(np.arange(len(group)), [len(own_s) for own_s in steps_s])
-        return _Votes(for_old, np.concatenate(steps_s), voters)
+        many = np.maximum(_UNUSABLE_VOTES, _UNUSABLE_SHARE * np.minimum(stops - firsts, _VOTING_REPORTS))
+        needed = np.where(self._are_unusable(group), many, _ACQUITTING_VOTES)
+        return _Votes(for_old, np.concatenate(steps_s), voters, needed)
 
     def _leave_to_audit(self, suspects: Ints) -> None:
-        """Have each run examined once against the tracker's sounds, and end those that have lasted."""
+        """Have each run examined once against the tracker's sounds. End the usable ones that have lasted."""
         watched, jumps = self._chart.arrays, self._intake.jumps
         new = suspects[~jumps.rows["audited"][suspects] & (watched["misfit"][suspects] <= MISFIT_ALARM)]
         watched["misfit"][new], watched["since_id"][new] = 2 * MISFIT_ALARM, jumps.rows["first_id"][new]
         jumps.rows["audited"][suspects] = True
         span_s = jumps.rows["last_received_s"][suspects] - jumps.rows["first_received_s"][suspects]
-        jumps.accept(suspects[span_s > _UNDECIDED_S])
+        jumps.accept(suspects[(span_s > _UNDECIDED_S) & ~self._are_unusable(suspects)])

@@ -13,7 +13,7 @@ import numpy as np
 from soundfix.calibrate.resect.case import OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.vote import Atlas, Scope
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import Refusal
 
 LAG_REACH_S = 4.0  # a rough clock may be this far out
@@ -134,6 +134,16 @@ def pile_sizes(lags_s: Floats, width_s: float, weights: Floats | None = None) ->
 
 def lags(case: Case, rough: Guess) -> tuple[Floats, Floats]:
     """Return, in rising order, the lags of the pairs that agree in direction, and their votes."""
+    lag_s, agree, range_m = pair_lags(case, rough)
+    votes = np.broadcast_to(
+        np.where(range_m < case.landmarks["half_range_m"], 1.0, _FAINT_VOTE), agree.shape
+    )[agree]
+    order = np.argsort(lag_s[agree])
+    return lag_s[agree][order], votes[order]
+
+
+def pair_lags(case: Case, rough: Guess) -> tuple[Floats, Mask, Floats]:
+    """Return (reports, sounds): each pair's lag, and whether it may be a match. Then each sound's range."""
     paths_m = case.landmarks["position_m"] - rough.position_m
     range_m = np.linalg.norm(paths_m, axis=1) + 1e-3
     toward = paths_m / range_m[:, None]
@@ -141,9 +151,4 @@ def lags(case: Case, rough: Guess) -> tuple[Floats, Floats]:
     lag_s = rough.site_time_s(case.heard["array_time_s"])[:, None] - case.landmarks["time_s"]
     lag_s -= range_m / speed_mps
     cosine = case.heard["doa"] @ rough.frame_from_array.T @ toward.T
-    agree = (cosine > math.cos(_SAME_WAY_RAD)) & (np.abs(lag_s) < LAG_REACH_S)
-    votes = np.broadcast_to(
-        np.where(range_m < case.landmarks["half_range_m"], 1.0, _FAINT_VOTE), agree.shape
-    )[agree]
-    order = np.argsort(lag_s[agree])
-    return lag_s[agree][order], votes[order]
+    return lag_s, (cosine > math.cos(_SAME_WAY_RAD)) & (np.abs(lag_s) < LAG_REACH_S), range_m

@@ -6,6 +6,7 @@ epochs of their time.
 """
 
 from collections import defaultdict
+from typing import Any
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from soundfix.model.calibration import CHANGE, NO_ROW, Reason
 _KEPT_OF_A_KIND = 3  # enough to show a habit; the largest site's table then stays under 20 MB
 # Gusts and paths' biases make a good clock seem to step by up to this much. That is followed, not recorded.
 _LEAST_STEP_S = 0.025
+_SAME_MOMENT_S, _SAME_STEP_SHARE = 5.0, 0.3  # two records that agree so well are of one step
 
 
 class ChangeLog:
@@ -37,14 +39,29 @@ class ChangeLog:
         return self._table
 
     def add(
-        self, array: int, what: Reason, time_s: float, first_id: int = NO_ROW, step_s: float = 0.0
+        self,
+        array: int,
+        what: Reason,
+        time_s: float,
+        first_id: int = NO_ROW,
+        step_s: float = 0.0,
+        *,
+        again: bool = False,
     ) -> None:
-        """Record a change. The arguments are fields of `CHANGE`."""
+        """Record a change. The arguments are fields of `CHANGE`.
+
+        A step that is measured or dated `again` takes the place of its earlier record, with a new number.
+        """
         if what == Reason.CLOCK_STEPPED and abs(step_s) < _LEAST_STEP_S:
             return
-        record = (self._next_number, array, int(what), time_s, first_id, step_s, 0.0, 0.0)
         rows = self._rows[_key(array, what)]
-        if len(rows) < _KEPT_OF_A_KIND:
+        same = [row for row in rows if _is_same_step(self._records[row], time_s, first_id, step_s, again)]
+        first_id = min([first_id, *(self._records[row][4] for row in same[-1:])])
+        record = (self._next_number, array, int(what), time_s, first_id, step_s, 0.0, 0.0)
+        if same:
+            rows.append(rows.pop(rows.index(same[-1])))
+            self._records[rows[-1]] = record
+        elif len(rows) < _KEPT_OF_A_KIND:
             rows.append(len(self._records))
             self._records.append(record)
         else:
@@ -59,6 +76,12 @@ class ChangeLog:
             what = int(Reason.MOVED if moved_m else Reason.TURNED)
             self._records[row] = (number, array, what, time_s, first_id, 0.0, moved_m, turned_rad)
             self._table = None
+
+
+def _is_same_step(record: Any, time_s: float, first_id: int, step_s: float, again: bool) -> bool:
+    _, _, _, was_s, was_id, was_step_s, *_ = record
+    alike = NO_ROW not in (was_id, first_id) and abs(was_step_s - step_s) < _SAME_STEP_SHARE * abs(step_s)
+    return bool(alike and (again or was_id == first_id or abs(was_s - time_s) < _SAME_MOMENT_S))
 
 
 def _key(array: int, what: int) -> tuple[int, int]:

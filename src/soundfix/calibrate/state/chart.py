@@ -90,8 +90,6 @@ WATCHED = extended(
     ("misfit", "f8"),  # a cumulative sum of the evidence that it has begun to miss its sounds
     ("symptoms", "f8", NUM_SYMPTOMS),  # fading sums of residuals
     ("symptom_variances", "f8", NUM_SYMPTOMS),
-    ("num_lower_boots", "i8"),  # deliveries in a row from a lower boot than its own, and since when
-    ("lower_boot_s", "f8"),
     ("sides", "f8", SIDES),  # the tally of `model.sensing`
     ("temperature_c", "f8"),
     ("temperature_s", "f8"),
@@ -384,6 +382,11 @@ class Chart:
         self.clocks[rows[rows != NO_ROW]] = clocks[rows != NO_ROW]
         self.clocks = joined(self.clocks, clocks[rows == NO_ROW])
 
+    def add_clocks(self, clocks: Table) -> None:
+        """Add `TRACKED` rows for runs that have ended."""
+        clocks["id"] = self._new_ids(len(clocks))
+        self.clocks = joined(self.clocks, clocks)
+
     def void_clocks(self, rows: Ints) -> None:
         """Make some clock rows cover nothing."""
         for name in ("from_array_time_s", "until_array_time_s"):
@@ -469,6 +472,10 @@ class Chart:
             self.arrays["stepped_array_time_s"][clocks["array"]],
             clocks["from_array_time_s"],
         )
+        watched = self.arrays[clocks["array"]]
+        stepped = watched["stepped_array_time_s"] > -np.inf
+        first_ids = np.maximum(watched["boot_id"], stepped * watched["since_id"])
+        clocks["first_id"] = np.maximum(clocks["first_id"], first_ids)
         clocks["until_array_time_s"], clocks["wander"] = np.inf, WANDER
         clocks["updated_array_time_s"] = clocks["reference_array_time_s"]
         return clocks

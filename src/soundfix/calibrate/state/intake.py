@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from soundfix.calibrate.state.boots import Boots, end_boots
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.jumps import Jumps
 from soundfix.calibrate.state.leads import Leads
@@ -22,8 +23,6 @@ _ROOM_PER_REPORT = 50  # a name that has said little claims no more room than th
 _THERMOMETER_MEMORY_S = 1800.0  # the air changes by about a degree in this time
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
 _MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
-# A lower boot is a backlog, unless it goes on alone for this long: then the counter has been reset.
-_RESET_DELIVERIES, _RESET_S = 8, 20.0
 _BACKLOG_REPORTS = 3  # a backlog counts as so many, which is enough for a search as soon as it has drained
 _REBOOTED = int(Reason.REBOOTED)
 
@@ -36,6 +35,7 @@ class Intake:
         self._recent = Recent(REPORT)
         self.last_id = -1
         self.jumps, self.leads, self._namesakes = Jumps(chart), Leads(chart), Namesakes(chart)
+        self._boots = Boots(chart)
         self._barred = np.zeros(MAX_ARRAYS, bool)
         self._barred[: len(chart.arrays)] = self._namesakes.shared
 
@@ -51,15 +51,18 @@ class Intake:
         chart.know_arrays(int(reports["array"].max()) + 1)
         temperature_c = np.empty(len(reports))
         rebooted = np.zeros(len(reports), bool)
-        _note(reports, chart.arrays, temperature_c, rebooted)
+        begun = self._boots.begun(reports, self.leads.tolerance_s)
+        _note(reports, begun, chart.arrays, temperature_c, rebooted)
+        end_boots(chart, reports["array"][rebooted], reports["received_s"][rebooted])
         chart.note_sensing(np.unique(reports["array"]))
         self.jumps.observe(reports)
         self.leads.observe(reports)
         self._discount_backlogs(int(reports["id"][0]))
         self._namesakes.observe(reports)
         own_name = ~self._namesakes.shared[reports["array"]]
-        for array, time_s, first_id in reports[["array", "received_s", "id"]][rebooted & own_name].tolist():
-            chart.changes.add(array, Reason.REBOOTED, time_s, first_id)
+        for row in np.flatnonzero(rebooted & own_name).tolist():
+            array, time_s = reports[["array", "received_s"]][row].item()
+            chart.changes.add(array, Reason.REBOOTED, time_s, int(begun[row]))
         sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
@@ -143,28 +146,19 @@ def _bisect(column: Ints | Floats, value: float) -> int:
 
 
 @compiled
-def _note(reports: Table, arrays: Table, temperature_c: Floats, rebooted: Mask) -> None:
+def _note(reports: Table, begun: Ints, arrays: Table, temperature_c: Floats, rebooted: Mask) -> None:
     for i in range(len(reports)):
         report, array = reports[i], arrays[reports[i]["array"]]
         if array["num_deliveries"] == 0:
             array["first_id"] = report["id"]
         array["num_deliveries"] += 1
         array["last_id"], array["last_received_s"] = report["id"], report["received_s"]
-        # A restarted calibrator reads again what came before the present boot.
-        lower = report["boot"] < array["boot"] and report["id"] > array["boot_id"]
-        array["num_lower_boots"] = array["num_lower_boots"] + 1 if lower else 0
-        if array["num_lower_boots"] <= 1:
-            array["lower_boot_s"] = report["received_s"]
-        reset = (
-            array["num_lower_boots"] >= _RESET_DELIVERIES
-            and report["received_s"] - array["lower_boot_s"] > _RESET_S
-        )
-        if report["boot"] > array["boot"] or reset:
-            rebooted[i], array["boot_id"] = array["boot"] != NO_ROW, report["id"]
+        if begun[i] != NO_ROW:
+            rebooted[i], array["boot_id"] = array["boot"] != NO_ROW, begun[i]
             array["stepped_array_time_s"] = -np.inf
             array["boot"], array["clock"], array["due_reports"] = report["boot"], NO_ROW, 0
             array["review_reports"] = 0
-            array["since_id"], array["since_reports"] = report["id"], array["num_reports"]
+            array["since_id"], array["since_reports"] = begun[i], array["num_reports"]
             if array["placement"] != NO_ROW:
                 array["reason"] = _REBOOTED
         if report["kind"] != HEARTBEAT_KIND:

@@ -8,6 +8,8 @@ Deliveries that agree on a lead are a *hold*. Each array has its highest, and a 
 if it goes on alone: the clock has then stepped back, or the highest was one wild report.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
@@ -139,6 +141,16 @@ class Leads:
             new = np.zeros(num_new, _LEADS)
             new["boot"], new["former_lead_s"] = NO_ROW, np.nan
             self._rows = joined(self._rows, new)
+
+
+def steady_leads_s(runs: Sequence[Table], tolerance_s: float) -> Floats:
+    """Return the lead of each of some tables of one clock's reports; NaN unless it ended steady."""
+    reports, rows = joined(*runs), np.zeros(len(runs), _LEADS)
+    reports["array"], reports["boot"] = np.repeat(np.arange(len(runs)), [len(run) for run in runs]), 1
+    _follow(reports, np.ones(len(runs), np.int64), rows, tolerance_s)
+    return np.array(
+        [hold["lead_s"] if _is_steady(hold, tolerance_s) else np.nan for hold in rows["holds"][:, 0]]
+    )
 
 
 @compiled

@@ -1,0 +1,102 @@
+"""Each run of a clock has its own row, which covers only that run."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.calibration import Reason
+from soundfix.simulator.truth import make_world
+from tests.calibrate.driving import Drive, central, grove
+from tests.calibrate.outages import Troubles
+from tests.calibrate.test_clock_steps import HALF, steps_of
+from tests.calibrate.test_mend import spoiled
+
+
+def num_reboots(changes):
+    return int(np.sum(changes["what"] == Reason.REBOOTED))
+
+
+@pytest.mark.parametrize(
+    ("arrays", "shows_s"),
+    [(None, None), (None, 5.0), (central(grove(), 30), 5.0), (central(grove(), 1), 5.0)],
+)
+def test_a_boot_that_began_and_ended_in_an_outage_gets_a_clock(arrays, shows_s):
+    troubles = Troubles(grove()).reboot(240, arrays, shows_s).reboot(275, arrays, shows_s)
+    troubles.cut_off(230, 290, live_first=True, arrays=arrays)
+    drive = spoiled(troubles.reports, 380)
+    errors_s = troubles.errors_s(drive.last, 240, 275)
+    assert np.mean(np.isnan(errors_s)) < 0.1 * (60 if arrays is None else len(arrays)) / 60
+    assert abs(np.nanmedian(errors_s)) < 1 and np.nanstd(errors_s) < 0.03
+
+
+def test_a_past_boot_stays_unread_if_nothing_tells_its_time():
+    troubles = Troubles(grove()).reboot(250, shows_s=5.0).reboot(300, shows_s=5.0)
+    troubles.hush(230, 260, heartbeats=False).hush(285, 330, heartbeats=False).cut_off(230, 330)
+    assert np.isnan(troubles.errors_s(spoiled(troubles.reports, 400).last, 260, 285)).all()
+
+
+def test_a_backlog_of_a_new_boot_is_read_by_its_sounds_if_nothing_live_follows_it():
+    troubles = Troubles(grove()).reboot(235).hush(270, heartbeats=False).cut_off(230, 330)
+    assert troubles.share_right(spoiled(troubles.reports, 430).last, 235, 270) > 0.9
+
+
+def test_a_slow_backlog_of_the_former_boot_is_no_reboot_and_keeps_its_clock():
+    troubles = Troubles(grove()).reboot(258).hush(259, heartbeats=False).hush(259, 262)
+    reports = troubles.cut_off(230, 258, per_s=0.25, live_first=True).reports
+    drive = spoiled(reports, 420)
+    assert num_reboots(drive.last.changes) <= len(
+        np.unique(reports["array"][troubles.made_s[troubles.order] > 258])
+    )
+    assert troubles.share_right(drive.last, 230, 258) > 0.95
+
+
+def test_a_restarted_calibrator_finds_no_reboots_in_what_came_before_a_counter_was_reset():
+    reports = Troubles(grove()).reboot(-60, HALF, boots=5).reboot(150, HALF, boots=-5).reports
+    before = Drive(grove(), reports).until(230).last
+    intake = Intake(chart := Chart.resume(before))
+    intake.observe(reports[reports["received_s"] < grove().header.start + 230])
+    assert num_reboots(chart.changes.table) == num_reboots(before.changes) >= 28
+
+
+def test_a_boot_number_that_recurs_has_a_clock_for_each_run_and_its_misreading_is_recorded():
+    troubles = (
+        Troubles(grove()).reboot(-60, HALF, 5.0, boots=0).reboot(170, HALF, 5.0).reboot(240, HALF, 5.0, -1)
+    )
+    last = Drive(grove(), troubles.reports).until(330).last
+    assert troubles.share_right(last, 60, 320) > 0.97
+    assert len(steps_of(last, 100)) >= 27
+
+
+@pytest.mark.parametrize(
+    ("arrays", "step_s", "live_first"),
+    [(HALF, 5.0, False), (HALF, -1.0, True), (HALF, -30.0, False), (None, 20.0, False), (None, -20.0, True)],
+)
+def test_a_step_in_an_outage_is_dated_by_the_backlog(arrays, step_s, live_first):
+    troubles = Troubles(grove()).step(255, step_s, arrays).cut_off(230, 300, live_first=live_first)
+    last = spoiled(troubles.reports, 380).last
+    errors_s = troubles.errors_s(last, 230, 300)
+    assert (
+        np.mean(np.abs(errors_s - np.nanmedian(errors_s)) < 0.1) > 0.95 and abs(np.nanmedian(errors_s)) < 0.5
+    )
+    steps = steps_of(last, 0.5)
+    assert len(np.unique(steps["array"])) == len(steps)
+    assert np.mean(np.abs(steps["time_s"] - grove().header.start - 255) < 3) > 0.9
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_clocks_that_step_back_in_a_quiet_forest_are_mended_from_the_step(restarts):
+    world = grove(1, 1500.0)
+    troubles = Troubles(world).hush(240, but_every_s=100, heartbeats=False)
+    troubles.reboot(235, shows_s=world.header.start - 3000, boots=0) if restarts else troubles.step(
+        235, -60.0
+    )
+    last = Drive(world, troubles.reports).until(1500).last
+    assert troubles.share_right(last, 240, 1500) > 0.9
+
+
+def test_a_step_back_in_a_lull_is_found_although_many_arrays_have_no_place_and_sounds_repeat():
+    world = make_world("camps", 2, num_arrays=60, duration_s=300.0)
+    troubles = Troubles(world).step(200, -20.0).hush(174, 200, heartbeats=False)
+    errors_s = troubles.errors_s(Drive(world, troubles.reports).until(290).last, 200, 280)
+    assert np.mean(np.abs(errors_s[np.isfinite(errors_s)]) < 1) > 0.95
