@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.driving import calibrated, grove
+from soundfix.model.calibration import Reason
+from tests.calibrate.driving import Drive, calibrated, grove
 from tests.calibrate.outages import Troubles
 from tests.calibrate.test_mend import spoiled
 
@@ -29,3 +30,29 @@ def test_a_clock_from_receipts_is_rough_and_one_from_sounds_is_not():
     assert (
         len(calibrated(last)) > 55 and not last.clocks["rough"][last.arrays["clock"][calibrated(last)]].any()
     )
+
+
+def test_a_first_backlog_of_clocks_that_were_never_set_makes_a_map_once_heartbeats_come():
+    troubles = Troubles(grove())
+    for array in range(60):
+        troubles.reboot(-array, [array], shows_s=100.0 * array)
+    troubles.hush(150).cut_off(-60, 200, per_s=10.0)
+    last = Drive(grove(), troubles.reports).until(400).last
+    assert len(calibrated(last)) >= 50 and troubles.share_right(last, 0, 150) > 0.9
+
+
+def test_site_time_from_a_backlog_is_rough_until_live_deliveries_replace_it():
+    troubles = (
+        Troubles(grove()).step(-60, -1e6).hush(150, 300, heartbeats=False).cut_off(-60, 200, per_s=50.0)
+    )
+    drive = Drive(grove(), troubles.reports).until(295)
+    assert drive.last.clocks["rough"].mean() > 0.9
+    last = drive.until(350).last
+    assert not last.clocks["rough"].any() and troubles.share_right(last, 0, 350) > 0.9
+    assert not (np.abs(last.changes["step_s"][last.changes["what"] == Reason.CLOCK_STEPPED]) > 0.5).any()
+
+
+@pytest.mark.parametrize("step_s", [-60.0, -10.0])
+def test_clocks_that_step_back_in_the_cold_start_do_not_set_site_time_back(step_s):
+    troubles = Troubles(grove()).step(15, step_s)
+    assert troubles.share_right(Drive(grove(), troubles.reports).until(190).last, 0, 150) > 0.9

@@ -14,7 +14,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.growing.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay, rough_air
 from soundfix.calibrate.growing.refine import Step
 from soundfix.calibrate.growing.scale import assumed_speed
-from soundfix.calibrate.growing.site_clock import lag_s
+from soundfix.calibrate.growing.site_clock import anchor
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
@@ -40,6 +40,7 @@ _SLOW_S, _SEED_REPORTS = 75.0, 18
 # Such tries follow each other this closely, until this share of the arrays has a place. A small frame may lie
 # in a pocket that few sounds leave.
 _SEED_PATIENCE, _SEEDED_SHARE = 0.15, 0.3
+_TURNED_LIVE_SHARE = 0.4  # of the wanting arrays
 _ROUND_S = 8.0  # the usual pause between the calibrator's rounds
 _SEED_FRAGMENTS = 1  # resection reaches a neighbouring fragment's arrays with fewer sounds than a seam needs
 _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not waited for
@@ -64,6 +65,8 @@ class Founder:
         self._chart, self._intake, self._options, self._workers = chart, intake, options, workers
         self._tried_at = np.zeros(0, np.int64)
         """By array: its number of reports when linking was last tried."""
+        self._num_live = 0
+        """How many of the wanting arrays then delivered live."""
 
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
@@ -80,14 +83,18 @@ class Founder:
             self._intake.first_id_after(now_s - MAX_SPAN_S), int(arrays["since_id"][wanting].min())
         )
         waited_s = now_s - self._intake.since(first_id)["received_s"][:1].sum()
+        leads, num_wanting = self._intake.leads, int(wanting.sum())
+        # A try on a backlog alone may have failed only because nothing told the arrays' clocks.
+        if (num_live := int(leads.steady[wanting].sum())) > self._num_live + _TURNED_LIVE_SHARE * num_wanting:
+            self._tried_at = self._tried_at[:0]
         if (most_fragments := self._fragments_due(wanting, waited_s)) == 0:
             return []
-        self._tried_at = arrays["num_reports"].copy()
-        reports = self._intake.of(wanting | whole, first_id)
-        reports = reports.compress(reports["boot"] == arrays["boot"][reports["array"]])
+        self._tried_at, self._num_live = arrays["num_reports"].copy(), num_live
+        reports = self._intake.of_present_runs(wanting | whole, first_id)
         speed_mps, scale_sigma = self._speed()
         _charge(effort, int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS)))
-        linked = [frame.arrays for frame in link_arrays(reports, speed_mps, map_jobs=self._map_jobs)]
+        frames = link_arrays(reports, speed_mps, leads_s=leads.leads_s(leads.live), map_jobs=self._map_jobs)
+        linked = [frame.arrays for frame in frames]
         steps: list[Step] = []
         for rows in linked:
             # An array that seems upside down may be a mirror image. Resection tests that.
@@ -146,7 +153,7 @@ class Founder:
         placements = recast(linked, PLACED)
         placements["region"] = self._chart.add_frame(sheet, rough_air(speed_mps, now_s))
         self._enter(placements, linked, fresh=True)
-        self._anchor(sheet.window_id or 0, linked["array"])
+        anchor(linked["array"], sheet.window_id or 0, self._chart, self._intake)
 
     def _shared(self, linked: Table) -> Mask:
         """Return the linked arrays that stand in the known frame which has most of them."""
@@ -201,7 +208,7 @@ class Founder:
             self._enter(placements[new], linked[new], fresh=True)
             chart.sheets[frame].passes_due, chart.sheets[frame].window_id = NEW_FRAME_PASSES, first_id
         if not anchored:
-            self._anchor(first_id, linked["array"][rebooted])
+            anchor(linked["array"][rebooted], first_id, chart, self._intake)
 
     def _turn(self, faced: Table) -> None:
         """Give a new placement to each array that was hung back on its spot, but faces another way."""
@@ -226,13 +233,6 @@ class Founder:
         clocks = recast(linked, TRACKED)
         clocks["from_array_time_s"], clocks["fresh"] = -np.inf, fresh
         self._chart.start_clocks(clocks)
-
-    def _anchor(self, first_id: int, arrays: Ints) -> None:
-        """Put newly linked clocks on the service's."""
-        chart, chosen = self._chart, np.isin(np.arange(len(self._chart.arrays)), arrays)
-        chart.clocks["offset_s"][chart.arrays["clock"][arrays]] -= lag_s(
-            self._intake.of(chosen, first_id), chart, first=True
-        )
 
     def _map_jobs(self, work: Callable[[Any], Any], jobs: list[Any]) -> Iterable[Any]:
         self._workers.host(jobs)
