@@ -5,8 +5,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from soundfix.calibrate.joining import merge
+from soundfix.calibrate.joining import aligner, merge
 from soundfix.calibrate.joining.aligner import Aligner, Unaligned
+from soundfix.calibrate.resect.case import Guess
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.calibration import ClockIndex, State
 from soundfix.model.tables import joined
@@ -149,3 +150,17 @@ def test_ties_on_both_sides_hold_the_hinge():
     bending_m2 = present(last, calibrated(last))["bending_covariance_m2"]
     assert len(last.frames) == 1
     assert np.median(np.trace(bending_m2, axis1=1, axis2=2)) < 15**2
+
+
+def test_two_probes_with_one_score_are_no_fault(monkeypatch):
+    def place(*_):
+        guess = Guess(np.zeros(3), np.eye(3), 0.0, 0.0, 0.0)
+        return mock.Mock(varied_score=aligner._CLEAR_PROBE_SCORE, guess=guess)
+
+    monkeypatch.setattr(Aligner, "_place", place)
+    calibrator = unjoined()[1]
+    (host, guest), landmarks = calibrator._chart.frames()[:2], calibrator._merger._evidence.landmarks
+    twice = Aligner(guest, host, calibrator._chart, calibrator._intake, landmarks, Effort())._proposals(
+        [0, 0]
+    )
+    assert [probe for probe, _ in twice] == [0]

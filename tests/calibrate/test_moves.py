@@ -5,8 +5,10 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.mending import audit
 from soundfix.model.calibration import Reason
+from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
-from tests.calibrate.driving import after, central, grove
+from soundfix.site.restating import Passage, Survey
+from tests.calibrate.driving import after, calibrated, central, errors_m, grove, present
 from tests.calibrate.test_mend import CHANGE_S, spoiled
 
 
@@ -26,3 +28,23 @@ def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypat
     old, new = last.placements[last.placements["array"] == array]
     assert 12 < np.linalg.norm((new["position_m"] - old["position_m"])[:2]) < 24
     assert Reason.MOVED in last.changes["what"][last.changes["array"] == array]
+
+
+def test_a_whole_site_that_is_put_down_elsewhere_keeps_its_old_map_and_gets_a_new_one():
+    here, there = grove(), grove(2)
+    earlier = here.reports[here.reports["received_s"] < here.header.start + CHANGE_S]
+    boots, offsets_s = np.zeros(len(here.placements), np.int64), np.zeros(len(here.placements))
+    boots[earlier["array"]] = earlier["boot"]
+    offsets_s[earlier["array"]] = earlier["array_time_s"] - here.origins["time_s"][: len(earlier)]
+    later, shift_s = there.reports.copy(), here.header.start + CHANGE_S - there.header.start
+    later["array_time_s"] = there.origins["time_s"] + shift_s + offsets_s[later["array"]]
+    later["received_s"] += shift_s
+    later["boot"], later["seq"] = boots[later["array"]], later["seq"] + earlier["seq"].max()
+    later["id"] = len(earlier) + np.arange(len(later))
+    drive = spoiled(joined(earlier, later), CHANGE_S)
+    before = drive.last
+    last = drive.until(CHANGE_S + 400).last
+    assert len(calibrated(last)) > 50 and np.abs(errors_m(there, last)).max() < 25
+    assert (present(last, calibrated(last))["from_s"] > here.header.start + CHANGE_S - 60).all()
+    ((frame, from_m, to_m),) = Passage(Survey(before), "f1", Survey(last)).pairs()
+    assert frame.name == "f1" and len(to_m) > 50 and np.abs(from_m - to_m).max() < 5
