@@ -1,6 +1,7 @@
 """Arrays are carried elsewhere while the calibrator runs."""
 
 import numpy as np
+import pytest
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.mending import audit
@@ -12,7 +13,8 @@ from tests.calibrate.driving import after, calibrated, central, errors_m, grove,
 from tests.calibrate.test_mend import CHANGE_S, spoiled
 
 
-def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypatch):
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypatch, rebooted):
     monkeypatch.setattr(audit, "YOUNG_SUPPORT", 10**6)
     world, reports, (array,) = grove(), grove().reports.copy(), central(grove(), 1)
     (true,) = world.placements[world.placements["array"] == array]
@@ -24,6 +26,7 @@ def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypat
     turn = Rotation.from_quat(true["orientation"], scalar_first=True).as_matrix()
     doa = reports["doa"][rows] + (new_m / new_range_m - old_m / old_range_m) @ turn
     reports["doa"][rows] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
+    reports["boot"][after(world, reports, [array], CHANGE_S)] += rebooted
     last = spoiled(reports, CHANGE_S + 150).last
     old, new = last.placements[last.placements["array"] == array]
     assert 12 < np.linalg.norm((new["position_m"] - old["position_m"])[:2]) < 24
@@ -44,7 +47,7 @@ def test_a_whole_site_that_is_put_down_elsewhere_keeps_its_old_map_and_gets_a_ne
     drive = spoiled(joined(earlier, later), CHANGE_S)
     before = drive.last
     last = drive.until(CHANGE_S + 400).last
-    assert len(calibrated(last)) > 50 and np.abs(errors_m(there, last)).max() < 25
+    assert len(calibrated(last)) > 50 and np.abs(errors_m(there, last, scaled=True)).max() < 25
     assert (present(last, calibrated(last))["from_s"] > here.header.start + CHANGE_S - 60).all()
     ((frame, from_m, to_m),) = Passage(Survey(before), "f1", Survey(last)).pairs()
     assert frame.name == "f1" and len(to_m) > 50 and np.abs(from_m - to_m).max() < 5

@@ -85,7 +85,10 @@ class _Audit:
         placement, clock = chart.placements[watched["placement"]], chart.clocks[watched["clock"]]
         self._sample, self._resector, self._placement = sample, resector, placement
         self._frame, self._held = int(chart.regions["frame"][placement["region"]]), guess_of(placement, clock)
-        self._just_stepped = clock["from_array_time_s"] > -np.inf and len(sample.reports) < _AUDITED_REPORTS
+        own = chart.clocks[(chart.clocks["placement"] == watched["placement"]) & ~chart.clocks["rough"]]
+        retimed = np.sum(own["from_array_time_s"] < own["until_array_time_s"]) > 1
+        self._just_retimed = bool(retimed) and len(sample.reports) < _AUDITED_REPORTS
+        """A short move may come with a reboot, or pass for a step. No report from before it is then read."""
         self._case = resector.case(sample, self._frame, placement["position_m"], CARRY_M)
         self._chart, self._row, self._blur = chart, int(watched["placement"]), blur_of(placement, clock)
         self._diagnosis = Diagnosis(self._case, self._held, self._blur)
@@ -133,7 +136,8 @@ class _Audit:
             if self.undo_misplacement(amender, found):
                 return
             confirm(chart, row, own.spots.number, unrivalled=isinstance(found, Fit) and self._is_near(found))
-        if self.young and own.support > _REFIT_GROWTH * self._placement["num_observations"]:
+        grown = own.support > _REFIT_GROWTH * self._placement["num_observations"]
+        if self.young and grown and not self._just_retimed:
             amender.correct(array, self._frame, self._case, self._held)
 
     def undo_misplacement(self, amender: Amender, found: Fit | Refusal) -> bool:
@@ -160,8 +164,7 @@ class _Audit:
         aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
         if change.reason == Reason.CLOCK_STEPPED or not (self._is_near(change.after) and aligned):
             return False
-        # A small move may first be taken for a step, which leaves no report from before it to compare with.
-        return (self.young or not self._just_stepped) and (
+        return not self._just_retimed and (
             change.last_before < 0 or self._diagnosis.one_placement_fits(change)
         )
 
