@@ -100,3 +100,13 @@ def test_a_step_back_in_a_lull_is_found_although_many_arrays_have_no_place_and_s
     troubles = Troubles(world).step(200, -20.0).hush(174, 200, heartbeats=False)
     errors_s = troubles.errors_s(Drive(world, troubles.reports).until(290).last, 200, 280)
     assert np.mean(np.abs(errors_s[np.isfinite(errors_s)]) < 1) > 0.95
+
+
+@pytest.mark.parametrize("step_s", [20.0, -20.0])
+def test_a_restarted_calibrator_leaves_an_old_step_where_it_was_through_a_later_outage(step_s):
+    troubles = Troubles(grove()).step(230, step_s, HALF).hush(290, 310, heartbeats=False).cut_off(310, 350)
+    reports = troubles.reports
+    before = spoiled(reports, 300).last
+    later = reports[reports["received_s"] > grove().header.start + 320]
+    last = Drive(grove(), later, before, start_s=320).until(400).last
+    assert troubles.share_right(last, 200, 390) > 0.98

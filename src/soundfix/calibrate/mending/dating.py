@@ -72,6 +72,11 @@ class StepDater:
     def __init__(self, chart: Chart, intake: Intake) -> None:
         self._chart, self._intake = chart, intake
         self._next_clock_id, self._next_id = 0, 0
+        ended = chart.clocks[_newest_steps(chart)[0]]
+        self._found_s = dict(
+            zip(ended["id"].tolist(), site_time_s(ended, ended["until_array_time_s"]), strict=True)
+        )
+        """By the id of the clock that a step ended: a site time by which it had surely been taken."""
         self._due = np.zeros(0, np.int64)
         """The arrays with a new clock or more backlog; then when the first and the last were added."""
         self._first_s = self._last_s = -np.inf
@@ -79,6 +84,9 @@ class StepDater:
     def date(self, now_s: float, effort: Effort) -> None:
         """Do whatever is due."""
         old, new, sizes_s = _newest_steps(self._chart)
+        self._found_s = {
+            each: self._found_s.get(each, now_s) for each in self._chart.clocks["id"][old].tolist()
+        }
         self._note_news(new, now_s)
         if not len(self._due) or (now_s < self._last_s + _LULL_S and now_s < self._first_s + _LONGEST_WAIT_S):
             return
@@ -113,7 +121,8 @@ class StepDater:
         """Return None unless the last reports before the new clock's live ones are a backlog."""
         before, after = self._chart.clocks[old], self._chart.clocks[new]
         own = (reports["boot"] == before["boot"]) & (reports["id"] >= before["first_id"])
-        reports = reports[own]
+        if len(reports := reports[own]) < _LEAST_LATE:
+            return None
         old_late_s, new_late_s = (self._lateness_s(reports, clock) for clock in (before, after))
         live = (np.abs(new_late_s) < _LATE_S / 2) & (np.abs(new_late_s) < np.abs(old_late_s))
         prompt = ~live & (np.abs(old_late_s) < self._intake.leads.tolerance_s)
@@ -123,9 +132,9 @@ class StepDater:
         since_s = reports["array_time_s"][first] if len(rows) else -np.inf
         chosen = ~live & (np.arange(len(reports)) >= first)
         chosen &= reports["array_time_s"] >= since_s + min(size_s, 0.0)
-        # What was made after the new clock was first seen live is of a later outage.
-        seen_s = reports["received_s"][first:][live[first:]][_BEFORE_REPORTS - 1 :][:1].sum() or np.inf
-        chosen &= (reports["received_s"] - new_late_s < seen_s) | (reports["received_s"] < seen_s)
+        # What may have been made since the step was found is of a later outage.
+        found_s, made_s = self._found_s[int(before["id"])], site_time_s(after, reports["array_time_s"])
+        chosen &= (made_s < found_s) | (made_s > reports["received_s"] + _SLACK_S)
         if np.count_nonzero(chosen & (np.abs(old_late_s) > _LATE_S / 2)) < _LEAST_LATE:
             return None
         reports = reports[chosen]
@@ -181,7 +190,7 @@ class StepDater:
         for_old = self._support(case, placement, old, step) - self._support(case, placement, new, step)
         old_s, new_s = (site_time_s(clock, reports["array_time_s"]) for clock in (old, new))
         # Whatever has not come yet was made before the array's live reports.
-        last_s = float(reports["received_s"].max())
+        last_s = min(float(reports["received_s"].max()), self._found_s[int(old["id"])])
         from_s, until_s = np.append(min(old_s[0], new_s[0]), old_s), np.append(new_s, max(last_s, old_s[-1]))
         scores = np.append(0.0, np.cumsum(for_old)) - _DISORDER * (until_s < from_s - _SLACK_S)
         if step.size_s < -_SLACK_S:
