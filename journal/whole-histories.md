@@ -31,7 +31,19 @@ the operator's `--replace` or to a majority. That word is a file beside the orig
 a longer origin as damaged. It ends when the restored archive has been in service. A restored node that loses keeps
 its archive and stops. Letting it raise its own generation lost: a forgotten restore could then undo months.
 
-A site's id in the origin would also tell a trial's disk, but existing sites have none, and keys are changed.
+A word with no end was a wrong guess: a restore that was abandoned undid all that the site served afterwards. A history now
+overrules another, or vouches for it, only as far as it is known to include it. So the word covers what had been served when it was given.
+
+| Option | Why it lost |
+|---|---|
+| Only a mark, left by `recover --without` | It misses a spare that was restored out of the others' reach. The mark remains for the moment before an archive is written. |
+| In doubt, go on with the old history | With a slow clock, no repeat of the command would ever catch up with it. While all wait, the restored node learns the others' last time, and the repeat needs no clock. |
+
+A restoring machine whose clock is ahead can still overrule what was served within that error, if the restore is then abandoned
+and all start together after the time that it gave.
+
+A site's id in the origin would also tell a trial's disk, but existing sites have none, and keys are changed. The base of the
+archive's cursors serves instead.
 
 ## The jump
 

@@ -77,6 +77,8 @@ class ClientOptions:
     give_up_s: float = 5.0
     """How long a call waits for any answer, after the time for its body. `send` and `follow` then go on."""
     tls: ssl.SSLContext | None = None
+    working_s: float = 0.0
+    """How much longer it waits for a node that has taken the request, as for a search of a long history."""
 
 
 class Client:
@@ -93,7 +95,7 @@ class Client:
         self._stalled = False
         self._session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {token}"},
-            timeout=aiohttp.ClientTimeout(sock_read=_READ_TIMEOUT_S),
+            timeout=aiohttp.ClientTimeout(sock_read=_READ_TIMEOUT_S + self._options.working_s),
             connector=aiohttp.TCPConnector(ssl=self._options.tls or True, limit=0),
         )
 
@@ -205,7 +207,7 @@ class Client:
         race = _Race(method, path, {name: value for name, value in params.items() if value is not None}, body)
         asking = []
         patience_s = max(self._options.patience_s, _PATIENT_ANSWERS * self._usual_s[method])
-        limit_s = self._options.give_up_s + len(body or b"") / _SLOWEST_BYTES_PER_S
+        limit_s = self._options.give_up_s + self._options.working_s + len(body or b"") / _SLOWEST_BYTES_PER_S
         patience_s = min(patience_s, limit_s / 2)
         try:
             async with asyncio.timeout(limit_s) as limit:

@@ -1,11 +1,13 @@
 """A command calls the site that it was told to, and writes its files whole and private."""
 
+import asyncio
 import json
 from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
 
+from soundfix import client
 from soundfix.cli.main import main
 from soundfix.cli.result_folder import ResultFolder
 from tests.web.scripted import ROLES, Node
@@ -63,6 +65,19 @@ def test_an_export_that_does_not_fit_leaves_the_last_one(sites, tmp_path, monkey
     assert run("export", "events", "--out", out / "events.csv", "--dir", tmp_path / "live").exit_code == 1
     monkeypatch.undo()
     assert {path.name: path.read_text() for path in out.iterdir()} == {"events.csv": "last night's"}
+
+
+def test_an_export_waits_for_a_long_search(sites, tmp_path, monkeypatch):
+    service = sites["live"].service
+    search = service.incidents
+
+    async def search_slowly(query):
+        await asyncio.sleep(0.5)
+        return await search(query)
+
+    monkeypatch.setattr(service, "incidents", search_slowly)
+    monkeypatch.setitem(client.ClientOptions.__init__.__kwdefaults__, "give_up_s", 0.1)
+    assert run("export", "incidents", "--dir", tmp_path / "live").exit_code == 0
 
 
 def test_what_a_replay_shows_of_the_arrays_is_private(tmp_path):

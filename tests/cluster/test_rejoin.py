@@ -16,6 +16,7 @@ from soundfix.cluster.quorum.rejoin import (
     is_twin,
     majority,
     proved_outside,
+    strangers,
 )
 
 EMPTY = Holding(Origin(), archived=0)
@@ -128,3 +129,33 @@ def test_only_a_restore_of_the_same_backup_gives_way_to_a_later_one():
     later = replace(UNASKED, origin=Origin(8, 1))
     disks = {"a": UNASKED, "b": later, "c": replace(UNASKED, untried=Untried(False, "tuesday"))}
     assert [name for name, each in disks.items() if is_twin(each, disks, choose_origin(disks))] == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("word", "served_s", "wall_s", "wins"),
+    [
+        (Untried(given_s=1000), 999, 1001, True),
+        (Untried(given_s=1000), 1001, 2000, False),
+        # The restoring machine's clock was ahead, or behind.
+        (Untried(given_s=9000), 1001, 2000, False),
+        (Untried(given_s=9000, heard_s=1001), 1001, 9500, False),
+        (Untried(given_s=9000, known_s=1001), 1001, 2000, True),
+        (Untried(given_s=10, known_s=1001), 1001, 2000, True),
+    ],
+)
+def test_an_operators_word_covers_only_what_had_been_served_before_it(word, served_s, wall_s, wins):
+    live = replace(LIVE, served_s=served_s, wall_s=wall_s)
+    origin = choose_origin({"a": replace(ORDERED, untried=word), "b": live, "c": live})
+    assert origin == ORDERED.origin if wins else isinstance(origin, Wait)
+
+
+def test_an_operators_word_for_one_history_does_not_count_for_a_later_trial():
+    trial = replace(TRIAL, origin=Origin(8, 1))
+    assert isinstance(choose_origin({"a": ORDERED, "b": trial, "c": LIVE}), Wait)
+
+
+@pytest.mark.parametrize(("sites", "found"), [("112", {"c"}), ("110", set()), ("120", None), ("123", None)])
+def test_a_disk_is_another_sites_if_a_majority_says_so(sites, found):
+    disks = {name: replace(LIVE, site=int(site)) for name, site in zip("abc", sites, strict=True)}
+    answer = strangers(disks, Origin())
+    assert isinstance(answer, Wait) if found is None else answer == found

@@ -1,6 +1,8 @@
 """What the operator's commands make of real replicas' folders."""
 
+import asyncio
 import shutil
+import time
 
 import pytest
 import uvloop
@@ -8,7 +10,7 @@ from msgspec.structs import replace
 
 from bench.replicas import replicas
 from soundfix.cluster.backups import back_up
-from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin
+from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin, load_origin, load_untried
 from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
@@ -115,3 +117,65 @@ def test_a_node_with_another_sites_archive_never_follows_the_log(tmp_path):
         patch.setattr(channel, "_PROGRESS_TIMEOUT_S", 60.0)
         patch.setattr(channel, "_CONNECT_TIMEOUT_S", 60.0)
         uvloop.run(within_deadline(run()))
+
+
+async def until_saying(cluster, name, words):
+    while words not in (said := cluster.backings[name].vote_fault() or "it votes"):
+        assert said != "it votes"
+        await asyncio.sleep(0.01)
+
+
+def test_a_restore_that_the_site_went_on_without_waits_for_the_operators_word_again(tmp_path):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            await append_all((await cluster.voting("n2"))[0], [b"before"])
+            await cluster.kill(*cluster.names)
+            declare_origin(cluster.folder("n1"), 1, untried=Untried(given_s=time.time()))
+            await cluster.start("n2", "n3")
+            for name in ("n2", "n3"):
+                cluster.backings[name].go_on_without(["n1"])
+            acknowledged = await append_all((await cluster.voting("n2", "n3"))[0], [b"since"])
+            await cluster.kill("n2", "n3")
+            await cluster.start(*cluster.names, archived=1)
+            for name in cluster.names:
+                await until_saying(cluster, name, "have served since")
+            assert load_untried(cluster.folder("n1")).heard_s
+            await cluster.kill("n1")
+            shutil.rmtree(cluster.folder("n1"))
+            await cluster.start("n1")
+            [log] = await cluster.voting("n2")
+            assert acknowledged.items() <= (await read(log, 0, max(acknowledged))).items()
+
+    uvloop.run(within_deadline(run()))
+
+
+def test_a_restore_goes_into_service_without_a_dead_replica(tmp_path):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            await append_all((await cluster.voting("n2"))[0], [b"before"])
+            await cluster.kill(*cluster.names)
+            declare_origin(cluster.folder("n1"), 1, untried=Untried(given_s=time.time()))
+            await cluster.start("n1", "n2", archived=1)
+            for name in ("n1", "n2"):
+                cluster.backings[name].go_on_without(["n3"])
+            while cluster.backings["n2"].vote_fault():
+                await asyncio.sleep(0.01)
+            assert load_origin(cluster.folder("n2")) == load_origin(cluster.folder("n1"))
+
+    uvloop.run(within_deadline(run()))
+
+
+def test_no_member_starts_from_another_sites_disk(tmp_path):
+    async def run():
+        async with replicas(tmp_path) as cluster:
+            await append_all((await cluster.voting("n1"))[0], [b"record"] * 3)
+            await cluster.kill(*cluster.names)
+            shutil.rmtree(cluster.folder("n2"))
+            for name, site in (("n1", BASE), ("n3", 2 * BASE)):
+                with writing(cluster.folder(name)) as store:
+                    store.state.cursor_base = site
+            await cluster.start(*cluster.names, archived=1)
+            for name in cluster.names:
+                await until_saying(cluster, name, "of n1 and of n3 are from different sites")
+
+    uvloop.run(within_deadline(run()))

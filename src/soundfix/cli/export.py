@@ -18,6 +18,8 @@ _FORMATS = ("geojson", "gpx", "csv")
 _FORMAT_BY_SUFFIX = {f".{name}": name for name in _FORMATS} | {".json": "geojson", "": "csv"}
 _STANDARD_OUTPUT = Path("-")
 _ANYBODY = 0o666  # less the umask
+# A node sends nothing until it has found a whole page, at low priority and maybe in years of history.
+_PAGE_S = 120.0
 
 
 @click.command()
@@ -32,7 +34,7 @@ _ANYBODY = 0o666  # less the umask
 @click.option("--since", help="Unix seconds, or ISO 8601 with a zone, such as 2027-01-04T18:00Z.")
 @click.option("--until", help="Likewise.")
 @filter_options
-@with_client("admin")
+@with_client("admin", _PAGE_S)
 async def export(client: Client, what: str, out: Path, form: str | None, **query: str | None) -> None:
     """Save incidents or events as GeoJSON, GPX or CSV, or reports or the calibration as JSON Lines.
 

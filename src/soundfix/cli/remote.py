@@ -66,7 +66,9 @@ _OPTIONS = (
 )
 
 
-def with_client(role: Role) -> Callable[[Callable[..., Awaitable[None]]], Callable[..., None]]:
+def with_client(
+    role: Role, working_s: float = 0.0
+) -> Callable[[Callable[..., Awaitable[None]]], Callable[..., None]]:
     """Turn a coroutine that takes a `Client` first into the body of a click command."""
 
     def decorate(body: Callable[..., Awaitable[None]]) -> Callable[..., None]:
@@ -75,7 +77,8 @@ def with_client(role: Role) -> Callable[[Callable[..., Awaitable[None]]], Callab
             folder: Path | None, urls: tuple[str, ...], token: str | None, ca: Path | None, **rest: Any
         ) -> None:
             async def run() -> None:
-                options = ClientOptions(tls=ssl.create_default_context(cafile=ca) if ca else None)
+                tls = ssl.create_default_context(cafile=ca) if ca else None
+                options = ClientOptions(tls=tls, working_s=working_s)
                 async with Client(*_find(folder, list(urls), token, role), options) as client:
                     await body(client, **rest)
 

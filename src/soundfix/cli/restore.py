@@ -56,8 +56,13 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
         click.echo("This backup has no settings: releases up to 0.3.0 saved none.")
     if restored.put_back.added:
         click.echo(f"From the backup, {path} gets {', '.join(restored.put_back.added)}.")
-        if settings and len({node.host for node in settings.nodes}) > 1:
-            click.echo(f"Copy that file, and the folder {RESTORED_FOLDER} beside it, to every other machine.")
+        if settings and (
+            len({node.host for node in settings.nodes}) > 1 or not (site_dir / CLUSTER_FILE).exists()
+        ):
+            click.echo(
+                f"Copy that file, and the folder {RESTORED_FOLDER} beside it, to every other machine, and to "
+                "the folder where you run `soundfix init`, whose next copies would otherwise lack them."
+            )
     for file in restored.put_back.written:
         click.echo(f"{file} was missing, and is back from the backup.")
     for file in restored.put_back.missing:
@@ -84,8 +89,7 @@ def _tell_of_tokens(site_dir: Path, restored: restoring.Restored) -> None:
         click.echo("\nThese DO NOT WORK, since nothing here shows that they are still in force:")
         _print_tokens(restored.withheld)
         click.echo("Issue new ones. If none was revoked, run this again with --replace --keep-tokens.")
-    issued_s = [token.issued for token in (*restored.tokens, *restored.withheld)]
-    known = format_time(max([restored.known_until_s, *issued_s]))
+    known = format_time(restored.known_until_s)
     click.echo(f"\nMake again any revocation, token's limit, withdrawal or retirement from after {known}.")
     for role, secret in restored.new_secrets.items():
         where = (

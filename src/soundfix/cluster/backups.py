@@ -5,17 +5,21 @@ node's own, or the furthest of a majority of the replicas'.
 """
 
 import contextlib
-from collections.abc import Sequence
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from soundfix.cluster.files.carried import collect
 from soundfix.cluster.files.folder import InUse, locked
-from soundfix.cluster.files.origin import ARCHIVE_FILE, load_origin, load_untried
+from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_origin, load_untried
 from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.flushing import first_to_flush
 from soundfix.cluster.quorum.rejoin import majority
-from soundfix.cluster.stopped import UNREADABLE, local_folders, rest_of_log, voters_among
+from soundfix.cluster.stopped import UNREADABLE, local_folders, read_survivors, rest_of_log, voters_among
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
@@ -24,6 +28,12 @@ from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
 _FLUSH_TIMEOUT_S = 20.0
+_NO_ANSWER = (
+    "no node here has caught up when asked: none is ready, or they run release 0.4.0 or earlier, "
+    "which only its own `backup` can copy while it runs"
+)
+# SQLite makes side files even to read.
+_ROOM_TO_READ_BYTES = 1 << 20
 
 
 def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bool = False) -> State:
@@ -36,7 +46,7 @@ def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: boo
     settings = load_settings(site_dir / SETTINGS_FILE) if (site_dir / SETTINGS_FILE).exists() else None
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
-    with contextlib.ExitStack() as locks:
+    with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
         stopped = []
         for each in folders:
             with contextlib.suppress(InUse):
@@ -49,22 +59,38 @@ def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: boo
         if running := [each for each in wanted if not any(map(each.samefile, stopped))]:
             locks.close()
             flushed = first_to_flush(running, _FLUSH_TIMEOUT_S)
-            doubt = None if flushed else "no node here is ready"
-            folder = flushed or _furthest(wanted)
+            doubt = None if flushed else _NO_ANSWER
+            folder = readable = flushed or _furthest(wanted)
         else:
             folder = _furthest(wanted)
-            rest, doubt = _rest_of_stopped(settings, folder, stopped)
-    if doubt and not incomplete:
-        raise InputError(
-            f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
-            "Back up a node that is running and ready, or give --incomplete to copy it as it is"
-        )
-    carried = collect(site_dir) if settings else None
-    try:
-        export_archive(folder / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
-    except ArchiveDamaged as error:
-        raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
+            readable = scratch.enter_context(_readable(folder, destination.parent))
+            rest, doubt = _rest_of_stopped(settings, folder, readable, stopped)
+            locks.close()
+        if doubt and not incomplete:
+            raise InputError(
+                f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
+                "Back up a node that is running and ready, or give --incomplete to copy it as it is"
+            )
+        carried = collect(site_dir) if settings else None
+        try:
+            export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+        except ArchiveDamaged as error:
+            raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
     return read_state(destination)
+
+
+@contextlib.contextmanager
+def _readable(folder: Path, spare: Path) -> Iterator[Path]:
+    """Yield a stopped node's folder, or if its disk is full or read-only, a copy of its SQLite files."""
+    if os.access(folder, os.W_OK) and shutil.disk_usage(folder).free >= _ROOM_TO_READ_BYTES:
+        yield folder
+        return
+    spare.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
+        for name in (ARCHIVE_FILE, EMBEDDED_LOG_FILE):
+            for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
+                shutil.copyfile(path, Path(copy, path.name))
+        yield Path(copy)
 
 
 def _furthest(folders: Sequence[Path]) -> Path:
@@ -79,21 +105,28 @@ def _furthest(folders: Sequence[Path]) -> Path:
 
 
 def _rest_of_stopped(
-    settings: Settings | None, folder: Path, stopped: Sequence[Path]
+    settings: Settings | None, folder: Path, readable: Path, stopped: Sequence[Path]
 ) -> tuple[list[Entry], str | None]:
     """Return what the archive lacks of the logs here, and why there may be more."""
     voters = voters_among(stopped, folder)
     try:
-        rest = rest_of_log(folder, voters)
+        rest = rest_of_log(readable, voters)
     except UNREADABLE as error:
         return [], f"its log cannot be applied ({error})"
     if settings is None or settings.embedded:
         return rest, None
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
         return rest, "the site has been restored or recovered without that node"
-    # Nothing has been acknowledged since a restore that no majority has run with.
-    untried = load_untried(folder, read_state(folder / ARCHIVE_FILE).position)
-    is_new = untried is not None and untried.outranked_by is None
-    if is_new or len(voters) >= majority(len(settings.replicas)):
+    needed = majority(len(settings.replicas))
+    if len(voters) >= needed:
         return rest, None
+    # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.
+    untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
+    if untried is not None and untried.outranked_by is None:
+        replicas = [
+            each for each in stopped if each.resolve() in {n.dir.resolve() for n in settings.replicas}
+        ]
+        idle = [each for each in read_survivors(replicas) if untried.foresaw(each.served_s(), time.time())]
+        if len(idle) >= needed:
+            return rest, None
     return rest, "the node is stopped, and the others may have gone on"

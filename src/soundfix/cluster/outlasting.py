@@ -1,7 +1,8 @@
 """Decides which settings a new log takes from other histories than the one that it begins from. No I/O.
 
-What an admin has taken away stays away. A token that can read or administer returns only if a history that
-is as new as the backup still has it. Gateways' tokens always do, or their reports would be lost.
+What an admin has taken away stays away. A token that can read or administer returns only if the backup's own
+log survives, as far as the backup or further, and still has it. Gateways' tokens always do, or their reports
+would be lost.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -27,6 +28,8 @@ class Outlasting:
     """All those of the new log."""
     withheld: dict[str, Token]
     """By key."""
+    known_until_s: float
+    """Whatever an admin took away after this is not known."""
 
 
 def outlast(
@@ -38,16 +41,24 @@ def outlast(
 ) -> Outlasting:
     """`revoke` has ids of tokens. `keep_tokens` is the operator's word that no others have been revoked."""
     settings, histories = dict(source.settings), [*present, *set_aside]
-    newer = [each for each in present if each.covers(source)]
-    for later in histories:
-        new_roles = (
-            () if not any(later is each for each in newer) else get_args(Role) if keep_tokens else ("device",)
-        )
-        for setting in later.settings.values():
-            then = settings.get(setting.key)
-            is_later = then is None or _precedence(setting) > _precedence(then)
-            if is_later and _outlasts(setting, later, source, new_roles):
-                settings[setting.key] = _fitted(setting, source.state)
+    newer = [each for each in present if each.covers(source) or each.began_after(source)]
+    new_roles = get_args(Role) if keep_tokens else ("device",)
+    for later in _last_in_service(source, present, set_aside):
+        for key, setting in later.settings.items():
+            is_limit = key.startswith(TOKEN_PREFIX) and key in settings and setting.value
+            if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
+                then = settings.get(key, Setting(key))
+                if setting.version > then.version and (then.value or not is_limit):
+                    settings[key] = _fitted(setting, source.state)
+    for later in sorted(newer, key=_recency, reverse=True):
+        for key, setting in later.settings.items():
+            if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in new_roles:
+                settings.setdefault(key, setting)
+    for other in histories:
+        for key, setting in other.settings.items():
+            is_revoked = not setting.value and WITHHELD_PREFIX + key not in other.settings
+            if key.startswith(TOKEN_PREFIX) and is_revoked:
+                settings[key] = Setting(key, max(setting.version, settings.get(key, setting).version))
     _pass_later_ties(
         settings, [each for each in histories if each.state.cursor_base == source.state.cursor_base]
     )
@@ -56,20 +67,18 @@ def outlast(
         if token_id not in keys:
             raise InputError(f"the backup has no token with the id {token_id}")
         _delete(settings, keys[token_id])
-    # What was set aside says nothing of the time since, unless the history that followed it survives too.
-    earlier = [each for each in set_aside if newer and each.covers(source)]
+    # A restored copy may be a trial, which never heard of a revocation. It is a witness only on a machine
+    # that also has the backup's own log. That alone, if it was set aside, says nothing of the time since.
+    witnesses = newer if any(each.covers(source) for each in histories) else []
     withheld = {}
     for key in keys.values():
         token = _token(settings[key])
-        if token and token.role != "device" and not keep_tokens:
-            witnesses = [each for each in newer if key in each.settings] or [
-                each for each in earlier if key in each.settings
-            ]
-            if not (witnesses and all(each.settings[key].value for each in witnesses)):
-                withheld[key] = token
-                _delete(settings, key)
-                settings[WITHHELD_PREFIX + key] = Setting(WITHHELD_PREFIX + key, 1, b"")
-    return Outlasting(settings, withheld)
+        is_shown = witnesses and all(each.settings.get(key, settings[key]).value for each in witnesses)
+        if token and token.role != "device" and not (keep_tokens or is_shown):
+            withheld[key] = token
+            _delete(settings, key)
+            settings[WITHHELD_PREFIX + key] = Setting(WITHHELD_PREFIX + key, 1, b"")
+    return Outlasting(settings, withheld, max(map(_known_until_s, (source, *witnesses))))
 
 
 def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:
@@ -77,14 +86,23 @@ def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:
     return sorted(read_all(settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
 
 
-def _outlasts(setting: Setting, later: History, source: History, new_roles: Collection[str]) -> bool:
-    """`new_roles` are those whose tokens are taken even if the source lacks them."""
-    same_site = later.state.cursor_base == source.state.cursor_base
-    if not setting.key.startswith(TOKEN_PREFIX):
-        return same_site and setting.key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX))
-    if (token := _token(setting)) is None:
-        return WITHHELD_PREFIX + setting.key not in later.settings
-    return same_site and (setting.key in source.settings or token.role in new_roles)
+def _last_in_service(
+    source: History, present: Sequence[History], set_aside: Sequence[History]
+) -> list[History]:
+    """Return the copies of the one log that has the last word: counts of writes mean nothing between logs."""
+    for group in (present, set_aside):
+        if candidates := [each for each in group if each.shares_log(source) or each.began_after(source)]:
+            last = max(candidates, key=_recency)
+            return [each for each in (*present, *set_aside) if each.shares_log(last)]
+    return []
+
+
+def _recency(history: History) -> tuple[float, int, int]:
+    return history.state.active_s, history.state.floor_cursor, history.state.position
+
+
+def _known_until_s(history: History) -> float:
+    return max([history.state.active_s, *(token.issued for token in tokens_in_force(history.settings))])
 
 
 def _pass_later_ties(settings: dict[str, Setting], histories: Sequence[History]) -> None:
@@ -102,10 +120,6 @@ def _pass_later_ties(settings: dict[str, Setting], histories: Sequence[History])
             key = tie_set_key(each.version)
             settings[key] = Setting(key, 1, msgspec.msgpack.encode(each))
         settings[TIES_KEY] = Setting(TIES_KEY, again.version, msgspec.msgpack.encode(own.ties))
-
-
-def _precedence(setting: Setting) -> tuple[bool, int]:
-    return setting.value is None, setting.version
 
 
 def _fitted(setting: Setting, saved: State) -> Setting:

@@ -6,6 +6,7 @@ new archive is made and checked beside the old one. Only then does `declare_orig
 
 import asyncio
 import contextlib
+import os
 import socket
 import time
 from collections.abc import Collection, Iterator, Mapping
@@ -25,6 +26,7 @@ from soundfix.cluster.files.origin import (
     incoming_archive,
     last_generation,
     load_origin,
+    load_untried,
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, load_settings
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
@@ -40,8 +42,15 @@ from soundfix.cluster.stopped import (
     rest_of_log,
     voters_among,
 )
+from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import RESTORED_POSITION, check_archive, read_enclosure, restore_archive
+from soundfix.store.archive_files import (
+    CLOCK_ALLOWANCE_S,
+    RESTORED_POSITION,
+    check_archive,
+    read_enclosure,
+    restore_archive,
+)
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
 from soundfix.store.state import Setting, State
@@ -80,14 +89,25 @@ class _StoppedSite:
     ) -> Iterator[State]:
         """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
         kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
-        others = [each.state for each in (*self.present, *self.set_aside)]
+        others = [(each.state, each.counted_s()) for each in (*self.present, *self.set_aside)]
+        heard_s = [word.heard_s or 0.0 for word in map(load_untried, self.folders) if word]
+        known_s = max([0.0, *heard_s, *(each.served_s() for each in self.present)])
+        now_s = time.time()
         with incoming_archive(self.target) as path:
             yield restore_archive(
-                source.path, path, time.time(), kept, position=position, rest=source.rest, others=others
+                source.path,
+                path,
+                now_s,
+                kept,
+                position=position,
+                rest=source.rest,
+                as_of_s=source.counted_s(),
+                others=others,
             )
             after = max(map(last_generation, self.folders))
             name = f"{source.state.cursor_base} {source.state.cursor} {source.state.position}"
-            declare_origin(self.target, position, after=after, untried=Untried(replaces, name))
+            untried = Untried(replaces, name, given_s=now_s, known_s=known_s)
+            declare_origin(self.target, position, after=after, untried=untried)
         for folder in self.folders:
             if not folder.samefile(self.target):
                 (folder / UNTRIED_FILE).unlink(missing_ok=True)
@@ -112,6 +132,11 @@ def restore(
         carried, source = read_enclosure(backup, Carried), read_history(backup)
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
+    if carried and time.time() < carried.taken_s - CLOCK_ALLOWANCE_S:
+        raise InputError(
+            f"{backup} was taken at {format_time(carried.taken_s)}, but this machine's clock says "
+            f"{format_time(time.time())}. Set the clock first: the new cursors and epochs go by it"
+        )
     if backup.name == ARCHIVE_FILE:
         # A history that was set aside has the end of its log beside it.
         (source,) = read_survivors([backup.parent])
@@ -123,14 +148,13 @@ def restore(
             if not replace and (folder / ARCHIVE_FILE).exists():
                 raise InputError(f"{folder} has a history already: give --replace to set it aside")
         kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
-        secrets = _issue_lacking_tokens(settings, kept, _last_active_s(source))
+        secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace) as state:
             is_own = any(each.state.cursor_base == source.state.cursor_base for each in site.present)
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
-    known_s = max(_last_active_s(each) for each in (source, *site.present) if each.covers(source))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
-    return Restored(state, tokens, withheld, known_s, secrets, are_saved, carried, put)
+    return Restored(state, tokens, withheld, kept.known_until_s, secrets, are_saved, carried, put)
 
 
 def begin_from_archive(settings: Settings, name: str) -> int:
@@ -147,13 +171,13 @@ def begin_from_archive(settings: Settings, name: str) -> int:
             if not source.state.position:
                 raise InputError(f"{path} is empty: use another node's, or a backup")
             for other in site.present:
-                same_log = load_origin(other.path.parent) == load_origin(folder)
-                if same_log and other.covers(source) and not source.covers(other) and _is_sound(other):
+                if _has_more(other, source) and _is_sound(other):
                     raise InputError(
                         f"{other.path} has records that {path} lacks: begin from that node's archive, "
                         "or move its folder away"
                     )
-            kept = outlast(source, site.present, site.set_aside, keep_tokens=True)
+            same_log = [each for each in site.present if each.shares_log(source)]
+            kept = outlast(source, same_log, [], keep_tokens=True)
             with site.beginning_from(source, kept.settings, source.state.position, replaces=True) as state:
                 return state.position
         except ArchiveDamaged as error:
@@ -172,6 +196,15 @@ def _furthest_from(folder: Path, site: _StoppedSite) -> History:
         raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
 
 
+def _has_more(other: History, source: History) -> bool:
+    """Return whether it has got further with the same log, or has served with a later one."""
+    origin, own = load_origin(other.path.parent), load_origin(source.path.parent)
+    if origin != own:
+        return origin > own and other.state.position > origin.base
+    ends = [(each.state.cursor, each.state.next_report_id) for each in (other, source)]
+    return other.shares_log(source) and ends[0] > ends[1]
+
+
 def _is_sound(history: History) -> bool:
     with contextlib.suppress(*UNREADABLE):
         return bool(check_archive(history.path, whole=True))
@@ -180,6 +213,7 @@ def _is_sound(history: History) -> bool:
 
 @contextlib.contextmanager
 def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
+    _check_user([target, *([settings.keys] if settings else [])])
     if settings and (names := asyncio.run(_running_nodes(settings))):
         raise InputError(f"{', '.join(names)} must be stopped first")
     with contextlib.ExitStack() as locks:
@@ -189,6 +223,13 @@ def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
             locks.enter_context(locked(folder))
         folders = [target, *others]
         yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders))
+
+
+def _check_user(folders: list[Path]) -> None:
+    """All that is written is for its owner only, so the node could not read another user's."""
+    folder = next(filter(Path.exists, folders), None)
+    if folder is not None and (owner := folder.stat().st_uid) != os.geteuid():
+        raise InputError(f"{folder} is another user's: run this as its owner, with `sudo -u '#{owner}'`")
 
 
 async def _running_nodes(settings: Settings) -> list[str]:
@@ -245,7 +286,3 @@ def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, now_s: fl
             TOKEN_PREFIX + digest, 1, msgspec.msgpack.encode(token)
         )
     return secrets
-
-
-def _last_active_s(history: History) -> float:
-    return max(history.state.published_s, history.state.received_s)

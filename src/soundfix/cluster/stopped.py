@@ -15,6 +15,8 @@ from soundfix.cluster.files.origin import (
     EMBEDDED_LOG_FILE,
     archives_set_aside,
     load_origin,
+    load_untried,
+    resumed_s,
 )
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
@@ -40,11 +42,27 @@ class History:
     rest: Sequence[Entry] = ()
     """The entries that the archive has still to take in."""
 
+    def shares_log(self, other: "History") -> bool:
+        """Return whether one is a continuation of the other. Only then can their counters be compared."""
+        return (self.state.cursor_base, self.state.gaps) == (other.state.cursor_base, other.state.gaps)
+
     def covers(self, other: "History") -> bool:
-        """Return whether this is the same site's, and has got at least as far."""
+        """Return whether this has every record of the other."""
+        return self.shares_log(other) and self.state.position >= other.state.position
+
+    def began_after(self, other: "History") -> bool:
+        """Return whether this is from a later restore or recovery of the site, which may be only a trial."""
         mine, theirs = self.state, other.state
-        same_site = mine.cursor_base == theirs.cursor_base
-        return same_site and (mine.cursor, mine.next_report_id) >= (theirs.cursor, theirs.next_report_id)
+        return mine.cursor_base == theirs.cursor_base and mine.floor_cursor > theirs.floor_cursor
+
+    def served_s(self) -> float:
+        """Return the last time at which the history in a node's folder is known to have been in service."""
+        return max(self.state.active_s, resumed_s(self.path.parent))
+
+    def counted_s(self) -> float:
+        """Return when its counters were as they are: a restore makes them jump, and leaves its times."""
+        untried = self.path.name == ARCHIVE_FILE and load_untried(self.path.parent, self.state.position)
+        return max(self.state.active_s, untried.given_s if untried else 0.0)
 
 
 def local_folders(settings: Settings) -> list[Path]:

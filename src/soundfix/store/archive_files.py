@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+import operator
 import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -49,7 +50,8 @@ _REVISIONS_PER_S = 10
 # It also passes what each archive at hand could have reached by now. Sites count at under this share of those
 # rates, and a small one keeps a history that has jumped close to the level.
 _SHARE_IN_USE = 0.2
-_MIN_AGE_S = 3600.0  # allows for a clock that is a little behind
+CLOCK_ALLOWANCE_S = 3600.0
+"""How far behind the clock of a restore may be."""
 _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 
 _Value = TypeVar("_Value")
@@ -195,17 +197,19 @@ def restore_archive(
     *,
     position: int = RESTORED_POSITION,
     rest: Sequence[Entry] = (),
-    others: Iterable[State] = (),
+    as_of_s: float = 0.0,
+    others: Iterable[tuple[State, float]] = (),
 ) -> State:
     """Make a checked archive that stands at this position of a new log, and return its state.
 
     Cursors, epochs and revisions jump past any that clients may have seen, of the source's history or of the
-    `others`. The `kept` settings replace the source's, and `rest` is the end of its log.
+    `others`, each as of a time. The `kept` settings replace the source's, and `rest` is the end of its log.
     """
     with _copying(source, path, rest) as draft:
         with contextlib.closing(Archive(draft)) as archive:
             old = archive.state()
-            state = _jump(old, position, now_s, _began_s(archive, old), others)
+            own = old, max(old.active_s, as_of_s)
+            state = _jump(old, position, now_s, _began_s(archive, old), [own, *others])
             changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
             key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
         changes.calibrations.append((state.epoch, True, key_frame))
@@ -256,17 +260,28 @@ def _began_s(archive: Archive, state: State) -> float:
     return float(archive.reports_by_id(0, 1)["received_s"][0])
 
 
-def _jump(old: State, position: int, now_s: float, began_s: float, others: Iterable[State]) -> State:
-    level_s = max(0.0, now_s - began_s) + _MIN_AGE_S
-    starts = [(State(cursor=old.cursor_base), level_s)]
-    for each in (old, *others):
-        if each.cursor_base == old.cursor_base:
-            age_s = now_s - max(each.published_s, each.received_s) + _MIN_AGE_S
-            is_known = age_s > 0 and (each.published_s or each.received_s)
-            starts.append((each, _SHARE_IN_USE * (max(age_s, _MIN_AGE_S) if is_known else _UNKNOWN_AGE_S)))
-    cursor = max(start.cursor + math.ceil(span_s * _CURSORS_PER_S) for start, span_s in starts)
-    epoch = max(start.stored_epoch + math.ceil(span_s * _EPOCHS_PER_S) for start, span_s in starts)
-    floor = max(start.revision_floor + math.ceil(span_s * _REVISIONS_PER_S) for start, span_s in starts)
+def _counters_after(start: State, span_s: float) -> tuple[int, int, int]:
+    return (
+        start.cursor + math.ceil(span_s * _CURSORS_PER_S),
+        start.stored_epoch + math.ceil(span_s * _EPOCHS_PER_S),
+        start.revision_floor + math.ceil(span_s * _REVISIONS_PER_S),
+    )
+
+
+def _jump(
+    old: State, position: int, now_s: float, began_s: float, known: Iterable[tuple[State, float]]
+) -> State:
+    level = _counters_after(State(cursor=old.cursor_base), max(0.0, now_s - began_s) + CLOCK_ALLOWANCE_S)
+    bounds = [level]
+    for each, as_of_s in known:
+        age_s = now_s - as_of_s
+        # A log that begins above the level would be undercut by a restore on a machine with no archive.
+        is_passed = age_s > 0 and all(map(operator.lt, _counters_after(each, _SHARE_IN_USE * age_s), level))
+        if each.cursor_base == old.cursor_base and not is_passed:
+            is_known = as_of_s and age_s > -CLOCK_ALLOWANCE_S
+            span_s = max(age_s, 0.0) + CLOCK_ALLOWANCE_S if is_known else _UNKNOWN_AGE_S
+            bounds.append(_counters_after(each, _SHARE_IN_USE * span_s))
+    cursor, epoch, floor = map(max, zip(*bounds, strict=True))
     # `published_s` stays: it is the floor of the service's clock, which one machine's must not set.
     return msgspec.structs.replace(
         old,

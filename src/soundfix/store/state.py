@@ -67,6 +67,11 @@ class State(msgspec.Struct):
         return self.gaps[-1][1] if self.gaps else 0
 
     @property
+    def active_s(self) -> float:
+        """When the site last published or received anything."""
+        return max(self.published_s, self.received_s)
+
+    @property
     def num_lines(self) -> int:
         """How many lines the feed has."""
         return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.gaps)

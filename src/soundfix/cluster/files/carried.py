@@ -8,8 +8,9 @@ files go along all the same, for a machine that is rebuilt with the settings tha
 import contextlib
 import logging
 import shutil
+import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -18,6 +19,7 @@ import msgspec
 from soundfix.cluster.files.keys import authority_of
 from soundfix.cluster.files.origin import write_durably
 from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings, render_table
+from soundfix.model.errors import InputError
 
 RESTORED_FOLDER = "restored"
 """In a site's folder: the files that restored settings name."""
@@ -37,6 +39,8 @@ class Carried(msgspec.Struct):
     authority: bytes
     """The certificate that tells the folder which they came from."""
     https: bool
+    taken_s: float = 0.0
+    """By the clock of the machine that took the backup."""
 
     def names(self, connector: str) -> list[str]:
         """Return the names of the `alerts` or of the `mqtt` brokers."""
@@ -73,7 +77,7 @@ def _carried_path(label: str, key: str) -> str:
 def collect(site_dir: Path) -> Carried:
     """Return what a backup of this site is to carry."""
     settings, written = load_settings(site_dir / SETTINGS_FILE), _read_table(site_dir)
-    carried = Carried({}, {}, _authority(settings), settings.http.certificate is not None)
+    carried = Carried({}, {}, _authority(settings), settings.http.certificate is not None, time.time())
     named = named_files(settings)
     for name, path in named.items():
         try:
@@ -109,7 +113,7 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
         if carried:
             (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
             write_durably(site_dir / RESTORED_FOLDER / _WAITING_FILE, msgspec.msgpack.encode(carried))
-            added = list(_add_missing({}, carried.table))
+            added = list(_add_missing({}, carried.table, lambda _: True))
         return PutBack(added, [], [])
     if carried and not (
         is_own or (carried.authority and carried.authority == _authority(load_settings(path)))
@@ -136,8 +140,13 @@ def put_back_waiting(site_dir: Path) -> None:
 
 
 def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
+    def is_valid(table: dict[str, Any]) -> bool:
+        with contextlib.suppress(InputError):
+            return bool(load_settings(site_dir / SETTINGS_FILE, table))
+        return False
+
     table = _read_table(site_dir)
-    if added := list(_add_missing(table, carried.table)):
+    if added := list(_add_missing(table, carried.table, is_valid)):
         text = render_table(table)
         (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, exist_ok=True)
         before = (site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig")
@@ -152,18 +161,26 @@ def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
     return added
 
 
-def _add_missing(table: dict[str, Any], carried: dict[str, Any]) -> Iterator[str]:
-    """Add to `table` the keys and the connectors that it lacks, and yield their names."""
+def _add_missing(
+    table: dict[str, Any], carried: dict[str, Any], is_valid: Callable[[dict[str, Any]], bool]
+) -> Iterator[str]:
+    """Add to `table` the keys and the connectors that it lacks and does not contradict. Yield their names."""
+
+    def add(section: str, content: object) -> bool:
+        if fits := is_valid(table | {section: content}):
+            table[section] = content
+        return fits
+
     for section, content in carried.items():
         if section in _CONNECTORS:
             known = {each["name"] for each in table.get(section, ())}
-            for each in (each for each in content if each["name"] not in known):
-                table.setdefault(section, []).append(each)
-                yield f"{section} `{each['name']}`"
+            for each in content:
+                if each["name"] not in known and add(section, [*table.get(section, ()), each]):
+                    yield f"{section} `{each['name']}`"
         else:
-            for key in (key for key in content if key not in table.get(section, {})):
-                table.setdefault(section, {})[key] = content[key]
-                yield f"`{section}.{key}`"
+            for key, value in content.items():
+                if key not in (own := table.get(section, {})) and add(section, own | {key: value}):
+                    yield f"`{section}.{key}`"
 
 
 def _read_table(site_dir: Path) -> dict[str, Any]:

@@ -21,6 +21,7 @@ from soundfix.cluster.files.origin import (
     last_generation,
     load_origin,
     load_untried,
+    resumed_s,
     set_aside,
 )
 from soundfix.model.errors import InputError
@@ -70,6 +71,7 @@ class NodeFolder:
         self._archived = archived
         self._unread = False
         self._site = 0
+        self._served = (0, 0.0)
         self._synced: Callable[[], int] | None = None
         self._origin_is_fixed = False
         shutil.rmtree(path / _SCRATCH_FOLDER, ignore_errors=True)
@@ -95,6 +97,14 @@ class NodeFolder:
             with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
                 self._site = read_state(self.archive).cursor_base
         return self._site
+
+    @property
+    def served_s(self) -> float:
+        """The last time at which its history is known to have been in service, or 0."""
+        if (archived := self.archived) != self._served[0]:
+            with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
+                self._served = archived, read_state(self.archive).active_s
+        return max(self._served[1], resumed_s(self.path))
 
     @property
     def archive_bytes(self) -> int:
@@ -139,6 +149,7 @@ class NodeFolder:
 
     def note_refill(self, archived: int) -> None:
         self._archived, self._site, self._unread, self.damage = archived, 0, False, None
+        self._served = (0, 0.0)
 
     def join(self, origin: Origin, *, for_good: bool = False) -> None:
         """Makes the folder one of this generation. After `for_good`, only a restart can change it."""
@@ -168,6 +179,13 @@ class NodeFolder:
         if for_good:
             self.forget_untried()
         self._origin_is_fixed |= for_good
+
+    def note_doubt(self, served_s: float) -> None:
+        """Other replicas have served until this time, which the operator may not have known."""
+        if self.untried is not None and self.untried.heard_s != served_s:
+            untried = replace(self.untried, heard_s=served_s)
+            untried.save(self.path)
+            self.untried = untried
 
     def forget_untried(self) -> None:
         """From here on the folder is like any other of its generation."""

@@ -31,6 +31,8 @@ _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
 _GENERATIONS_PER_S = 10**9
 _REPLACED = "replaced"
+_RESUMED_FILE = "resumed"
+_CLOCKS_AGREE_S = 60.0
 # A disk that damages every copy must not be filled with them.
 _UNUSABLE_KEPT = 3
 
@@ -63,6 +65,17 @@ class Untried(msgspec.Struct, frozen=True):
     """Names the history that it was made from."""
     outranked_by: int | None = None
     """The generation of a history that has gone on instead. The next origin declared here passes it."""
+    given_s: float = 0.0
+    """When the operator gave the command, by this machine's clock."""
+    known_s: float = 0.0
+    """The last time at which a history that the command knew of had served."""
+    heard_s: float | None = None
+    """The same of the other replicas', if they have put the command in doubt. The next one knows of it."""
+
+    def foresaw(self, served_s: float, now_s: float) -> bool:
+        """Whether the command came after a history last served, on a machine whose clock says `now_s`."""
+        by_clocks = served_s <= self.given_s <= now_s + _CLOCKS_AGREE_S
+        return served_s <= self.known_s or (by_clocks and self.heard_s is None)
 
     def save(self, folder: Path) -> None:
         write_durably(folder / UNTRIED_FILE, msgspec.json.encode(self))
@@ -91,6 +104,19 @@ def load_origin(node_dir: Path) -> Origin:
 def last_generation(node_dir: Path) -> int:
     """Returns the latest that this folder has heard of."""
     return max(load_origin(node_dir).generation, (load_untried(node_dir) or Untried()).outranked_by or 0)
+
+
+def note_resumption(node_dir: Path, served_s: float) -> None:
+    """Records that the history goes on without a replica. Its archive shows that only a moment later."""
+    write_durably(node_dir / _RESUMED_FILE, msgspec.json.encode(max(time.time(), served_s + 1)))
+
+
+def resumed_s(node_dir: Path) -> float:
+    """Returns the time of the last `note_resumption`, or 0."""
+    try:
+        return msgspec.json.decode((node_dir / _RESUMED_FILE).read_bytes(), type=float)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return 0.0
 
 
 @contextlib.contextmanager
@@ -135,7 +161,7 @@ def finish_adoption(node_dir: Path) -> None:
     incoming = node_dir / _INCOMING_FOLDER
     if (incoming / _ORIGIN_FILE).exists():
         if (outgoing := incoming / _OUTGOING_FOLDER).exists():
-            old = (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, UNTRIED_FILE, _ORIGIN_FILE)
+            old = (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, UNTRIED_FILE, _RESUMED_FILE, _ORIGIN_FILE)
             _move(node_dir, old, outgoing)
             if any(outgoing.iterdir()):
                 outgoing.rename(_next_aside(node_dir, _REPLACED))

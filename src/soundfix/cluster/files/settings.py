@@ -184,7 +184,8 @@ class Settings(Section, frozen=True, kw_only=True):
         raise InputError(f"the settings have no node {name!r}, only {', '.join(n.name for n in self.nodes)}")
 
 
-def load_settings(path: Path) -> Settings:
+def load_settings(path: Path, table: dict[str, Any] | None = None) -> Settings:
+    """`table` stands in for what the file holds."""
     folder = path.absolute().parent
 
     def decode_path(kind: type, value: object) -> Path:
@@ -193,8 +194,8 @@ def load_settings(path: Path) -> Settings:
         return folder / value
 
     try:
-        table = {"keys": "keys", **tomllib.loads(path.read_text(encoding="utf-8-sig"))}
-        return msgspec.convert(table, Settings, dec_hook=decode_path)
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig")) if table is None else table
+        return msgspec.convert({"keys": "keys", **table}, Settings, dec_hook=decode_path)
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {re.sub(r'`[$][.]', '`', str(error))}") from error
 

@@ -9,7 +9,7 @@ import msgspec
 
 from soundfix.cluster.files.carried import named_files, put_back_waiting
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
-from soundfix.cluster.files.origin import ARCHIVE_FILE, write_durably
+from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, write_durably
 from soundfix.cluster.files.settings import (
     SETTINGS_FILE,
     NodeSettings,
@@ -59,6 +59,13 @@ def create_settings(site_dir: Path, nodes: list[NodeSettings], listen: str) -> N
             f"{restored} holds a restored history, and these nodes would start without it. Give --data "
             f"{site_dir} to run here. For other machines, run `init` in an empty folder, copy its folders "
             "out, and then run `restore` on one of them"
+        )
+    named = {(site_dir / node.dir).resolve() for node in nodes}
+    left_out = [each for each in site_dir.glob(f"n*/{ARCHIVE_FILE}") if each.parent.resolve() not in named]
+    if left_out or (len(nodes) == 1 and (restored / ETCD_FOLDER).exists()):
+        raise InputError(
+            f"{site_dir} has the data of a site of more nodes, but no {SETTINGS_FILE}. Put that file back, "
+            "or ask for as many nodes as the site had: fewer would start without what only the others hold"
         )
     write_durably(path, render_settings(nodes, listen).encode())
     try:

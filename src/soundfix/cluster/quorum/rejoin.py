@@ -41,6 +41,10 @@ class Holding(msgspec.Struct, frozen=True):
     unread: bool = False
     # The Raft addresses of all members as of `end`. None if that is unknown, or a change may be under way.
     members: list[str] | None = None
+    # As `NodeFolder.site` and `NodeFolder.served_s`, and the machine's own clock.
+    site: int = 0
+    served_s: float = 0.0
+    wall_s: float = 0.0
 
 
 class Start(enum.Enum):
@@ -64,15 +68,24 @@ def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
     """Returns the generation that the site goes on with. `holdings` has every replica.
 
     Being later is not enough, since a disk may come from a trial. It takes an operator's word, or a majority.
+    The word covers only what the other histories held when it was given.
     """
     origins = Counter(
         each.origin for each in holdings.values() if each.archived or each.has_member or each.unread
     )
     if len(origins) <= 1:
         return max(origins or [each.origin for each in holdings.values()])
-    if ordered := [each.origin for each in holdings.values() if each.untried and each.untried.replaces]:
-        return max([*ordered, *origins])
     untried = {each.origin for each in holdings.values() if each.untried}
+    ordered = [name for name, each in holdings.items() if each.untried and each.untried.replaces]
+    if ordered and max(origins) in untried:
+        name = max(ordered, key=lambda each: holdings[each].origin)
+        if served_since(holdings[name], holdings) is None:
+            return max(origins)
+        return Wait(
+            f"{name} was restored or recovered, but by the machines' clocks the other replicas have served "
+            f"since. To keep their history, stop {name}, move its data folder away, and start it. "
+            f"To replace their history, stop every node, and run that command on {name} again"
+        )
     if len(in_service := origins.keys() - untried) <= 1:
         return max(in_service or untried)
     if held := [origin for origin, count in origins.items() if count >= majority(len(holdings))]:
@@ -80,6 +93,29 @@ def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
     return Wait(
         "the replicas have different histories, and no majority has the same one. "
         "Run `soundfix recover --from-archive NAME` for the one to keep"
+    )
+
+
+def served_since(holding: Holding, holdings: Mapping[str, Holding]) -> float | None:
+    """Returns until when other histories have served, if that may be after this disk was restored."""
+    others = [each for each in holdings.values() if each.origin != holding.origin and not each.untried]
+    word = holding.untried
+    if word is None or all(word.foresaw(each.served_s, each.wall_s) for each in others):
+        return None
+    return max(each.served_s for each in others)
+
+
+def strangers(holdings: Mapping[str, Holding], origin: Origin) -> set[str] | Wait:
+    """Returns the replicas whose disks are another site's. All sites begin with the same origin."""
+    sites = {name: each.site for name, each in holdings.items() if each.site and each.origin == origin}
+    if len(counts := Counter(sites.values())) <= 1:
+        return set()
+    if held := [site for site, count in counts.items() if count >= majority(len(holdings))]:
+        return {name for name, site in sites.items() if site != held[0]}
+    groups = sorted(", ".join(sorted(name for name in sites if sites[name] == site)) for site in counts)
+    return Wait(
+        f"the disks of {' and of '.join(groups)} are from different sites. "
+        "Stop the nodes that have another site's, move their data folders away, and start them"
     )
 
 
@@ -99,7 +135,8 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     members = next((each.members for each in answers.values() if each.members), [])
     agreeing = sorted(urls[name] for name, each in answers.items() if each.members == members)
     may_be_old = len(holdings) - majority(len(holdings))
-    one_history = len({each.origin for each in answers.values()}) == 1
+    sites = {each.site for each in answers.values() if each.site}
+    one_history = len({each.origin for each in answers.values()}) == 1 and len(sites) <= 1
     if members and agreeing == members and majority(len(members)) > may_be_old and one_history:
         return holdings.keys() - answers.keys()
     return set()

@@ -18,7 +18,7 @@ from collections.abc import Mapping, Sequence
 from aetcd import rpc
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, set_aside
+from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
@@ -32,6 +32,8 @@ from soundfix.cluster.quorum.rejoin import (
     is_twin,
     majority,
     proved_outside,
+    served_since,
+    strangers,
 )
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
@@ -105,6 +107,9 @@ class Voter:
             untried=folder.untried,
             unread=folder.is_unread,
             members=stored.members,
+            site=folder.site,
+            served_s=folder.served_s,
+            wall_s=time.time(),
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -222,6 +227,8 @@ class Voter:
     async def _start_from_disk(self, step: Start | Wait) -> Wait | None:
         if isinstance(step, Wait):
             return step
+        if self._given_up:
+            note_resumption(self._node.dir, self._folder.served_s)
         urls = self._urls
         if step is Start.STAND_IN:
             listed = await self._peers.raft_urls(map(raft_url, self._other_nodes))
@@ -248,9 +255,16 @@ class Voter:
         answers = {name: holding for name, holding in holdings.items() if holding is not None}
         if len(answers) < len(holdings):
             return decide(self._node.name, holdings)
+        own = answers[self._node.name]
         if isinstance(origin := choose_origin(answers), Wait):
+            if (served_s := served_since(own, answers)) is not None:
+                self._folder.note_doubt(served_s)
             return origin
-        if is_twin(own := answers[self._node.name], answers, origin):
+        if isinstance(foreign := strangers(answers, origin), Wait):
+            return foreign
+        if self._node.name in foreign:
+            return Wait(f"{self._folder.archive} is another site's: move {self._node.dir} away")
+        if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
             # It stays, since the others need its answer. Once they run, `join` says what to do.
@@ -261,10 +275,10 @@ class Voter:
         if any(is_twin(each, answers, origin) for each in answers.values()):
             return Wait("another replica was restored from the same backup, and has yet to give way")
         empty = Holding(origin, archived=0)
-        return decide(
-            self._node.name,
-            {name: each if each.origin == origin else empty for name, each in answers.items()},
-        )
+        usable = {
+            name: each for name, each in answers.items() if each.origin == origin and name not in foreign
+        }
+        return decide(self._node.name, {name: usable.get(name, empty) for name in answers})
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""

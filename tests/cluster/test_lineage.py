@@ -1,0 +1,184 @@
+"""A history overrules another, or vouches for it, only as far as it is known to include it."""
+
+import os
+import shutil
+import sqlite3
+import time
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import ARCHIVE_FILE, load_untried, note_resumption
+from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.outlasting import tokens_in_force
+from soundfix.store.archive_files import read_state
+from soundfix.store.records import Put
+from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
+from tests.cluster.folders import (
+    add_reports,
+    history_of,
+    leave_in_log,
+    make_site,
+    refusal,
+    reports_for,
+    set_tokens,
+    soundfix,
+    works,
+    writing,
+)
+
+
+def backed_up(tmp_path, ports, count):
+    site = SimpleNamespace(dir=tmp_path / "site", n1=tmp_path / "site/n1", backup=tmp_path / "monday")
+    make_site(site.dir, ports, count)
+    set_tokens(site.n1, {"chief": "admin", "gateway": "device"})
+    add_reports(site.n1, 3)
+    soundfix("backup", site.backup, "--dir", site.dir, "--incomplete")
+    for number in range(2, count + 1):
+        shutil.copytree(site.n1, site.dir / f"n{number}")
+    site.restore = ("restore", site.backup, "--dir", site.dir, "--replace")
+    site.recover = ("recover", "--settings", site.dir / SETTINGS_FILE, "--from-archive")
+    return site
+
+
+@pytest.fixture
+def one(tmp_path, ports):
+    return backed_up(tmp_path, ports, 1)
+
+
+@pytest.fixture
+def three(tmp_path, ports):
+    return backed_up(tmp_path, ports, 3)
+
+
+def limit_gateway(node_dir, *arrays):
+    digest = hash_token("gateway")
+    token = msgspec.structs.replace(new_token(digest, "device", "gateway", 0.0), arrays=frozenset(arrays))
+    with writing(node_dir) as store:
+        version = store.ledger.setting(key := TOKEN_PREFIX + digest).version
+        store.apply(Put(key, version, msgspec.msgpack.encode(token)))
+
+
+def gateways_arrays(node_dir):
+    return next(
+        each.arrays for each in tokens_in_force(history_of(node_dir).settings) if each.label == "gateway"
+    )
+
+
+@pytest.mark.parametrize("real", ["the same backup", "a later one"])
+def test_a_trial_does_not_vouch_for_a_token(one, tmp_path, real):
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--keep-tokens")
+    if real == "a later one":
+        add_reports(one.n1, 3)
+        one.backup.unlink()
+        soundfix("backup", one.backup, "--dir", one.dir)
+    soundfix("restore", one.backup, "--dir", spare, "--replace")
+    assert not works(spare / "n1", "chief") and works(spare / "n1", "gateway")
+
+
+@pytest.mark.parametrize("command", ["restore", "recover"])
+def test_the_history_in_service_outranks_one_that_it_replaced(one, tmp_path, command):
+    limit_gateway(one.n1, "old")
+    limit_gateway(one.n1, "old", "older")
+    one.n1.rename(replaced := tmp_path / "replaced")
+    soundfix(*one.restore, "--keep-tokens")
+    replaced.rename(one.n1 / "set-aside/0001-replaced")
+    limit_gateway(one.n1, "new")
+    soundfix(*(one.restore if command == "restore" else (*one.recover, "n1")))
+    assert gateways_arrays(one.n1) == {"new"}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The limit died with the last archive, and a gateway must not be cut off."
+)
+def test_a_gateways_limit_outlasts_the_loss_of_every_archive(one):
+    limit_gateway(one.n1, "oak")
+    shutil.rmtree(one.n1)
+    soundfix(*one.restore)
+    assert gateways_arrays(one.n1) == {"oak"}
+
+
+def test_a_recovery_does_not_go_back_to_a_log_that_a_later_one_has_followed(three):
+    soundfix(*three.restore, "--name", "n1")
+    add_reports(three.n1, 1)
+    assert "n1/archive.sqlite has records" in refusal(*three.recover, "n2")
+
+
+def test_a_restore_that_the_others_went_on_without_is_no_whole_backup(three, tmp_path):
+    soundfix(*three.restore, "--name", "n1")
+    for name in ("n2", "n3"):
+        note_resumption(three.dir / name, time.time())
+    assert "may have gone on" in refusal("backup", tmp_path / "second", "--dir", three.dir)
+
+
+def test_a_restore_that_was_put_in_doubt_holds_when_it_is_run_again(three):
+    soundfix(*three.restore, "--name", "n1")
+    NodeFolder(three.n1, 1).note_doubt(served_s := time.time() + 86_400)
+    assert not load_untried(three.n1).foresaw(served_s, served_s)
+    soundfix(*three.restore, "--name", "n1")
+    assert load_untried(three.n1).foresaw(served_s, served_s)
+
+
+@pytest.mark.parametrize("repeat", ["restore", "recover"])
+def test_repeats_do_not_lift_the_counters_above_a_later_restore_elsewhere(one, tmp_path, monkeypatch, repeat):
+    now_s, epochs = time.time() + 86_400, []
+    monkeypatch.setattr(time, "time", lambda: now_s)
+    again = one.restore if repeat == "restore" else (*one.recover, "n1")
+    for command in (one.restore, again, again):
+        soundfix(*command)
+        epochs.append(history_of(one.n1).state.epoch)
+        now_s += 10
+    soundfix("restore", one.backup, "--dir", tmp_path / "spare")
+    assert epochs[0] < epochs[1] < epochs[2] < history_of(tmp_path / "spare/n1").state.epoch
+
+
+def test_a_restore_is_refused_by_a_clock_that_is_hours_behind_the_backup(one, monkeypatch):
+    now_s = time.time() - 7200
+    monkeypatch.setattr(time, "time", lambda: now_s)
+    assert "Set the clock" in refusal(*one.restore)
+
+
+def test_a_stopped_node_on_a_full_disk_is_backed_up(one, tmp_path, monkeypatch):
+    leave_in_log(one.n1, lambda store: reports_for(store, 2))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    connect = sqlite3.connect
+
+    def fail_there(path, **options):
+        if str(one.n1) in str(path):
+            raise sqlite3.OperationalError("disk I/O error")
+        return connect(path, **options)
+
+    monkeypatch.setattr(sqlite3, "connect", fail_there)
+    soundfix("backup", copy := tmp_path / "other/backup", "--dir", one.dir)
+    assert read_state(copy).next_report_id == 5
+    assert list(copy.parent.iterdir()) == [copy]
+
+
+def test_a_setting_of_the_backup_that_contradicts_the_new_sites_is_left_out(one, tmp_path, ports):
+    make_site(new := tmp_path / "new", ports)
+    for folder, lines in (
+        (one.dir, "temperature_c = 15\nhumidity_percent = 70"),
+        (new, "speed_of_sound_mps = 341"),
+    ):
+        path = folder / SETTINGS_FILE
+        path.write_text(path.read_text().replace("[calibration]\n", f"[calibration]\n{lines}\n"))
+    soundfix("backup", tmp_path / "second", "--dir", one.dir)
+    (new / "cluster.json").unlink()  # As on a machine of the site.
+    assert "where you run `soundfix init`" in soundfix("restore", tmp_path / "second", "--dir", new)
+    found = load_settings(new / SETTINGS_FILE).calibration
+    assert (found.temperature_c, found.speed_of_sound_mps, found.humidity_percent) == (None, 341, 70)
+
+
+def test_no_other_user_writes_a_history_that_the_node_could_not_read(one, monkeypatch):
+    monkeypatch.setattr(os, "geteuid", lambda: one.n1.stat().st_uid + 1)
+    for command in (one.restore, (*one.recover, "n1")):
+        assert "run this as its owner" in refusal(*command)
+    assert not read_state(one.n1 / ARCHIVE_FILE).gaps
+
+
+def test_a_site_whose_settings_are_lost_does_not_begin_again_with_fewer_nodes(three):
+    (three.dir / SETTINGS_FILE).unlink()
+    assert "a site of more nodes" in refusal("init", three.dir, "127.0.0.1", "--data", three.dir)
+    assert "a site of more nodes" in refusal("up", "--dir", three.dir)
