@@ -57,6 +57,18 @@ def test_a_backup_of_a_killed_site_has_all_that_it_acknowledged(killed, tmp_path
     assert len(history_of(tmp_path / "n1").settings) == COUNT
 
 
+def test_the_logs_of_former_replicas_do_not_show_that_a_backup_is_whole(killed, tmp_path):
+    first, *former = killed[1].nodes
+    added = [
+        replace(first, name=f"n{number}", dir=tmp_path / f"n{number}", host=f"127.0.0.{number}")
+        for number in (4, 5)
+    ]
+    nodes = [first, *(replace(node, replica=False) for node in former), *added]
+    (tmp_path / SETTINGS_FILE).write_text(render_settings(nodes))
+    with pytest.raises(InputError, match="may have gone on"):
+        back_up(tmp_path, "n1", tmp_path / "backup")
+
+
 def test_a_recovery_takes_in_what_the_archive_lacks_of_the_log(killed, tmp_path):
     _, settings, acknowledged = killed
     best = max(settings.nodes, key=lambda node: len(read_remains(node.dir, 0)))

@@ -118,14 +118,14 @@ def _rest_of_stopped(
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
         return rest, "the site has been restored or recovered without that node"
     needed = majority(len(settings.replicas))
-    if len(voters) >= needed:
+    replicas = [
+        each for each in stopped if each.resolve() in {node.dir.resolve() for node in settings.replicas}
+    ]
+    if len(set(voters) & set(replicas)) >= needed:
         return rest, None
     # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.
     untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
     if untried is not None and untried.outranked_by is None:
-        replicas = [
-            each for each in stopped if each.resolve() in {n.dir.resolve() for n in settings.replicas}
-        ]
         idle = [each for each in read_survivors(replicas) if untried.foresaw(each.served_s(), time.time())]
         if len(idle) >= needed:
             return rest, None

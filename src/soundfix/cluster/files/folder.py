@@ -180,6 +180,12 @@ class NodeFolder:
             self.forget_untried()
         self._origin_is_fixed |= for_good
 
+    def check_site(self, sites: list[int]) -> None:
+        """Raises InputError if most of the other nodes that know their `site` have another."""
+        agree = [site == self.site for site in sites if site and self.site]
+        if agree.count(False) > agree.count(True):
+            raise InputError(f"{self.archive} is another site's: move {self.path} away")
+
     def note_doubt(self, served_s: float) -> None:
         """Other replicas have served until this time, which the operator may not have known."""
         if self.untried is not None and self.untried.heard_s != served_s:

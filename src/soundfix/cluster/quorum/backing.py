@@ -277,9 +277,7 @@ class Replicated:
         Raises InputError if its archive is another site's.
         """
         peers, own = await self._live_peers(), self.progress()
-        sites = [peer.site == own.site for peer in peers.values() if peer.site and own.site]
-        if sites.count(False) > sites.count(True):
-            raise InputError(f"{self._folder.archive} is another site's: move {self._folder.path} away")
+        self._folder.check_site([peer.site for peer in peers.values()])
         base, live = self._folder.origin.base, peers | {self._name: own}
         copies = sum(
             live[node.name].archived >= base for node in self._settings.replicas if node.name in live

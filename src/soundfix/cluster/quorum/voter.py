@@ -161,6 +161,8 @@ class Voter:
                 return await self._start_as_learner(live, places)
             # Listing the places was a write that all the other voters took, so only this one can be behind.
             if (await self.holding()).end is not None:
+                peers = (await self._peers.progress(self._other_nodes)).values()
+                self._folder.check_site([peer.site for peer in peers if peer and peer.origin == live.origin])
                 return await self._start_from_disk(Start.RESUME)
             return Wait("too few replicas vote for this one to be replaced: start those that are missing")
         except rpc.AioRpcError as error:
@@ -227,8 +229,6 @@ class Voter:
     async def _start_from_disk(self, step: Start | Wait) -> Wait | None:
         if isinstance(step, Wait):
             return step
-        if self._given_up:
-            note_resumption(self._node.dir, self._folder.served_s)
         urls = self._urls
         if step is Start.STAND_IN:
             listed = await self._peers.raft_urls(map(raft_url, self._other_nodes))
@@ -248,6 +248,7 @@ class Voter:
     async def _compare_disks(self) -> Start | Wait:
         holdings = await self._peers.holdings(self._other_nodes)
         holdings[self._node.name] = await self.holding()
+        is_anyone_silent = None in holdings.values()
         for name in proved_outside(holdings, self._urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
@@ -278,7 +279,10 @@ class Voter:
         usable = {
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
-        return decide(self._node.name, {name: usable.get(name, empty) for name in answers})
+        step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
+        if is_anyone_silent and isinstance(step, Start):
+            note_resumption(self._node.dir, self._folder.served_s)
+        return step
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""

@@ -1,0 +1,7 @@
+# Former replicas' logs made a stopped site's backup pass for whole
+
+- **Found by:** A reading of the operator's tools (by a model).
+- **How it showed:** By reading: the `etcd/` of a node that had since become a worker counted toward the majority.
+- **Cause:** Every local folder with a Raft log was counted.
+- **Fix:** Only replicas' are.
+- **Test:** `test_the_logs_of_former_replicas_do_not_show_that_a_backup_is_whole` in `tests/cluster/test_stopped_replicas.py`.
