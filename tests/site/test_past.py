@@ -166,3 +166,15 @@ def test_a_backlog_that_is_a_week_old_is_located_by_the_clocks_of_its_time():
     stage = aged(7, a_week_on(), held_until(shots(10, 20, 30, 40), 7 * DAY_S + 5))
     stage.until(stage.now_s + 20)
     assert_at_their_spots(stage, [10, 20, 30, 40])
+
+
+@pytest.mark.parametrize("num_wrong", [24, 49])
+def test_a_later_clock_that_dates_reports_after_their_receipt_spoils_no_event(num_wrong):
+    stage = Stage(shots(10, 20, 30, 40))
+    stage.until(200)
+    changes = np.zeros(num_wrong, CHANGE)
+    changes["number"], changes["array"] = 1 + np.arange(num_wrong), 2 * np.arange(num_wrong) % 49
+    changes["what"], changes["step_s"] = Reason.CLOCK_STEPPED, -27.0
+    stage.adopt(replace(out_by(-27.0 * np.isin(np.arange(49), changes["array"])), changes=changes))
+    stage.until(300)
+    assert_at_their_spots(stage, [10, 20, 30, 40])

@@ -66,6 +66,23 @@ def read_past(reports: Table, history: History, calibration: Calibration) -> Flo
     return time_s
 
 
+def postdated(reports: Table, clocks: Table, rows: Ints, time_s: Floats, history: History) -> Mask:
+    """Return the reports that these rows date after their receipt, although the epoch of that time did not.
+
+    Such a row reaches back past the step that began it. Only while the service's own clock is slow do true
+    times come after receipts, and then they do by every epoch.
+    """
+    ahead_s = time_s - reports["received_s"]
+    found = np.asarray(ahead_s > _STEERED_S + reading_error_s(reports, clocks, rows))
+    chosen = np.flatnonzero(found)
+    stretches = reports["received_s"][chosen] // _LATER_S[-1]
+    for stretch in np.unique(stretches):
+        own = reports.take(chosen[stretches == stretch])
+        then_s = ClockIndex(history.calibration_at(float(own["received_s"].max())).clocks).read(own)[1]
+        found[chosen[stretches == stretch]] = then_s < own["received_s"] + _STEERED_S / 2
+    return found
+
+
 def reading_error_s(reports: Table, clocks: Table, rows: Ints) -> Floats:
     """Return how far out these rows' readings of some reports may be, at the most. NaN for NO_ROW."""
     error_s, covered = np.full(len(reports), np.nan), rows != NO_ROW

@@ -16,7 +16,7 @@ from soundfix.site.arbiter import Refit, sort_of
 from soundfix.site.corrections import Corrections
 from soundfix.site.debts import Debts, as_spans, in_spans
 from soundfix.site.doubts import MISREAD_S
-from soundfix.site.hindsight import reading_error_s, suited_to
+from soundfix.site.hindsight import postdated, reading_error_s, suited_to
 from soundfix.site.history import CLOCK_SLACK_S, History, Revision
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.pen import Pen
@@ -162,7 +162,8 @@ def _misfits(
             MISREAD_S + _SPEED_SHARE * way_s[here] + _SEMI_MAJORS * line.ellipse.semi_major_m / _SPEED_MPS
         )
     slack_s += reading_error_s(reports, calibration.clocks, rows)
-    return np.asarray(~(np.abs(time_s - way_s - (line.time or 0.0)) <= slack_s))
+    fits = np.abs(time_s - way_s - (line.time or 0.0)) <= slack_s
+    return np.asarray(~(fits | postdated(reports, calibration.clocks, rows, time_s, history)))
 
 
 def _merged(some: Debts, others: Debts) -> Debts:

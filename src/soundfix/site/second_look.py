@@ -28,7 +28,7 @@ from soundfix.model.tables import joined
 from soundfix.site.debts import in_spans
 from soundfix.site.doubts import Doubt, find_doubts
 from soundfix.site.epoch import Epoch
-from soundfix.site.hindsight import as_of, read_past, shown_at
+from soundfix.site.hindsight import as_of, postdated, read_past, shown_at
 from soundfix.site.history import History, Revision, first_id_since
 from soundfix.site.refit import read_reports
 
@@ -177,6 +177,7 @@ class _Past:
             reports["id"], window.missed_ids
         )
         kept &= (clocks != NO_ROW) & ~shunned.take(reports["array"], mode="clip")
+        kept &= ~postdated(reports, calibration.clocks, clocks, time_s, history)
         order = np.argsort(reports["id"])
         order = order[kept[order]]
         self.reports, self._clocks = reports.take(order), clocks[order]
