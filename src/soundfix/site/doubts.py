@@ -17,9 +17,8 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.epoch import Epoch
-from soundfix.site.hindsight import reading_error_s
+from soundfix.site.hindsight import STALE_S, reading_error_s
 
-_STALE_S = 0.25  # a clock that has run on until it is this unsure is set again by its array's next receipts
 _FRESH_S = 60.0  # a clock that was set this shortly before a report has not run on
 MISREAD_S = 0.5
 """Two readings of a report that differ by more than this, and their errors, cannot both be right."""
@@ -148,7 +147,7 @@ class Doubts:
 def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
     causes, covered = np.full(len(reports), Cause.UNREAD.value), rows != NO_ROW
     own, shown_s = clocks.take(rows[covered]), reports["array_time_s"][covered]
-    stale = (shown_s > own["reference_array_time_s"] + _FRESH_S) & (clock_sigma_s(own, shown_s) > _STALE_S)
+    stale = (shown_s > own["reference_array_time_s"] + _FRESH_S) & (clock_sigma_s(own, shown_s) > STALE_S)
     causes[covered] = np.where(own["rough"], Cause.ROUGH.value, Cause.STALE.value * stale)
     causes[ahead_s >= Locator.HORIZON_S] = Cause.EARLY
     return causes

@@ -20,8 +20,12 @@ from soundfix.site.history import History
 # quiet site a day to find.
 _LATER_S = (86_400.0, 900.0, 120.0)
 _BLURRED_S = 0.01  # a clock this unsure widens an ellipse
+STALE_S = 0.25
+"""A clock that has run on until it is this unsure is set again by its array's next receipts."""
 _FORGOTTEN_S = 29 * 86_400.0  # the calibrator keeps an ended clock a day longer
 _SIGMAS = 4.0
+# A crystal's rate follows its temperature, so its means over two long spans differ by about this at most.
+_MOST_BEND = 3e-6
 _STEERED_S = 1.0  # site time is kept on the service's clock by shifts of up to this
 _FRAMES_APART_S = 0.1  # each frame has its own time, until they join
 _AIR = ("speed_mps", "wind_mps", "air_time_s", "speed_sigma_mps", "wind_sigma_mps")
@@ -157,8 +161,11 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
     )
     sigma_s, apart_s = clock_sigma_s(new, shown_s), _site_time_s(new, shown_s) - _site_time_s(old, shown_s)
     better = (new["boot"] == old["boot"]) & _covers(old, shown_s) & (sigma_s > _BLURRED_S)
-    better &= clock_sigma_s(old, shown_s) < sigma_s / 2
     better &= np.abs(apart_s) < _STEERED_S + _error_s(new, shown_s) + _error_s(old, shown_s)
+    between = (old["reference_array_time_s"] < shown_s) & (shown_s < new["reference_array_time_s"])
+    between &= clock_sigma_s(old, shown_s) > STALE_S
+    old[between] = _bridged(old[between], new[between], shown_s[between])
+    better &= clock_sigma_s(old, shown_s) < np.where(between, sigma_s, sigma_s / 2)
     rows, old = rows[better], old[better]
     frames = calibration.regions["frame"][calibration.placements["region"][clocks["placement"][rows]]]
     old_frames = older.regions["frame"][older.placements["region"][old["placement"]]]
@@ -168,6 +175,24 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
     for name in ("reference_array_time_s", "offset_s", "drift", "offset_sigma_s", "drift_sigma", "wander"):
         clocks[name][rows] = old[name]
     return clocks
+
+
+def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
+    """Return lines through two readings of each clock, for a time between them when it was not heard.
+
+    They need neither reading's rate, which is what puts a line out after days.
+    """
+    since_s, until_s = shown_s - before["reference_array_time_s"], after["reference_array_time_s"] - shown_s
+    bridged, span_s = after.copy(), since_s + until_s
+    bridged["reference_array_time_s"], bridged["drift"] = (
+        shown_s,
+        (after["offset_s"] - before["offset_s"]) / span_s,
+    )
+    bridged["offset_s"] = before["offset_s"] + bridged["drift"] * since_s
+    ends_s = np.hypot(before["offset_sigma_s"] * until_s, after["offset_sigma_s"] * since_s) / span_s
+    bend = np.minimum(np.maximum(before["wander"], after["wander"]) * np.sqrt(span_s / 3), _MOST_BEND)
+    bridged["offset_sigma_s"] = np.hypot(ends_s, bend * since_s * until_s / span_s)
+    return bridged
 
 
 def _aired(calibration: Calibration, older: Calibration, time_s: float) -> Table:
