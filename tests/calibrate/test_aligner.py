@@ -65,7 +65,7 @@ def test_an_alignment_gives_the_motion_and_the_lag():
     assert np.nanquantile(np.abs(error_s - np.nanmedian(error_s)), 0.9) < 0.03
 
 
-@pytest.mark.parametrize("later_s", [7.0, 19.0, 43.0])
+@pytest.mark.parametrize("later_s", [7.0, 11.0, 19.0, 29.0, 43.0, 61.0, -7.0, -13.0, -23.0, -37.0])
 def test_frames_that_share_no_sound_are_not_aligned(later_s):
     def of_other_times(landmarks, _):
         landmarks["time_s"] += later_s

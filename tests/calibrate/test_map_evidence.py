@@ -111,3 +111,13 @@ def test_a_site_whose_clocks_alone_have_all_gone_wrong_keeps_its_frame(monkeypat
     drive = plain.drive(1400)
     assert is_mapped(plain, drive, ARRAYS) and [each.name for each in drive.last.frames] == ["f1"]
     assert len(plain.misses(drive, *plain.shots(1410, 10))) == 10
+
+
+def test_fixes_hold_while_a_quiet_site_relearns_headings_after_a_round_of_battery_changes():
+    missed = []
+    for plain in map(calibrated_plain, (1, 2, 3)):
+        headings = np.array(list(plain.headings.values())) + plain.rng.normal(0, np.radians(20), len(ARRAYS))
+        plain.put(ARRAYS, list(plain.places.values()), headings)
+        shots = [each[3:] for each in plain.shots(LATER_S, 20, 40.0)]
+        missed += plain.misses(plain.drive(LATER_S + 800), *shots).tolist()
+    assert len(missed) > 40 and np.mean(missed) < 0.1

@@ -13,6 +13,8 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
@@ -20,10 +22,12 @@ from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
 from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.link import MAX_SPAN_S
+from soundfix.calibrate.mending.handling import doubt_headings
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
+from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.coarse import CoarseTimes
 from soundfix.calibrate.state.effort import Effort, Task
@@ -85,6 +89,7 @@ class Calibrator:
         chart, evidence, workers = Chart.resume(previous), Evidence(), workers or InProcess()
         intake = self._intake = Intake(chart)
         self._chart, self._coarse = chart, CoarseTimes()
+        self._roster, self._aliases, self._tied = roster, Aliases(chart), set[str]()
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
         self._upkeep = Upkeep(chart, intake, evidence)
@@ -99,11 +104,15 @@ class Calibrator:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
+        index = self._roster.arrays.index
+        tied = np.array([index[name] for name in self._tied if name in index], np.int64)
+        reports = self._aliases.sift(reports, tied)
         self._intake.observe(self._coarse.muted(reports, self._chart.arrays))
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._publisher.set_ties(ties)
+        self._tied = {tie.array for tie in ties}
         self._due_s = -math.inf
 
     def rename_frames(self) -> None:
@@ -129,6 +138,7 @@ class Calibrator:
         self._register_arrays(now_s, effort)
         self._filter(now_s, effort)
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
+        doubt_headings(self._chart)
         calibration = self._publisher.publish(now_s, hidden)
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps))
 

@@ -81,6 +81,10 @@ ARRAY = np.dtype(
         ("clock", "i4"),  # its present row of Calibration.clocks, or NO_ROW
         ("placement", "i4"),  # its present row of Calibration.placements, or NO_ROW
         ("refusal", "i4"),
+        (
+            "second_name",
+            "?",
+        ),  # its device is used under another name; not a Reason, which old nodes must know
     ],
     align=True,
 )

@@ -103,6 +103,8 @@ def calibration_lines(
             arrays[["boot", "state", "reason", "refusal"]].tolist()
         )
     ]
+    for array in np.flatnonzero(arrays["second_name"]).tolist():
+        lines[array].reason, lines[array].refusal = "second_name", None
     _add_placements(lines, Epoch(epoch, calibration), widened)
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)

@@ -18,14 +18,12 @@ from soundfix.calibrate.growing.site_clock import anchor
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
-from soundfix.calibrate.mending.diagnose import is_turned, turn_rad
-from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, Sheet
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion, Warp
+from soundfix.calibrate.state.rehanging import note_handling, rehang
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
@@ -171,22 +169,15 @@ class Founder:
             return
         if Witness(untimed, reports, speed_mps, chart, effort).refutes_places():
             for array in untimed["array"].tolist():
-                self._note_change(array, Reason.MOVED)
+                note_handling(array, Reason.MOVED, chart, self._intake)
             chart.vacate(untimed["array"].astype(np.int64), Reason.MOVED)
-
-    def _note_change(self, array: int, what: Reason) -> float:
-        """Record that an array changed when it lost its clock, and return that time."""
-        since_id = int(self._chart.arrays["since_id"][array])
-        since_s = float(self._intake.since(since_id)["received_s"][0])
-        self._chart.changes.add(array, what, since_s, since_id)
-        return since_s
 
     def _lay_over(self, linked: Table, shared: Mask, motion: Motion, first_id: int) -> None:
         chart = self._chart
         known, watched = self._known(linked[shared]), chart.arrays[linked["array"]]
         frame = int(chart.regions["frame"][known["region"][0]])
         placements, linked = motion.placements(recast(linked, PLACED)), linked.copy()
-        rebooted = shared & (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
+        rebooted = shared & (watched["clock"] == NO_ROW) & (watched["reason"] == Reason.REBOOTED)
         rebooted[shared] &= _has_stayed(placements[shared], known)
         faced = placements[shared]
         faced["frame_from_array"] = local_turns(faced, known) @ faced["frame_from_array"]
@@ -200,7 +191,9 @@ class Founder:
             placements["position_m"] += moved_m
             linked["offset_s"] += earlier_s
         new = watched["placement"] == NO_ROW
-        self._turn(faced[rebooted[shared]])
+        for each in faced[rebooted[shared]]:
+            sigmas_rad = each["heading_sigma_rad"], each["tilt_sigma_rad"]
+            rehang(int(each["array"]), each["frame_from_array"], sigmas_rad, chart, self._intake)
         self._enter(placements[:0], linked[rebooted], fresh=False)
         if anchored and new.any():
             nearest = KDTree(known["position_m"]).query(placements["position_m"][new])[1]
@@ -209,23 +202,6 @@ class Founder:
             chart.sheets[frame].passes_due, chart.sheets[frame].window_id = NEW_FRAME_PASSES, first_id
         if not anchored:
             anchor(linked["array"][rebooted], first_id, chart, self._intake)
-
-    def _turn(self, faced: Table) -> None:
-        """Give a new placement to each array that was hung back on its spot, but faces another way."""
-        chart = self._chart
-        for old, now in zip(self._known(faced), faced, strict=True):
-            turned_rad = turn_rad(now["frame_from_array"], old["frame_from_array"])
-            sigma_rad = np.hypot(now["heading_sigma_rad"], now["tilt_sigma_rad"])
-            if is_turned(now["frame_from_array"], old["frame_from_array"]) and (
-                turned_rad > _STAYED_SIGMAS * sigma_rad
-            ):
-                placed, array = np.array([old]), int(old["array"])
-                for name in ("frame_from_array", "heading_sigma_rad", "tilt_sigma_rad"):
-                    placed[name] = now[name]
-                placed["from_s"] = self._note_change(array, Reason.TURNED)
-                chart.changes.measure(array, 0.0, turned_rad)
-                chart.place(placed)
-                confirm(chart, chart.arrays["placement"][array], PLAIN_SPOTS * ~old["provisional"])
 
     def _enter(self, placements: Table, linked: Table, fresh: bool) -> None:
         placements["from_s"], placements["until_s"] = -np.inf, np.inf

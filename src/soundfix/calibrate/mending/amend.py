@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from soundfix.calibrate.growing.frontier import from_landmarks_m2
-from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE, is_turned, turn_rad
+from soundfix.calibrate.mending.diagnose import DRIFT_CHANGE
 from soundfix.calibrate.mending.resector import blur_of, guess_of
 from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
@@ -19,6 +19,7 @@ from soundfix.calibrate.state.boots import last_ended_clocks
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.gate import admit, confirm
+from soundfix.calibrate.state.rehanging import is_turned, turn_rad
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
 

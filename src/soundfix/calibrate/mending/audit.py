@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.mending.amend import YOUNG_SUPPORT, Amender
-from soundfix.calibrate.mending.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind, is_turned
+from soundfix.calibrate.mending.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind
 from soundfix.calibrate.mending.resector import (
     CARRY_M,
     PLACEMENT_REPORTS,
@@ -22,6 +22,7 @@ from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
+from soundfix.calibrate.state.rehanging import is_turned
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
 from soundfix.model.calibration import Reason, Refusal
 

@@ -12,6 +12,7 @@ import numpy as np
 from soundfix.calibrate.resect.case import OFFSET, POSITION, TURN, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit, judge
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, FREE_PLACEMENT
+from soundfix.calibrate.state.rehanging import is_turned
 from soundfix.model.arrays import Floats
 from soundfix.model.calibration import Reason, Refusal
 
@@ -40,7 +41,7 @@ MOVE = Kind(
     Reason.MOVED, np.append(FREE_PLACEMENT[:-1], DRIFT_CHANGE), sigmas(12.0, 4.0, 0.15, 0.25, 0.01), 30.0
 )
 # Smaller changes than these are within what a map's own errors and the weather can mimic.
-_LEAST_STEP_S, _LEAST_TURN_RAD, _LEAST_MOVE_M = 0.004, math.radians(6.0), 5.0
+_LEAST_STEP_S, _LEAST_MOVE_M = 0.004, 5.0
 _LEAST_BLUR_SHARE = 0.1  # of a slight change; it leaves room in unknowns that the search held still
 _TELLING = 1.0  # a report that gains this much is clearly on one side of the change
 
@@ -134,16 +135,6 @@ class Diagnosis:
         if kind is TURNING:
             return is_turned(guess.frame_from_array, held.frame_from_array)
         return math.dist(guess.position_m[:2], held.position_m[:2]) > _LEAST_MOVE_M
-
-
-def is_turned(one: Floats, other: Floats, least_rad: float = _LEAST_TURN_RAD) -> bool:
-    """Whether two orientations differ enough to count as two placements."""
-    return turn_rad(one, other) > least_rad
-
-
-def turn_rad(one: Floats, other: Floats) -> float:
-    """Return the angle between two orientations."""
-    return float(np.arccos(np.clip((np.trace(one @ other.T) - 1) / 2, -1, 1)))
 
 
 def _change_point(gains: Floats) -> int:

@@ -10,6 +10,7 @@ from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.audit import audit, review
 from soundfix.calibrate.mending.dating import StepDater
 from soundfix.calibrate.mending.district import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.mending.handling import end_doubt
 from soundfix.calibrate.mending.past_runs import PastRuns
 from soundfix.calibrate.mending.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
@@ -158,6 +159,7 @@ class Mender:
                 placement = chart.placements[chart.arrays["placement"][array]]
                 case = resector.case(sample, frames[array], placement["position_m"]).part(sample.run)
                 if isinstance(found := resector.search_clock(case, sample, placement), Fit):
+                    end_doubt(array, found, chart, self._intake)
                     self._amender.retime(array, found)
                     continue
                 chart.note_refusal(array, found)

@@ -44,6 +44,8 @@ _STALE_SHARE, _VERY_STALE_SHARE, _ROUTINE_REPORTS = 0.05, 0.3, 20
 _SIGMAS, _RATIO = 0.5, 1.3
 _FLOOR_M, _FLOOR_RAD, _FLOOR_S, _FLOOR_MPS = 0.1, 1e-3, 4e-4, 0.15
 _NOISE_RATIO = 0.1
+_STATE_FIELDS = ["state", "reason", "second_name"]
+_FLOOR_TURN_RAD = 0.05  # a heading's sigma matters little below a report's own error
 _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
 
 
@@ -159,7 +161,7 @@ class Publisher:
         return bool((speed | wind | rougher).any())
 
     def _restatement_due(self, arrays: Table, now_s: float) -> bool:
-        if not np.array_equal(arrays[["state", "reason"]], self._last.arrays[["state", "reason"]]):
+        if not np.array_equal(arrays[_STATE_FIELDS], self._last.arrays[_STATE_FIELDS]):
             return True
         heard = (
             self._chart.regions["air_time_s"].max()
@@ -192,6 +194,9 @@ def _placements_differ(old: Table, new: Table) -> Mask:
     differ |= turned_rad > _SIGMAS * new["tilt_sigma_rad"] + _FLOOR_RAD
     old_m, new_m = (np.sqrt(np.trace(rows["shared_covariance_m2"], axis1=1, axis2=2)) for rows in (old, new))
     differ |= _apart(old_m + _FLOOR_M, new_m + _FLOOR_M, _RATIO**0.5)
+    differ |= _apart(
+        old["heading_sigma_rad"] + _FLOOR_TURN_RAD, new["heading_sigma_rad"] + _FLOOR_TURN_RAD, _RATIO
+    )
     differ |= _apart(old["position_sigma_m"], new["position_sigma_m"], _RATIO)
     for name in ("direction_scale", "range_scale"):
         differ |= _apart(old[name], new[name], _RATIO)

@@ -24,6 +24,7 @@ const WHY = {
   turned: "Has been turned, and its new heading is being learned.",
   residuals: "Its reports disagree with its neighbours'. Check its mount and microphones.",
   shared_name: "Two devices report under this name. Give one of them another.",
+  second_name: "Its device also reports under another name, which is the one in use. Send it by one route.",
   detached: "Sounds no longer hold it to the rest of its map. Its place is being checked.",
   doubled: "Sounds came out double here. This part of the map is being checked.",
   unexplained: "The map does not fit what its district hears. Its place is being checked.",

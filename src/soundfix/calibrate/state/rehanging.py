@@ -1,0 +1,49 @@
+"""What counts as a turn, and how a turn or a move that came with the loss of a clock is recorded."""
+
+import math
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
+from soundfix.calibrate.state.intake import Intake
+from soundfix.model.arrays import Floats
+from soundfix.model.calibration import Reason
+
+_LEAST_TURN_RAD = math.radians(6.0)  # a map's own errors and the weather can mimic a smaller one
+_TURNED_SIGMAS = 3.0
+
+
+def is_turned(one: Floats, other: Floats, least_rad: float = _LEAST_TURN_RAD) -> bool:
+    """Whether two orientations differ enough to count as two placements."""
+    return turn_rad(one, other) > least_rad
+
+
+def turn_rad(one: Floats, other: Floats) -> float:
+    """Return the angle between two orientations."""
+    return float(np.arccos(np.clip((np.trace(one @ other.T) - 1) / 2, -1, 1)))
+
+
+def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Chart, intake: Intake) -> None:
+    """Give an array that lacks a clock a new placement on its old spot, if it surely faces another way.
+
+    `sigmas_rad` are those of the heading and the tilt of its `axes`.
+    """
+    placed = chart.placements[[chart.arrays["placement"][array]]]
+    old_axes, confirmed = placed["frame_from_array"][0].copy(), not placed["provisional"][0]
+    turned_rad = turn_rad(axes, old_axes)
+    if is_turned(axes, old_axes) and turned_rad > _TURNED_SIGMAS * sigmas_rad[0]:
+        placed["frame_from_array"] = axes
+        placed["heading_sigma_rad"], placed["tilt_sigma_rad"] = sigmas_rad
+        placed["from_s"] = note_handling(array, Reason.TURNED, chart, intake)
+        chart.changes.measure(array, 0.0, turned_rad)
+        chart.place(placed)
+        confirm(chart, chart.arrays["placement"][array], PLAIN_SPOTS * confirmed)
+
+
+def note_handling(array: int, what: Reason, chart: Chart, intake: Intake) -> float:
+    """Record that an array was moved or turned when it lost its clock, and return that time."""
+    since_id = int(chart.arrays["since_id"][array])
+    since_s = float(intake.since(since_id)["received_s"][0])
+    chart.changes.add(array, what, since_s, since_id)
+    return since_s
