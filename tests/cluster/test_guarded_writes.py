@@ -164,6 +164,49 @@ def test_reports_that_are_on_their_way_are_judged_by_their_token_as_it_then_stan
         assert each.service.roster.arrays.names == kept and "forged" not in each.service.roster.kinds.index
 
 
+@pytest.mark.parametrize(
+    ("limit", "wider"),
+    [({"arrays": frozenset({"oak"})}, {"arrays": None}), ({"max_unplaced": 0}, {"max_unplaced": 1})],
+)
+def test_a_node_that_has_missed_a_wider_limit_does_not_refuse_by_the_old_one(
+    cluster, monkeypatch, limit, wider
+):
+    node, other = bystander(cluster)
+    token, _ = issue(cluster, "device", **limit)
+    with monkeypatch.context() as lagging:
+        lagging.setattr(node.log, "poll", lambda: None)
+        cluster.call(other, other.service.limit_token(token.id, **wider))
+        task = node.loop.create_task(node.service.submit([report(array="elm")], token.sender))
+        cluster.run(0.3)
+    cluster.until(task.done)
+    assert task.result() == {} and len(stored_reports(cluster, other)) == 1
+
+
+@pytest.mark.parametrize("reports_first", [False, True])
+@pytest.mark.parametrize("was_back", [False, True])
+def test_a_retired_array_is_back_only_by_a_report_that_is_not_withdrawn(cluster, was_back, reports_first):
+    node, array = cluster.nodes[0], report().array
+
+    def do(coroutine):
+        cluster.call(node, coroutine)
+        cluster.run(1.0)
+
+    do(node.service.submit([report()]))
+    do(node.service.retire([array]))
+    node.stop()
+    node.start()
+    cluster.until(lambda: node.service.ready)
+    if was_back:
+        do(node.service.submit([report(seq=97)]))
+    stolen_s = node.service.now_s() - 0.01
+    steps = [node.service.withdraw(None, array, stolen_s, None, "Ada"), node.service.submit([report(seq=98)])]
+    for step in steps[:: -1 if reports_first else 1]:
+        do(step)
+    do(node.service.submit([report(seq=99)]))
+    for each in cluster.nodes:
+        assert cluster.call(each, each.service.retired()) == ([] if was_back else [array])
+
+
 def test_a_burst_to_every_node_does_not_pass_a_quota(cluster):
     sender = Sender("gateway", max_unplaced=10)
     bursts = [
@@ -294,7 +337,6 @@ def test_an_old_node_that_was_off_cannot_read_past_a_report_whose_token_it_would
     assert {entry[0] for entry in holding} == {2}
 
 
-@pytest.mark.xfail(strict=True, reason="beside an earlier release a token is judged one write early")
 def test_two_admins_who_revoke_each_other_during_an_upgrade_leave_one(unstarted):
     cluster = unstarted
     beside_old_node(cluster, 5, knows_senders=False)

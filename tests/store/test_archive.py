@@ -70,7 +70,7 @@ def test_a_site_stored_in_format_1_is_still_read(tmp_path):
 
 def test_an_archive_of_a_newer_format_is_refused_by_name(tmp_path):
     path = Path(shutil.copy(FORMAT_1, tmp_path))
-    sqlite3.connect(path).execute("PRAGMA user_version = 2").connection.close()
+    sqlite3.connect(path).execute("PRAGMA user_version = 3").connection.close()
     with pytest.raises(NewerFormat, match="upgrade"):
         Archive(path)
 

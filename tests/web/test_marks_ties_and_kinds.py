@@ -13,7 +13,7 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
-from soundfix.store.records import Put
+from soundfix.store.records import GuardedPut
 from tests.web.scripted import region
 
 HEADER = "array,lat,lon,accuracy_m\n"
@@ -36,7 +36,7 @@ def exported(node, query=""):
 
 def store_as_an_earlier_release(node, key, value):
 
-    put = node.service._replica.commit(Put(key, 0, msgspec.msgpack.encode(value)))
+    put = node.service._replica.commit(GuardedPut(key, 0, msgspec.msgpack.encode(value)))
     assert asyncio.run_coroutine_threadsafe(put, node._loop).result().taken
 
 

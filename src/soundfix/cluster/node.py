@@ -68,6 +68,7 @@ async def run_node(
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
+                nodes=[each.name for each in settings.nodes],
                 calibrator=settings.calibration.options(),
                 calibrator_processes=settings.calibration.processes,
                 start_worker=start_worker,

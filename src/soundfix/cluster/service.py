@@ -32,6 +32,7 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
+from soundfix.cluster.serving.upgrade import UpgradeKeeper
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
@@ -68,6 +69,8 @@ class ServiceOptions:
     """By `hash_token`. Each is stored once, so one that is revoked stays revoked."""
     num_replicas: int = 1
     """A majority of this many clocks sets the service's. A node that is alone also beats less often."""
+    nodes: Collection[str] = ()
+    """The names of the site's nodes, workers too. An upgrade waits for each."""
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
     relay: Relay | None = None
@@ -104,12 +107,13 @@ class Service(SendersDesk):
         bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
         self._presence = presence = Presence(
-            name, options.num_replicas, replica, options.wall_clock, options.ask_clocks
+            name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
         self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
+        self._upgrade = UpgradeKeeper(replica)
         self._intake = Intake(replica, presence, census, metrics, self._core.lag)
         self._calibrator = calibrator = CalibratorRole(
             replica,
@@ -132,7 +136,7 @@ class Service(SendersDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
-        parts.append(self.census.run)
+        parts += [self.census.run, self._upgrade.run]
         try:
             async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
                 await self._watch_readiness()

@@ -66,7 +66,9 @@ class Uplinks:
         """Return a message's uplink, or None if it is to be ignored. Raises `InputError`."""
         try:
             found = read_uplink(server, body)
-            if found and sender.arrays is not None and found[0] not in sender.arrays:
+            # A token's limit may have changed unknown to this node, so it is judged on the way to the log.
+            limit = sender.arrays if sender.name in self._brokers else None
+            if found and limit is not None and found[0] not in limit:
                 raise InputError(f"{found[0]!r} is not among the `arrays` that this sender may report for")
         except InputError:
             self.outcomes.labels("bad").inc()

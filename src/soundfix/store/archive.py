@@ -29,7 +29,9 @@ from soundfix.store.mirrors import check_mirror
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
-FORMAT = 1
+# An archive takes the second once its log has guarded records. An earlier release that copied it would skip
+# those, and serve. The tables are the same.
+PLAIN_FORMAT, FORMAT = 1, 2
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
 # Long enough to compress well, and short enough to unpack in under a millisecond.
 CHUNK_REPORTS = 4096

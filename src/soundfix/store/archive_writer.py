@@ -21,6 +21,7 @@ from soundfix.store.archive import (
     CHUNK_LINES,
     CHUNK_REPORTS,
     FORMAT,
+    PLAIN_FORMAT,
     as_json,
     connect,
     naming_damage,
@@ -32,11 +33,12 @@ from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.mirrors import add_mirrors
 from soundfix.store.records import Entry
+from soundfix.store.settings import GUARDED_KEY
 from soundfix.store.state import Changes, Committed, State
 
 SCHEMA = f"""
 PRAGMA application_id = {APPLICATION_ID};
-PRAGMA user_version = {FORMAT};
+PRAGMA user_version = {PLAIN_FORMAT};
 BEGIN;
 CREATE TABLE state (block BLOB NOT NULL);
 CREATE TABLE names (block BLOB NOT NULL);
@@ -197,6 +199,8 @@ class ArchiveWriter:
         for after, epoch, published_s in changes.in_force:
             sql = "UPDATE epochs SET published_s = ? WHERE epoch > ? AND epoch <= ?"
             execute(sql, [published_s, after, epoch])
+        if GUARDED_KEY in changes.settings:
+            execute(f"PRAGMA user_version = {FORMAT}")
         for key, setting in changes.settings.items():
             execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [key, seal(setting)])
 

@@ -34,7 +34,7 @@ class StoredEpoch:
     calibration: Calibration
     widened: bool = True
     """Whether its arrays' ellipses are those of `site/array_ellipse.py`. An epoch's lines never change, so
-    one that was stored by a release up to 0.4.0 keeps its 95% regions."""
+    one that was stored by a release up to 0.4.0, or beside one, keeps its 95% regions."""
 
 
 class _Stored(msgspec.Struct):
@@ -44,14 +44,14 @@ class _Stored(msgspec.Struct):
     widened: bool = False
 
 
-def pack_calibration(calibration: Calibration, base: Calibration | None) -> bytes:
+def pack_calibration(calibration: Calibration, base: Calibration | None, widened: bool = True) -> bytes:
     """Return the calibration as a difference from `base`, or as a key frame."""
     tables = {name: pack_table(getattr(calibration, name), base=getattr(base, name, None)) for name in TABLES}
     rest = {name: getattr(calibration, name) for name in _FIELDS if name not in TABLES}
     encoded = msgspec.msgpack.encode(rest, enc_hook=lambda numbers: numbers.tolist())
     # Once stored, a calibration that cannot be read back would keep every node from starting.
     _decode_rest(encoded)
-    return seal(_Stored(tables, encoded, widened=True))
+    return seal(_Stored(tables, encoded, widened))
 
 
 def is_widened(block: bytes) -> bool:

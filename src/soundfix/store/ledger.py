@@ -5,10 +5,12 @@ Whether a record counts is decided here and nowhere else. Invariants:
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
 - No guarded record counts after the revocation of the token that it came by.
+- Once an upgrade is over, only guarded records and the leader change a setting or add a report.
 """
 
 import copy
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -41,9 +43,19 @@ from soundfix.store.records import (
     Step,
     decode_outline,
     decode_step,
+    needs_guard,
     unpack_reports,
 )
-from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, SENDER_PREFIX, read_all
+from soundfix.store.senders import (
+    NOT_ITS_ARRAY,
+    RETIREMENT_PREFIX,
+    RETURN_PREFIX,
+    REVOKED,
+    SENDER_PREFIX,
+    Retirement,
+    Sender,
+    read_all,
+)
 from soundfix.store.settings import GUARDED_KEY, TOKEN_PREFIX, decode_token, token_id_of
 from soundfix.store.state import LAST_HEARD, NOBODY, STORED_MARK, Changes, Committed, Seat, Setting
 
@@ -68,6 +80,7 @@ class Outcome:
     """The senders and new arrays for which a quota had no room."""
     lines: list[Committed] = field(default_factory=list)
     regions: list[RegionState] | None = None
+    replaced: Setting | None = None
 
 
 class Ledger:
@@ -90,6 +103,8 @@ class Ledger:
             self.roster.senders.add(name)
         self._token_keys: dict[str, str] = {}
         """By id."""
+        self._retired_s: dict[str, float] = {}
+        """When each array was last retired, if it has not reported since."""
         for key in self.settings:
             self._note_key(key)
 
@@ -107,6 +122,9 @@ class Ledger:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
         assert position >= self.state.position, "records must be applied in order"
         match record:
+            case _ if self.guarded and needs_guard(record):
+                # It is from a node that has missed the end of the upgrade, and perhaps revocations since.
+                outcome = Outcome(taken=False)
             case Reports():
                 outcome = self._add_reports(record)
             case Feed():
@@ -120,7 +138,7 @@ class Ledger:
             case CalibrationPart():
                 outcome = Outcome(self._add_part(record))
             case Put():
-                outcome = Outcome(self._put(record))
+                outcome = self._put(record)
         self.state.position = position
         return outcome
 
@@ -152,6 +170,11 @@ class Ledger:
     def setting(self, key: str) -> Setting:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
+
+    def as_it_stands(self, sender: Sender) -> Sender:
+        """Return a sender with the present limits of its token, if it has one in force."""
+        token = decode_token(self.setting(self._token_keys.get(sender.name, "")).value)
+        return sender if token is None else token.sender
 
     def barred(self, sender: str, arrays: Collection[str]) -> dict[str, str]:
         """Return the cause for each of these arrays that a sender's token may not report for."""
@@ -190,6 +213,7 @@ class Ledger:
         state.next_report_id += len(table)
         self.reports.add(table.tobytes())
         self._note_heard(table)
+        self._note_returns(arrays)
         outcome.reports = table
         if _UNKNOWN in numbers:
             outcome.refused_arrays = frozenset(arrays).difference(self.roster.arrays.index)
@@ -223,6 +247,19 @@ class Ledger:
         arrays = reports["array"].astype(np.intp)
         for name in ("received_s", "sender"):
             self._last_heard[name][arrays] = reports[name]
+
+    def _heard_s(self, array: str) -> float:
+        number = self.roster.arrays.index.get(array)
+        return -math.inf if number is None else float(self._last_heard["received_s"][number])
+
+    def _note_returns(self, arrays: list[str]) -> None:
+        for array in filter(self._retired_s.__contains__, arrays):
+            if (heard_s := self._heard_s(array)) > self._retired_s[array]:
+                del self._retired_s[array]
+                # An earlier release's ledger would not store it, and so would differ.
+                if self.guarded:
+                    key = RETURN_PREFIX + array
+                    self._store(Setting(key, self.setting(key).version + 1, msgspec.msgpack.encode(heard_s)))
 
     def _number_sender(self, name: str) -> int:
         senders = self.roster.senders
@@ -311,17 +348,18 @@ class Ledger:
             self._changes.calibrations.append((state.stored_epoch, part.key_frame, block))
         return True
 
-    def _put(self, put: Put) -> bool:
+    def _put(self, put: Put) -> Outcome:
         leader = self.state.seats[LEADER]
         fenced_out = put.term is not None and (leader.origin, leader.term) != (put.origin, put.term)
         guards, beside = (put.guards, put.beside) if isinstance(put, GuardedPut) else ({}, {})
         versions = [(put.key, put.version), *guards.items(), *((key, 0) for key in beside)]
         if fenced_out or any(self.setting(key).version != version for key, version in versions):
-            return False
+            return Outcome(taken=False)
+        outcome = Outcome(replaced=self.setting(put.key))
         self._store(Setting(put.key, put.version + 1, put.value))
         for key, value in beside.items():
             self._store(Setting(key, 1, value))
-        return True
+        return outcome
 
     def _store(self, setting: Setting) -> None:
         self.settings[setting.key] = self._changes.settings[setting.key] = setting
@@ -330,6 +368,11 @@ class Ledger:
     def _note_key(self, key: str) -> None:
         if key.startswith(TOKEN_PREFIX):
             self._token_keys[token_id_of(key.removeprefix(TOKEN_PREFIX))] = key
+        elif key.startswith(RETIREMENT_PREFIX) and (value := self.settings[key].value):
+            retirement = msgspec.msgpack.decode(value, type=Retirement)
+            for array in retirement.arrays:
+                if self._heard_s(array) <= retirement.time:
+                    self._retired_s[array] = max(self._retired_s.get(array, -math.inf), retirement.time)
 
 
 def _in_use(names: list[str], column: NDArray[np.int32]) -> list[str]:

@@ -2,7 +2,7 @@
 
 An incident's marks are under `mark/INCIDENT/1` and so on, with no gaps. One more may be under
 `mark/INCIDENT`: the first that release 0.4.0 made, or the only one of a release up to 0.3.0, whose nodes
-replace it.
+replace it. Each that they replace during an upgrade is copied to `mark-replaced/INCIDENT/VERSION`.
 """
 
 import bisect
@@ -20,6 +20,7 @@ Verdict = Literal["seen", "confirmed", "false"]
 MAX_MARKS = 200
 """Of one incident. Every node holds them all in memory, and sends them with the incident."""
 _PREFIX = "mark/"
+_REPLACED_PREFIX = "mark-replaced/"
 
 
 class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -63,12 +64,29 @@ def keyed_marks(settings: Mapping[str, Setting], incident: str) -> list[tuple[st
     """Return an incident's marks, oldest first, each with its setting's key."""
     keys = itertools.takewhile(settings.__contains__, _numbered_keys(incident))
     marks = [(key, decode_mark(value)) for key in keys if (value := settings[key].value)]
-    if (unnumbered := settings.get(_PREFIX + incident)) and unnumbered.value:
-        mark = decode_mark(unnumbered.value)
-        # One with a cursor is release 0.4.0's, and came first whatever the clocks said.
-        place = 0 if mark.cursor else bisect.bisect_left([other.time for _, other in marks], mark.time)
-        marks.insert(place, (unnumbered.key, mark))
+    if unnumbered := settings.get(_PREFIX + incident):
+        copies = (settings.get(_replaced_key(incident, version)) for version in range(1, unnumbered.version))
+        place = 0
+        for setting in (*copies, unnumbered):
+            if setting and setting.value:
+                mark = decode_mark(setting.value)
+                # One with a cursor is release 0.4.0's, and came first whatever the clocks said.
+                if not mark.cursor:
+                    place = bisect.bisect_left([other.time for _, other in marks], mark.time, place)
+                marks.insert(place, (setting.key, mark))
+                place += 1
     return marks
+
+
+def copy_of_mark(replaced: Setting) -> dict[str, bytes]:
+    """Return the setting that would keep a replaced one, if that held a mark."""
+    if not replaced.key.startswith(_PREFIX) or replaced.value is None:
+        return {}
+    return {_replaced_key(replaced.key.removeprefix(_PREFIX), replaced.version): replaced.value}
+
+
+def _replaced_key(incident: str, version: int) -> str:
+    return f"{_REPLACED_PREFIX}{incident}/{version}"
 
 
 def marks_of(settings: Mapping[str, Setting], incident: str) -> list[Mark]:

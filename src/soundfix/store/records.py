@@ -208,6 +208,11 @@ def kind_of(record: bytes) -> type[Record]:
     return _KINDS[record[1]]
 
 
+def needs_guard(record: Record) -> bool:
+    """Return whether it rests on a token that only its sender has judged, as during an upgrade."""
+    return type(record) is Reports or (type(record) is Put and record.term is None)
+
+
 def encode_entry(records: Sequence[bytes]) -> bytes:
     """Return encoded records as one entry of the log."""
     guarded = any(kind_of(record) in (GuardedPut, GuardedReports) for record in records)

@@ -18,6 +18,8 @@ SENDER_PREFIX = "sender/"
 """The ledger itself writes these: a sender's number, and its name."""
 WITHDRAWAL_PREFIX = "withdrawal/"
 RETIREMENT_PREFIX = "retirement/"
+RETURN_PREFIX = "return/"
+"""The ledger itself writes these, by array: when it first reported again after a retirement."""
 BROKER_PREFIX = "mqtt/"
 
 MAX_UNPLACED = 25_000

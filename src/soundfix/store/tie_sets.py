@@ -44,10 +44,21 @@ def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
     in_force = settings.get(TIES_KEY) or Setting(TIES_KEY)
     found = _read(settings, tie_set_key(version))
     if found is None and version == in_force.version:
-        earlier = [number for number in _kept_versions(settings) if number < version]
-        found = TieSet(version, read_ties(in_force.value), undo=max(earlier, default=None))
+        found = _as_set(settings, in_force)
     author = _read(settings, f"{_AUTHOR_PREFIX}{version}")
     return msgspec.structs.replace(author, ties=found.ties) if found and author else found
+
+
+def copy_of_ties(settings: Mapping[str, Setting], replaced: Setting) -> dict[str, bytes]:
+    """Return the setting that would keep a replaced one, if that held a set which is not kept."""
+    if replaced.key != TIES_KEY or (key := tie_set_key(replaced.version)) in settings:
+        return {}
+    return {key: msgspec.msgpack.encode(_as_set(settings, replaced))}
+
+
+def _as_set(settings: Mapping[str, Setting], ties: Setting) -> TieSet:
+    earlier = [number for number in _kept_versions(settings) if number < ties.version]
+    return TieSet(ties.version, read_ties(ties.value), undo=max(earlier, default=None))
 
 
 def _read(settings: Mapping[str, Setting], key: str) -> TieSet | None:

@@ -97,7 +97,8 @@ class CalibratorRole:
         await self._replica.archiver.flush()
         self._ties_changed.clear()
         with self._metrics.calibration.time():
-            worker.send(Calibrate(now_s, self._replica.ledger.setting(TIES_KEY).value))
+            ledger = self._replica.ledger
+            worker.send(Calibrate(now_s, ledger.setting(TIES_KEY).value, widened=ledger.guarded))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0

@@ -109,7 +109,7 @@ class CalibratorHost:
             return Calibrated(None, False, pause_s)
         base = self._base if self._num_packed % KEY_FRAME_EVERY else None
         self._base, self._num_packed = work.newest, self._num_packed + 1
-        return Calibrated(pack_calibration(work.newest, base), base is None, pause_s)
+        return Calibrated(pack_calibration(work.newest, base, request.widened), base is None, pause_s)
 
     def _run_round(self, request: Calibrate) -> float:
         """Return how long to wait before the next."""

@@ -123,6 +123,8 @@ class Calibrate(_Message):
 
     now_s: float
     ties: bytes | None
+    widened: bool = True
+    """The result's `StoredEpoch.widened`."""
 
 
 class Calibrated(_Message):

@@ -16,6 +16,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from typing import NoReturn
 
+import msgspec
 import numpy as np
 
 from soundfix.cluster.errors import Unavailable
@@ -29,6 +30,7 @@ from soundfix.store.ledger import Outcome
 from soundfix.store.records import Put, Record
 from soundfix.store.senders import (
     RETIREMENT_PREFIX,
+    RETURN_PREFIX,
     WITHDRAWAL_PREFIX,
     Retirement,
     Sender,
@@ -86,11 +88,19 @@ class Census:
     def retired(self) -> Mask:
         """Return, by array, whether it has been retired, and any report since is withdrawn."""
         heard_s = self._ledger.last_heard["received_s"].copy()
-        for each in self.withdrawals:
+        retired_s = _padded(self._retired_s, len(heard_s), -np.inf)
+        for each in sorted(self.withdrawals, key=lambda each: -each.since_s):
             applies = each.column == "array" and each.number != _NOBODY and not each.cancelled
             if applies and each.since_s <= heard_s[each.number] < each.until_s:
-                heard_s[each.number] = each.since_s
-        return np.asarray(_padded(self._retired_s, len(heard_s), -np.inf) >= heard_s)
+                # The last report that counts came before the withdrawal, and perhaps before the retirement.
+                heard_s[each.number] = math.nextafter(each.since_s, -math.inf)
+                if retired_s[each.number] < self._returned_s(each.number) >= each.since_s:
+                    heard_s[each.number] = min(heard_s[each.number], retired_s[each.number])
+        return np.asarray((retired_s >= heard_s) & np.isfinite(retired_s))
+
+    def _returned_s(self, array: int) -> float:
+        value = self._ledger.setting(RETURN_PREFIX + self._ledger.roster.arrays.names[array]).value
+        return -math.inf if value is None else msgspec.msgpack.decode(value, type=float)
 
     def absent(self) -> Mask:
         """Return, by array, whether it is absent."""

@@ -13,6 +13,7 @@ import msgspec
 from soundfix.cluster.errors import Conflict, Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.upgrade import put_once
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
@@ -27,7 +28,6 @@ from soundfix.store.marks import (
     next_mark_key,
 )
 from soundfix.store.queries import StoredIncident
-from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY
 from soundfix.store.succession import heirs_of
 from soundfix.store.tie_sets import TieSet, author_setting, tie_set, tie_set_key, tie_sets, ties_in_force
@@ -147,7 +147,7 @@ class Ties:
     async def _keep_present(self) -> None:
         present = ties_in_force(self._settings)
         if (key := tie_set_key(present.version)) not in self._settings:
-            await self._replica.commit(Put(key, 0, _encode(present)))
+            await put_once(self._replica, key, 0, _encode(present))
 
 
 class _NotKept(Exception):

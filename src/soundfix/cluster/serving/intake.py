@@ -150,17 +150,13 @@ class Intake:
         if len(reports) > MAX_REQUEST_REPORTS:
             raise InputError(f"a request may hold at most {MAX_REQUEST_REPORTS} reports")
         started_s = time.monotonic()
-        # First, so that a token cannot use up the allowance of an array that is not its own.
-        others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
-        refused = dict.fromkeys(others, NOT_ITS_ARRAY)
-        own = _without(reports, refused)
-        gate = self._live_gate if self._is_live(own) else self._whole_gate
-        counts = Counter([report.array for report in own])
-        flooding = frozenset(array for array in counts if gate.is_over(array, started_s))
-        # The others' reports are stored even so, lest one array behind a gateway make them all late.
-        if calm := _without(own, flooding):
-            with gate.passing({array: count for array, count in counts.items() if array not in flooding}):
-                refused |= await self._store(sender, calm)
+        refused, flooding = await self._offer(reports, sender)
+        if refused:
+            # Nobody sends a refused line again, and this node may have missed the change that allows it.
+            await self._replica.barrier()
+            again = [report for report in reports if report.array in refused]
+            refused, more = await self._offer(again, self._replica.ledger.as_it_stands(sender))
+            flooding |= more
         if flooding:
             self._metrics.refusals.labels("flood").inc()
             raise Flooding(flooding, refused)
@@ -170,6 +166,23 @@ class Intake:
         return {
             index: refused[report.array] for index, report in enumerate(reports) if report.array in refused
         }
+
+    async def _offer(
+        self, reports: Sequence[Report], sender: Sender
+    ) -> tuple[dict[str, str], frozenset[str]]:
+        """Store what may be. Return the cause for each array that is refused, and those that must wait."""
+        # First, so that a token cannot use up the allowance of an array that is not its own.
+        others = () if sender.arrays is None else {report.array for report in reports} - sender.arrays
+        refused = dict.fromkeys(others, NOT_ITS_ARRAY)
+        own = _without(reports, refused)
+        gate = self._live_gate if self._is_live(own) else self._whole_gate
+        counts, now_s = Counter([report.array for report in own]), time.monotonic()
+        flooding = frozenset(array for array in counts if gate.is_over(array, now_s))
+        # The others' reports are stored even so, lest one array behind a gateway make them all late.
+        if calm := _without(own, flooding):
+            with gate.passing({array: count for array, count in counts.items() if array not in flooding}):
+                refused |= await self._store(sender, calm)
+        return refused, flooding
 
     def _is_live(self, reports: Sequence[Report]) -> bool:
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
@@ -278,7 +291,11 @@ class Intake:
             record.num_absent = num_absent
             if isinstance(record, GuardedReports):
                 record.room, record.num_known = admission.room, admission.num_known
-            outcome = await replica.commit(record)
+            if not (outcome := await replica.commit(record)).taken:
+                # An upgrade has just ended, so it must go as a guarded record.
+                for piece in group:
+                    piece.unsure.clear()
+                return await self._commit(group, admission, lane)
         num_stored = 0 if outcome.reports is None else len(outcome.reports)
         self._metrics.reports.labels("stored").inc(num_stored)
         self._metrics.reports.labels("repeated_or_refused").inc(num_settled - num_stored)

@@ -7,6 +7,7 @@ even on its own machine. Once a node has used that clock it never steps back: it
 
 import statistics
 from collections import deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from soundfix.store.records import Beat, SeatName
@@ -86,11 +87,12 @@ class Peers:
         peers = self._peers.values()
         return all(peer.beat.knows_senders or now_s - peer.heard_s >= _FORGET_S for peer in peers)
 
-    def all_know_guards(self, now_s: float, listening_since_s: float) -> bool:
-        """Return whether no node is left that would stop at a guarded record."""
+    def all_know_guards(self, now_s: float, listening_since_s: float, nodes: Collection[str]) -> bool:
+        """Return whether no node is left that would stop at a guarded record, among the site's `nodes`."""
         peers = self._peers.values()
         heard_s = [peer.heard_s for peer in peers if not peer.beat.knows_guards]
-        if not heard_s and len({self._name, *self._peers}) >= self._num_replicas:
+        names = {self._name, *self._peers}
+        if not heard_s and len(names) >= self._num_replicas and names.issuperset(nodes):
             return True
         return now_s - max([listening_since_s, *heard_s]) >= _GONE_S
 

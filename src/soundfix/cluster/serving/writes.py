@@ -14,7 +14,8 @@ import msgspec
 
 from soundfix.cluster.errors import Revoked
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.records import GuardedPut, Put
+from soundfix.cluster.serving.upgrade import finish_pending, propose
+from soundfix.store.records import GuardedPut
 from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token
 
 _RECEIPT_BYTES = 16
@@ -65,7 +66,10 @@ async def write(replica: Replica, caller: Caller, decide: Callable[[], Change | 
     token = () if caller.secret is None else (TOKEN_PREFIX + hash_token(caller.secret),)
     receipt_key = RECEIPT_PREFIX + caller.derive("receipt")[:_RECEIPT_BYTES].hex()
     await replica.barrier()
-    while (done := ledger.setting(receipt_key).value) is None:
+    while True:
+        await finish_pending(replica)
+        if (done := ledger.setting(receipt_key).value) is not None:
+            return msgspec.msgpack.decode(done, type=Receipt)
         if any(ledger.setting(key).value is None for key in token):
             raise Revoked
         if isinstance(change := decide(), str):
@@ -76,24 +80,15 @@ async def write(replica: Replica, caller: Caller, decide: Callable[[], Change | 
             change = Change(receipt_key, msgspec.msgpack.encode(receipt), (change,))
         else:
             receipt = Receipt(change.key, ledger.setting(change.key).version + 1)
-            if caller.request is not None:
+            # A pending change may be finished by another node, and only the receipt tells of that.
+            if caller.request is not None or not ledger.guarded:
                 change = change._replace(
                     beside={**change.beside, receipt_key: msgspec.msgpack.encode(receipt)}
                 )
         guards = {key: ledger.setting(key).version for key in (*token, *change.rests_on)}
         version = ledger.setting(change.key).version
-        if await _commit(
-            replica, GuardedPut(change.key, version, change.value, guards=guards, beside={**change.beside})
-        ):
+        put = GuardedPut(change.key, version, change.value, guards=guards, beside={**change.beside})
+        if not ledger.guarded:
+            await propose(replica, put)
+        elif (await replica.commit(put)).taken:
             return receipt
-    return msgspec.msgpack.decode(done, type=Receipt)
-
-
-async def _commit(replica: Replica, put: GuardedPut) -> bool:
-    """During an upgrade it goes in pieces, without its guards, since an earlier release would stop at it."""
-    if replica.ledger.guarded:
-        return (await replica.commit(put)).taken
-    if taken := (await replica.commit(Put(put.key, put.version, put.value))).taken:
-        for key, value in put.beside.items():
-            await replica.commit(Put(key, 0, value))
-    return taken
