@@ -192,3 +192,11 @@ def test_the_backlog_of_an_outage_of_weeks_is_read_between_the_clocks_before_and
     stage.adopt(after)
     stage.until(2 * middle_s + 30)
     assert_at_their_spots(stage, [middle_s, middle_s + 3600])
+
+
+def test_clocks_that_are_taken_from_two_epochs_keep_one_time():
+    """Half a day on, site time has drifted by 0.3 s, and half the clocks are still sharp among themselves."""
+    today = out_by(0.3, offset_sigma_s=np.where(np.arange(49) % 2, 0.005, 0.05))
+    stage = aged(0.5, today, held_until(shots(10, 20, 30, 40), DAY_S / 2 + 5))
+    stage.until(stage.now_s + 20)
+    assert_at_their_spots(stage, [10, 20, 30, 40])

@@ -16,8 +16,6 @@ PEAK_HZ, FORTNIGHTLY_HZ = 1.8, 1 / (14 * DAY_S)  # the peak is Fernmoor's, on th
 CALIBRATED_S, _CALM_S = 300.0, 240.0
 TROUBLES = ("outage", "reboot", "step", "restart", "withdrawal")
 _HALF_RANGE_M, _RADIO_S, _AIR_C = 650.0, 0.2, 14.5
-# A run of a clock that sent fewer reports promptly than this cannot be dated by its receipts.
-_LEAST_PROMPT = 8
 _TRUTH = np.dtype([("shot", "i8"), ("run", "i8"), ("prompt", "?")])
 
 
@@ -33,30 +31,32 @@ class Troubled:
     """Each is a time, the name of one of the stage's methods, and its arguments."""
     story: list = field(default_factory=list)
     end_s: float = 0.0
+    least_prompt: int = 8
+    """A run of a clock that sent fewer reports promptly cannot be dated by its receipts."""
 
 
 def draw(seed, troubles=TROUBLES, num_spells=3):
     """The forest calibrates at the peak rate. Each spell has a few troubles, and a calm one comes last."""
     world = Troubled(rng := np.random.default_rng(seed))
     beating = rng.random() < 0.6
-    _add_spell(world, PEAK_HZ, CALIBRATED_S, beating)
+    add_spell(world, PEAK_HZ, CALIBRATED_S, beating)
     for _ in range(num_spells):
         # Every other spell is drawn from the busy end, where most sounds are.
         slowest_hz = FORTNIGHTLY_HZ if rng.random() < 0.5 else 0.01
         rate_hz = np.exp(rng.uniform(np.log(slowest_hz), np.log(PEAK_HZ)))
         since_s, span_s = world.end_s, max(rng.integers(4, 20) / rate_hz, 200.0)
-        _add_spell(world, rate_hz, span_s, beating)
+        add_spell(world, rate_hz, span_s, beating)
         for trouble in rng.choice(troubles, rng.integers(1, 4)):
             arrays = ARRAYS[rng.random(len(ARRAYS)) < rng.choice([0.1, 0.5, 1.0])]
             time_s = since_s + rng.random() * span_s
             told = _ADD[trouble](world, time_s, arrays, world.end_s - time_s)
             world.story.append(f"{time_s:.0f}: {trouble} of {len(arrays)} arrays, {told}")
-    _add_spell(world, PEAK_HZ, _CALM_S, beating)
+    add_spell(world, PEAK_HZ, _CALM_S, beating)
     world.cues.sort(key=lambda cue: cue[0])
     return world
 
 
-def _add_spell(world, rate_hz, span_s, beating):
+def add_spell(world, rate_hz, span_s, beating):
     rng, since_s = world.rng, world.end_s
     times_s = since_s + np.sort(rng.random(round(rate_hz * span_s))) * span_s
     world.shots += np.column_stack([times_s, rng.uniform(-800, 800, (len(times_s), 2))]).tolist()
@@ -117,7 +117,7 @@ def report(world):
     reports, truth = reports[order], truth[order]
     reports["id"] = np.arange(len(reports))
     runs = np.unique(truth["run"] * len(ARRAYS) + reports["array"], return_inverse=True)[1]
-    return reports, truth["shot"], np.bincount(runs, truth["prompt"])[runs] >= _LEAST_PROMPT
+    return reports, truth["shot"], np.bincount(runs, truth["prompt"])[runs] >= world.least_prompt
 
 
 def _report(world, array):

@@ -23,6 +23,7 @@ _BLURRED_S = 0.01  # a clock this unsure widens an ellipse
 STALE_S = 0.25
 """A clock that has run on until it is this unsure is set again by its array's next receipts."""
 _FORGOTTEN_S = 29 * 86_400.0  # the calibrator keeps an ended clock a day longer
+_SHARP_S = 0.07  # two readings that are so sure between them show how their epochs' times differ
 _SIGMAS = 4.0
 # A crystal's rate follows its temperature, so its means over two long spans differ by about this at most.
 _MOST_BEND = 3e-6
@@ -160,20 +161,25 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
         new["from_array_time_s"], np.nextafter(new["until_array_time_s"], -np.inf)
     )
     sigma_s, apart_s = clock_sigma_s(new, shown_s), _site_time_s(new, shown_s) - _site_time_s(old, shown_s)
-    better = (new["boot"] == old["boot"]) & _covers(old, shown_s) & (sigma_s > _BLURRED_S)
-    better &= np.abs(apart_s) < _STEERED_S + _error_s(new, shown_s) + _error_s(old, shown_s)
+    agreed = (new["boot"] == old["boot"]) & _covers(old, shown_s)
+    agreed &= np.abs(apart_s) < _STEERED_S + _error_s(new, shown_s) + _error_s(old, shown_s)
+    sharp = agreed & (np.hypot(sigma_s, clock_sigma_s(old, shown_s)) < _SHARP_S)
     between = (old["reference_array_time_s"] < shown_s) & (shown_s < new["reference_array_time_s"])
     between &= clock_sigma_s(old, shown_s) > STALE_S
     old[between] = _bridged(old[between], new[between], shown_s[between])
+    better = agreed & (sigma_s > _BLURRED_S)
     better &= clock_sigma_s(old, shown_s) < np.where(between, sigma_s, sigma_s / 2)
-    rows, old = rows[better], old[better]
     frames = calibration.regions["frame"][calibration.placements["region"][clocks["placement"][rows]]]
     old_frames = older.regions["frame"][older.placements["region"][old["placement"]]]
-    for frame in np.unique(frames):
-        apart = (frames == frame) & (old_frames != np.bincount(old_frames[frames == frame]).argmax())
+    for frame in np.unique(frames[better]):
+        own = frames == frame
+        apart = own & (old_frames != np.bincount(old_frames[own & better]).argmax())
         old["offset_sigma_s"][apart] = np.hypot(old["offset_sigma_s"][apart], _FRAMES_APART_S)
+        # The two epochs differ by a time that all clocks share. The rows that stay take the older one's.
+        if (known := own & sharp & ~apart).any():
+            clocks["offset_s"][rows[own & agreed]] += np.median(apart_s[known])
     for name in ("reference_array_time_s", "offset_s", "drift", "offset_sigma_s", "drift_sigma", "wander"):
-        clocks[name][rows] = old[name]
+        clocks[name][rows[better]] = old[name][better]
     return clocks
 
 

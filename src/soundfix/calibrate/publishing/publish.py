@@ -44,6 +44,7 @@ _STALE_SHARE, _VERY_STALE_SHARE, _ROUTINE_REPORTS = 0.05, 0.3, 20
 _SIGMAS, _RATIO = 0.5, 1.3
 _FLOOR_M, _FLOOR_RAD, _FLOOR_S, _FLOOR_MPS = 0.1, 1e-3, 4e-4, 0.15
 _NOISE_RATIO = 0.1
+_VAGUE_S = 0.25  # the core does not trust what so unsure a clock has read
 _STATE_FIELDS = ["state", "reason", "second_name"]
 _FLOOR_TURN_RAD = 0.05  # a heading's sigma matters little below a report's own error
 _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
@@ -102,6 +103,7 @@ class Publisher:
         heard = self._intake.last_id - self._published_id > _ROUTINE_REPORTS * len(arrays)
         stale = num_placements > _STALE_SHARE * len(placements)
         stale |= num_clocks > (_STALE_SHARE if heard else _VERY_STALE_SHARE) * len(clocks)
+        stale |= _any_regained(self._clocks, clocks)
         if not (urgent or stale or self._restatement_due(arrays, now_s)):
             return None
         noise = chart.calibration.noise
@@ -213,6 +215,17 @@ def _clocks_differ(old: Table, new: Table, now_s: float) -> Mask:
     differ = np.abs(new_s - old_s) > _SIGMAS * new_sigma_s + _FLOOR_S
     differ |= _apart(old_sigma_s + 2 * _FLOOR_S, new_sigma_s + 2 * _FLOOR_S, _RATIO)
     return np.asarray(differ | (old["placement"] != new["placement"]) | _cover_differs(old, new))
+
+
+def _any_regained(old: Table, new: Table) -> bool:
+    """Return whether any clock that had run on until it was useless has been set again.
+
+    One shot in a quiet forest sets only a few, and it cannot be located until they are published.
+    """
+    rows = find_rows(old["id"], new["id"])
+    old, new = old[rows[rows != NO_ROW]], new[rows != NO_ROW]
+    old_s, new_s = (clock_sigma_s(each, new["reference_array_time_s"]) for each in (old, new))
+    return bool((old_s > np.maximum(_VAGUE_S, 2 * new_s)).any())
 
 
 def _cover_differs(old: Table, new: Table) -> Mask:
