@@ -33,14 +33,17 @@ def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypat
     assert Reason.MOVED in last.changes["what"][last.changes["array"] == array]
 
 
-def test_a_whole_site_that_is_put_down_elsewhere_keeps_its_old_map_and_gets_a_new_one():
+@pytest.mark.parametrize("stepped", [False, True])
+def test_a_whole_site_that_is_put_down_elsewhere_keeps_its_old_map_and_gets_a_new_one(stepped):
+    """If most clocks step too, the few that do not linger in the old frame, and must not take it along."""
     here, there = grove(), grove(2)
     earlier = here.reports[here.reports["received_s"] < here.header.start + CHANGE_S]
     boots, offsets_s = np.zeros(len(here.placements), np.int64), np.zeros(len(here.placements))
     boots[earlier["array"]] = earlier["boot"]
     offsets_s[earlier["array"]] = earlier["array_time_s"] - here.origins["time_s"][: len(earlier)]
     later, shift_s = there.reports.copy(), here.header.start + CHANGE_S - there.header.start
-    later["array_time_s"] = there.origins["time_s"] + shift_s + offsets_s[later["array"]]
+    steady_s = there.origins["time_s"] + offsets_s[later["array"]]
+    later["array_time_s"] = (later["array_time_s"] if stepped else steady_s) + shift_s
     later["received_s"] += shift_s
     later["boot"], later["seq"] = boots[later["array"]], later["seq"] + earlier["seq"].max()
     later["id"] = len(earlier) + np.arange(len(later))

@@ -188,9 +188,8 @@ class Aligner:
             return None
         own, of_guest = self._own(array).about(sample.heard["array_time_s"][-1]), self._is_guest(array)
         there_m = (host_from_guest if of_guest else host_from_guest.inverse()).apply(own.position_m)
-        return Witness(
-            own, blur_of(*self._rows(array)), resector.case(sample, self._other(array), there_m), of_guest
-        )
+        case = resector.case(sample, self._other(array), there_m)
+        return Witness(own, blur_of(*self._rows(array)), case, of_guest, array)
 
     def _resector(self, arrays: Ints) -> Resector:
         return Resector(arrays, self._chart, self._intake, self._landmarks, self._effort, _REPORTS)

@@ -2,6 +2,9 @@
 
 Until it can be joined, a smaller frame would publish those sounds a second time, in other axes. So its
 arrays that hear them are withheld.
+
+An array that was carried onto another frame's ground also gives an alignment, which no second array bears
+out. Joining by it would move a whole map, with all its sounds.
 """
 
 import bisect
@@ -21,6 +24,7 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import Reason
 
 # A frame is tried again when its reports have grown by this share, within these bounds for each array.
 _WAIT_SHARE, _WAIT_REPORTS = 0.15, (10.0, 100.0)
@@ -63,8 +67,8 @@ class Merger:
                 self._chart.placements["withheld"][self._chart.frame_of_placements() == largest] = False
         waiting = [frame for frame in self._chart.frames()[1:] if self._is_due(frame)]
         # A frame that has grown may now touch one that it did not before.
-        while merged := [frame for frame in waiting if self._try(frame, effort)]:
-            waiting = [frame for frame in waiting if frame not in merged]
+        while [frame for frame in waiting if frame in self._chart.frames() and self._try(frame, effort)]:
+            waiting = [frame for frame in waiting if frame in self._chart.frames()]
         for frame in waiting:
             self._withhold(frame)
 
@@ -105,9 +109,28 @@ class Merger:
             own, other = (self._probes(aligner.timed(each)) for each in (frame, host))
             found = aligner.align(own, other, self._scale(frame, host))
             if not isinstance(found, Unaligned):
-                self._absorb(frame, host, found)
+                if not self._end_straggler(found):
+                    self._absorb(frame, host, found)
                 return True
         return False
+
+    def _end_straggler(self, found: RigidFit) -> bool:
+        """End the placement of an array that alone gives an alignment, and return True, if it has moved.
+
+        It has if it no longer hears its own frame's sounds, or if several others have left that frame.
+        If most have, and the frame has located nothing since, the last few have gone too.
+        """
+        if (lone := found.lone_witness()) is None:
+            return False
+        chart, (array, since_s), frames = self._chart, lone, self._chart.frame_of_arrays()
+        past = chart.placements[(chart.frame_of_placements() == frames[array]) & chart.placements["shown"]]
+        num_left = np.sum(frames[past["array"]] != frames[array])
+        own, unheard = frames == frames[array], chart.gaps.heard_s < since_s
+        if not unheard[array] and num_left < MIN_FRAME_ARRAYS:
+            return False
+        gone = own if num_left > own.sum() and unheard[own].all() else np.arange(len(own)) == array
+        chart.unplace(np.flatnonzero(gone), since_s, self._intake.first_id_after(since_s), Reason.MOVED)
+        return True
 
     def _probes(self, arrays: Ints) -> Ints:
         """Choose arrays that have few neighbours, and have seldom been tried."""

@@ -17,9 +17,12 @@ from soundfix.calibrate.solve.stitch import similarity_modes
 from soundfix.calibrate.state.evidence import spots
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.arrays import Floats
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
 
 _COOLING, _NUM_STEPS = 0.5, 9  # a step passes on this share of the blur's variance, so 40 m cools to 2 m
+_SECONDING_SCORE = 15.0  # no fit in a wrong place has scored so much
+_FIRST_QUANTILE = 0.2  # the very first of an array's matches may be chance
 
 
 class Alignment(NamedTuple):
@@ -37,6 +40,7 @@ class Witness(NamedTuple):
     """Its sigmas in its own frame. That error is in all its reports, so it does not average out."""
     case: Case
     of_guest: bool
+    array: int = NO_ROW
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,6 +53,7 @@ class RigidFit:
     """Of the guest's pose and clock in the host, at the pivot, in a resection's order."""
     fits: list[Fit]
     """Of each witness, in the host's axes."""
+    arrays: list[int]
 
     @property
     def score(self) -> float:
@@ -58,6 +63,15 @@ class RigidFit:
     @property
     def num_spots(self) -> float:
         return sum(each.spots.number for each in self.fits)
+
+    def lone_witness(self) -> tuple[int, float] | None:
+        """Return the array that alone bears it out, if one does, and when it first heard the other frame."""
+        scores = np.array([each.varied_score for each in self.fits])
+        if np.delete(scores, best := int(scores.argmax())).clip(0).sum() >= _SECONDING_SCORE:
+            return None
+        case, verdict = self.fits[best].case, self.fits[best].verdict
+        times_s = case.landmarks["time_s"][verdict.landmarks[verdict.explained]]
+        return self.arrays[best], float(np.quantile(times_s, _FIRST_QUANTILE))
 
     def num_sources(self, since_s: float) -> int:
         """Return from how many spots the matched sounds came, from this site time on."""
@@ -98,7 +112,9 @@ def fit_rigidly(
     for witness in witnesses:
         case, guess = _in_host(witness, alignment, moved[DRIFT])
         fits.append(Fit(case, guess, witness.blur, judge(case, guess, witness.blur)))
-    return RigidFit(alignment, pivot_m, np.sqrt(covariance.diagonal()), fits)
+    return RigidFit(
+        alignment, pivot_m, np.sqrt(covariance.diagonal()), fits, [each.array for each in witnesses]
+    )
 
 
 def _in_host(witness: Witness, alignment: Alignment, drift: float) -> tuple[Case, Guess]:
