@@ -58,8 +58,8 @@ the newest epoch that has them is used.
 
 The index holds positions as published. For each frame that a search meets, one similarity is fitted over epochs that span the
 frame's life, at doubling distances from its first. SQL passes what that puts within the box, plus the fit's misses and 75 m.
-Those events are restated and tested exactly. A frame that went more than 75 m astray and came back between two sampled epochs,
-in steps too small to rename it, could lose a sound near a box's edge.
+Those events are restated and tested exactly. A frame can go further astray and come back between two sampled epochs, in steps
+too small to rename it, so each epoch records how far it has ever gone, and the slack grows with that.
 
 `python -m bench.restating speed`: 800 arrays, an event a second and an epoch every 33 s for 7 days, **all** of it restated. CPU time for a
 page of 100, on a reader with nothing cached, and then again.

@@ -131,6 +131,12 @@ class Checker:
     def _is_loose(self) -> Mask:
         return np.isin(self._chart.placements["id"], np.concatenate([[NO_ROW], *self._loose]))
 
+    def _is_judged(self) -> Mask:
+        """What an array misses says nothing against its placements in a frame that it has left."""
+        chart = self._chart
+        stays = chart.frame_of_arrays()[chart.placements["array"]] == chart.frame_of_placements()
+        return np.asarray(stays & ~self._is_loose())
+
     def _add(self, trials: Table, effort: Effort) -> None:
         effort.spend(Task.TRIAL, len(trials))
         self._short.add(trials)
@@ -145,7 +151,7 @@ class Checker:
         placements, frames = self._chart.placements, self._chart.frame_of_placements()
         moving = np.isin(frames, unsettled_frames(self._chart))
         moving &= placements["unsurveyed"] | placements["withheld"]
-        trials = window.trials(placements["id"][~moving & ~self._is_loose()])
+        trials = window.trials(placements["id"][~moving & self._is_judged()])
         effort.spend(Task.TRIAL, len(trials))
         row, places_m = (
             find_rows(placements["id"], trials["placement_id"]),
@@ -201,7 +207,7 @@ class Checker:
         order = Verdict.RIDGE, Verdict.LAG, Verdict.CRACK
         verdicts = {group[side[0]]: verdict for verdict in order for each in banks[verdict] for side in each}
         for frame in np.unique(frames[found.row]).tolist():
-            sizes = np.bincount(group[own := (frames == frame) & ~self._is_loose()])
+            sizes = np.bincount(group[own := (frames == frame) & self._is_judged()])
             for each in np.setdiff1d(np.flatnonzero(sizes), sizes.argmax()):
                 members = own & (group == each)
                 if (verdict := verdicts.get(each)) == Verdict.CRACK:
@@ -338,7 +344,9 @@ class Checker:
         return arrays
 
     def _loosen(self, rows: Ints, fault: Reason) -> None:
+        """Ended placements stay behind, since no sound could show them again in a new frame."""
         self._take_out(rows, fault)
+        rows = rows[self._chart.placements["until_s"][rows] == np.inf]
         self._loose.append(self._chart.placements["id"][rows])
 
     def _withhold_round(self, rows: Ints, frame: int) -> None:
