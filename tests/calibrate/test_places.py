@@ -4,11 +4,14 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from soundfix.calibrate.growing.found import Founder
+from soundfix.calibrate.growing.scale import assumed_speed
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.pairing import AMBIGUOUS, UNCONFIRMED
 from soundfix.calibrate.publishing.publish import Publisher
 from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason
 from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
@@ -220,3 +223,10 @@ def test_an_epoch_records_how_far_its_frame_has_ever_strayed_under_one_name():
         site = Site(site.last) if step == 2 else site
         found = site.publish([tie(array, PLACES_M[array] + shift_m) for array in (0, 2, 9, 11)])
     assert 115 <= found.strayed_m["f1"] <= 135
+
+
+def test_a_new_frame_borrows_the_air_only_of_one_that_has_heard_a_sound_lately():
+    chart = Site().chart
+    founder = Founder(chart, Intake(chart), CalibratorOptions(), InProcess())
+    assert founder._speed(LAST_HEARD_S + 600)[1] < 0.006
+    assert founder._speed(LAST_HEARD_S + 86_400) == assumed_speed(CalibratorOptions())

@@ -51,7 +51,7 @@ _FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
 _POCKET_REPORTS = 60
 # Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
 _MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
-_BORROWED_SIGMA = 0.005  # of a speed measured some way off, and at another hour
+_BORROWED_SIGMA, _BORROWED_S = 0.005, 7200.0  # of a speed measured some way off, and up to so long ago
 # An array has stayed if the link puts it within this much, and so many sigmas, of its place among the others.
 _STAYED_M, _STAYED_SIGMAS = 20.0, 3.0
 
@@ -89,7 +89,7 @@ class Founder:
             return []
         self._tried_at, self._num_live = arrays["num_reports"].copy(), num_live
         reports = self._intake.of_present_runs(wanting | whole, first_id)
-        speed_mps, scale_sigma = self._speed()
+        speed_mps, scale_sigma = self._speed(now_s)
         _charge(effort, int(np.count_nonzero(np.bincount(reports["array"]) >= MIN_REPORTS)))
         frames = link_arrays(reports, speed_mps, leads_s=leads.leads_s(leads.live), map_jobs=self._map_jobs)
         linked = [frame.arrays for frame in frames]
@@ -140,11 +140,13 @@ class Founder:
         least = _MIN_FURTHER_FRAME_ARRAYS if may_be_small else _LARGE_FRAME_ARRAYS
         return max(least, _FRAGMENT_SHARE * largest)
 
-    def _speed(self) -> tuple[float, float]:
+    def _speed(self, now_s: float) -> tuple[float, float]:
         """Return the speed of sound for a new frame, and its relative error. The air is a neighbour's too."""
         chart = self._chart
         for frame in chart.frames()[:1]:
-            return chart.speed_mps(frame), float(np.hypot(chart.sheets[frame].scale_sigma, _BORROWED_SIGMA))
+            if chart.gaps.heard_s[chart.frame_of_arrays() == frame].max() > now_s - _BORROWED_S:
+                sigma = float(np.hypot(chart.sheets[frame].scale_sigma, _BORROWED_SIGMA))
+                return chart.speed_mps(frame), sigma
         return assumed_speed(self._options)
 
     def _found(self, linked: Table, sheet: Sheet, speed_mps: float, now_s: float) -> None:
