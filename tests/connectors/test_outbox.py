@@ -258,3 +258,30 @@ def test_a_tool_that_shows_the_last_write_ends_with_the_truth_though_writes_land
     assert {(each.incident, each.events, each.lat) for each in shown.values() if each.lat} == {
         (each.incident, each.events, each.lat) for each in truth if each.lat
     }
+
+
+def test_an_incident_that_has_been_forgotten_is_still_retracted(monkeypatch):
+    monkeypatch.setattr("soundfix.connectors.outbox._REMEMBERED", 5)
+    run = Run()
+    ghost = run.publish()
+    for _ in range(10):
+        run.wait(1)
+        run.publish()
+    run.publish(revises=ghost, status="retracted")
+    run.wait(3)
+    assert [alert.news for alert in run.told(ghost)] == ["opened", "retracted"]
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+def test_an_opening_that_was_tried_under_ties_that_are_undone_is_followed_by_an_update(takeover):
+    run = Run()
+    shot = run.publish()
+    run.wait(1, arrives=False)
+    run.retie(1.0)
+    run.wait(2, acknowledged=False)
+    run.retie(shot.lat)
+    run.wait(1, limit=0)
+    if takeover:
+        run.take_over()
+    run.wait(10)
+    assert (run.sent[-1].news, run.sent[-1].incident.lat) == ("updated", shot.lat)

@@ -162,3 +162,31 @@ def test_a_proxy_s_404_is_not_taken_for_a_finished_retraction(site):  # noqa: F8
     site.ranger.status = 404
     with pytest.raises(Undelivered, match="not EarthRanger"):
         send(site, "er", retraction)
+
+
+@pytest.mark.parametrize(("status", "ranger_sets"), [(504, None), (200, "resolved")])
+def test_an_update_that_is_answered_late_leaves_the_state_as_it_should_be(site, status, ranger_sets):  # noqa: F811
+    author, real_answer = Author(), site.ranger.answer
+    first = author.line()
+    update = alert_of("updated", author.line(600, revises=first))
+    send(site, "er", alert_of("opened", first))
+
+    def answer(request, body):
+        code, data = real_answer(request, body)
+        if request.command != "PATCH":
+            return code, data
+        site.ranger.answer, data = real_answer, dict(data)
+        site.event["state"] = ranger_sets or site.event["state"]
+        return status, data
+
+    async def run():
+        async with contextlib.aclosing(
+            open_tool(load_settings(site.folder / "soundfix.toml").alerts[2])
+        ) as tool:
+            for _ in range(2):
+                with contextlib.suppress(Undelivered):
+                    await tool.send(update)
+
+    site.ranger.answer = answer
+    asyncio.run(run())
+    assert site.event["state"] == (ranger_sets or "new")

@@ -19,6 +19,7 @@ from soundfix.formats.times import format_time
 _RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
 _NOT_FOUND = 404
+_BRIEFLY = "?include_updates=false"
 
 
 class _Event(msgspec.Struct):
@@ -59,11 +60,13 @@ class EarthRangerTool(HttpTool):
         self._root = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
         self._headers = {"Authorization": f"Bearer {read_secret(settings.token_file, 'alerts.token_file')}"}
         self._event_type = settings.event_type
+        self._were_new: set[str] = set()
+        """The events whose state is still to be put back, also if a call failed meanwhile."""
 
     async def send(self, alert: Alert) -> None:
         """Create the event, revise it, or resolve it as retracted."""
         own_id = event_id(alert.incident.incident)
-        found = await self._ask("GET", f"event/{own_id}?include_updates=false")
+        found = await self._ask("GET", f"event/{own_id}{_BRIEFLY}")
         if found.status != _NOT_FOUND:
             await self._revise(f"event/{own_id}", _event_in(found), alert)
         elif alert.incident.lat is None:
@@ -75,11 +78,15 @@ class EarthRangerTool(HttpTool):
             (await self._ask("POST", "events", event | _facts(alert))).check()
 
     async def _revise(self, path: str, event: _Event, alert: Alert) -> None:
+        """EarthRanger makes a new event active when it is edited, as if a ranger had taken it up."""
         if changes := _changes(alert, event):
-            revised = _event_in(await self._ask("PATCH", path, changes))
-            # EarthRanger makes a new event active when it is edited, as if a ranger had taken it up.
-            if (event.state, revised.state) == ("new", "active"):
+            if event.state == "new":
+                self._were_new.add(path)
+            (await self._ask("PATCH", path, changes)).check()
+        if path in self._were_new:
+            if _event_in(await self._ask("GET", path + _BRIEFLY)).state == "active":
                 (await self._ask("PATCH", path, {"state": "new"})).check()
+            self._were_new.discard(path)
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(

@@ -55,6 +55,8 @@ class Place(msgspec.Struct, frozen=True):
     """Where the feed ended when the tool was added. It is never sent what is older."""
     blank: bool = False
     """Whether the tool is known never to have been sent anything."""
+    unsteady_cursor: int = 0
+    """An incident that began by then may have changed, and changed back, since its opening was tried."""
 
 
 @dataclass(slots=True)
@@ -79,13 +81,30 @@ class _Told:
     num_alerts: int = 0
 
 
+class _Memory(LRUCache[str, _Told]):
+    """What the tool was last told of each recent incident."""
+
+    def __init__(self, unknown_end: int) -> None:
+        super().__init__(_REMEMBERED)
+        self.unknown_end = unknown_end
+        """The tool may have any incident that began by then, though it is not here."""
+
+    def forget(self, name: str) -> None:
+        self.unknown_end = max(self.unknown_end, number_of(name))
+
+    def popitem(self) -> tuple[str, _Told]:
+        name, told = super().popitem()
+        self.forget(name)
+        return name, told
+
+
 class Outbox:
     """One tool's debts, during one leader's term."""
 
     def __init__(self, place: Place, feed_end: int, kinds: Collection[str], *, repeats: bool = False) -> None:
         """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
-        self.blank = place.blank
+        self.blank, self._unsteady_cursor = place.blank, place.unsteady_cursor
         self._corrections: list[str] = []
         """Incidents that are still to be looked at again, oldest first."""
         self._overtaken: list[str] = []
@@ -93,7 +112,7 @@ class Outbox:
         self._inherited_end = feed_end
         self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
-        self._told: LRUCache[str, _Told] = LRUCache(_REMEMBERED)
+        self._told = _Memory(feed_end)
         self._repeat_after_s = _REPEAT_AFTER_S if repeats else ()
         self._repeats_s: dict[str, list[float]] = {}
 
@@ -111,12 +130,20 @@ class Outbox:
         repeats = (name for name in reversed(self._repeats_s) if name not in self._debts)
         owed |= dict.fromkeys(itertools.islice(repeats, max(MAX_OWED // 2 - len(owed), 0)), False)
         epoch = 0 if self._corrections else self.epoch
-        return Place(self.cursor, owed, epoch=epoch, first_cursor=self.first_cursor, blank=self.blank)
+        return Place(
+            self.cursor,
+            owed,
+            epoch=epoch,
+            first_cursor=self.first_cursor,
+            blank=self.blank,
+            unsteady_cursor=self._unsteady_cursor,
+        )
 
     def correct(self, names: list[str], epoch: int) -> None:
         """A new epoch may have moved these incidents, or changed whether they are tied. Oldest first."""
         self._overtaken = self._overtaken or self._corrections
         self._corrections, self.epoch = names, epoch
+        self._unsteady_cursor = max(self.cursor, self._inherited_end)
 
     def take_corrections(self, now_s: float) -> bool:
         """Return whether more corrections have become debts. The place must be stored before they go."""
@@ -194,7 +221,8 @@ class Outbox:
         if debt.doubtful and self._repeat_after_s:
             self._repeats_s[name] = [now_s + after_s for after_s in self._repeat_after_s]
         restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
-        changed = restated or int(alert.incident.cursor) != number_of(name)
+        revised = int(alert.incident.cursor) != number_of(name)
+        changed = restated or revised or number_of(name) <= self._unsteady_cursor
         if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
             self._debts[name] = _Debt(False, now_s, False)
@@ -211,6 +239,7 @@ class Outbox:
         debt.doubtful, debt.num_failures = True, debt.num_failures + 1
         if now_s - alert.incident.published > GIVE_UP_S:
             del self._debts[name]
+            self._told.forget(name)
         return name in self._debts
 
     def _concerns(self, name: str, kind: str | None) -> bool:
@@ -244,10 +273,12 @@ class Outbox:
         due_s = now_s + _RETRACTION_GAP_S if shrank else told.next_update_s if told else now_s
         if not told and name not in self._debts:
             # An incident is named after its first line, which may be of a kind that alerts nobody.
-            opening = number_of(name) == cursor or number_of(name) > self._inherited_end
+            opening = number_of(name) == cursor or number_of(name) > self._told.unknown_end
             self._debts[name] = _Debt(opening, due_s, False)
         debt = self._hasten(name, due_s)
         debt.shrank |= shrank
+        if shrank and debt.opening:
+            self._unsteady_cursor = max(self._unsteady_cursor, number_of(name))
         debt.doubtful |= cursor <= self._inherited_end
 
 
