@@ -57,6 +57,22 @@ def test_an_arrays_backlog_does_not_use_up_the_allowance_of_its_live_reports(clu
     assert submit(cluster, [report("oak", seq=30_000, time=cluster.wall_s)]) == {}
 
 
+def test_nor_does_one_that_comes_in_small_requests(cluster):
+    with pytest.raises(Overloaded, match="oak"):
+        for start in range(0, 20_000, 100):
+            submit(cluster, backlog("oak", range(start, start + 100)))
+    assert submit(cluster, [report("oak", seq=30_000, time=cluster.wall_s)]) == {}
+
+
+@pytest.mark.parametrize("size", [100, 10_000])
+def test_a_flood_of_recent_reports_waits_after_its_burst_and_one_request(cluster, size):
+    node, began_s = cluster.nodes[0], cluster.now_s
+    with pytest.raises(Overloaded, match="oak"):
+        for start in range(0, 40_000, size):
+            submit(cluster, [report("oak", seq=start + n, time=cluster.wall_s) for n in range(size)])
+    assert 10_000 < node.gauge("stored_reports") <= 10_000 + size + 100 * (cluster.now_s - began_s)
+
+
 def test_live_reports_of_a_clock_that_was_set_back_overtake_a_backlog(cluster):
     node = cluster.nodes[0]
     submit(cluster, [report("stepped", seq=seq, time=START_S - 100 + seq) for seq in range(400)])

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from datetime import datetime
 
+import msgspec
 import pytest
 
 from soundfix.cluster.files.settings import load_settings
@@ -108,6 +110,20 @@ def test_a_site_that_was_never_tied_sends_nothing_after_a_takeover(site):  # noq
         adopt(node, Axes("f2", None, 100))
         wait_for(lambda: count(node, "er", "untied") and count(node, "tak", "untied"))
     assert (site.ranger.num_requests, site.tak.replayed) == (0, {})
+
+
+def test_what_an_earlier_release_sent_is_sent_again_as_this_one_places_it(site, monkeypatch):  # noqa: F811
+    with monkeypatch.context() as earlier:
+        earlier.setattr(outbox.Outbox, "place", lambda box: outbox.Place(box.cursor, version=1, epoch=1))
+        with site.node() as node:
+            until_placed(node)
+            beat(node)
+            adopt(node, tied := Axes("f1"))
+            node.publish(shot(node, tied))
+            stored = functools.partial(node.service._replica.ledger.setting, "value/alerts/first")
+            wait_for(lambda: msgspec.msgpack.decode(stored().value)["cursor"] == node.cursor)
+    with site.node() as node:
+        wait_for(lambda: count(node, "first", "updated"))
 
 
 def test_a_saw_that_proves_another_engine_is_retracted(site):  # noqa: F811

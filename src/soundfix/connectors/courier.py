@@ -16,7 +16,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Tool, Undelivered
-from soundfix.connectors.outbox import Outbox, Place
+from soundfix.connectors.outbox import Outbox, Place, read_place
 from soundfix.store.queries import Query
 
 _LOOK_EVERY_S = 0.05
@@ -96,7 +96,7 @@ class Courier:
     async def _load(self) -> Place:
         """A tool that is new starts from now: it must not be sent the site's whole history."""
         if value := await self._service.get_value(self._key):
-            return msgspec.msgpack.decode(value, type=Place)
+            return read_place(value)
         cursor = self._service.cursor
         await self._store(place := Place(cursor, epoch=self._service.epoch, first_cursor=cursor, blank=True))
         return place

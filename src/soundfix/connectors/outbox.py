@@ -48,7 +48,8 @@ class Place(msgspec.Struct, frozen=True):
     cursor: int
     owed: dict[str, bool] = {}
     """For each incident, whether the tool is still to be told that it exists."""
-    version: int = 1
+    version: int = 2
+    """Releases up to 0.4.0 wrote 1. They restated by another rule, so their `epoch` says nothing now."""
     epoch: int = 0
     """What the tool has been told, or is owed, is right by this epoch. With 0 it is right by none."""
     first_cursor: int = 0
@@ -57,6 +58,12 @@ class Place(msgspec.Struct, frozen=True):
     """Whether the tool is known never to have been sent anything."""
     unsteady_cursor: int = 0
     """An incident that began by then may have changed, and changed back, since its opening was tried."""
+
+
+def read_place(value: bytes) -> Place:
+    """Return a stored place. After an earlier release's, the tool's recent incidents are corrected."""
+    place = msgspec.msgpack.decode(value, type=Place)
+    return msgspec.structs.replace(place, epoch=0) if place.version == 1 else place
 
 
 @dataclass(slots=True)

@@ -14,6 +14,8 @@ from soundfix.model.calibration import ARRAY, NO_ROW, Calibration, Reason
 
 UNNUMBERED = 2**30
 """Stands for an array that is left out. It lies beyond every table."""
+# A locator keeps 6 kB for each array. This is above a park's cold start, and one token's default quota.
+_MOST_WAITING = 30_000
 
 
 class Numbering:
@@ -73,8 +75,10 @@ def arrays_named(calibration: Calibration) -> Ints:
 
 
 def arrays_known(calibration: Calibration) -> Ints:
-    """Return, rising, every array of a calibration but those whose rows only fill gaps."""
-    return np.union1d(np.flatnonzero(calibration.arrays["boot"] != NO_ROW), arrays_named(calibration))
+    """Return, rising, a calibration's arrays. A flood of names with no place or clock is left out."""
+    named = arrays_named(calibration)
+    known = np.union1d(np.flatnonzero(calibration.arrays["boot"] != NO_ROW), named)
+    return known if len(known) - len(named) <= _MOST_WAITING else named
 
 
 def _unknown(count: int) -> Table:

@@ -128,8 +128,9 @@ class Intake:
         self._clock, self._presence = presence.now_s, presence
         self._census = census
         self._core_lag = core_lag
-        # A backlog gets what is left of an array's allowance, and never uses up that of its live reports.
-        self._live_gate, self._whole_gate = FloodGate(), FloodGate()
+        # Each gate counts all that the one before does, so a backlog gets what is left of an allowance.
+        # A small request of old reports may be a backlog's, or live ones of a wrong clock.
+        self._recent_gate, self._live_gate, self._whole_gate = FloodGate(), FloodGate(), FloodGate()
         self._live, self._backlog = _Lane("live", LIVE_PACE), _Lane("backlog", _BACKLOG_PACE)
         self._look_up = _Lane("look_up", _LOOK_UP_PACE)
         self._lanes = (self._live, self._look_up, self._backlog)
@@ -176,11 +177,17 @@ class Intake:
         refused = dict.fromkeys(others, NOT_ITS_ARRAY)
         own = _without(reports, refused)
         gate = self._live_gate if self._is_live(own) else self._whole_gate
-        counts, now_s = Counter([report.array for report in own]), time.monotonic()
-        flooding = frozenset(array for array in counts if gate.is_over(array, now_s))
+        clock_s, now_s = self._clock(), time.monotonic()
+        old = {report.array for report in own if abs(report.time - clock_s) > LIVE_S}
+        counts = Counter([report.array for report in own])
+        gates = {array: gate if array in old else self._recent_gate for array in counts}
+        flooding = frozenset(array for array in counts if gates[array].is_over(array, now_s))
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
         if calm := _without(own, flooding):
-            with gate.passing({array: count for array, count in counts.items() if array not in flooding}):
+            with (
+                gate.passing({array: counts[array] for array in old - flooding}),
+                self._recent_gate.passing({array: counts[array] for array in counts.keys() - old - flooding}),
+            ):
                 refused |= await self._store(sender, calm)
         return refused, flooding
 
@@ -247,9 +254,15 @@ class Intake:
             _fail(group, "this node is stopping")
 
     def _charge(self, stored: Table, lane: _Lane) -> None:
-        live = stored[stored["array_time_s"] > self._clock() - LIVE_S] if lane is self._backlog else stored
+        # With room for those that were recent when they were let in, and have waited since.
+        recent = stored[np.abs(stored["array_time_s"] - self._clock()) < 2 * LIVE_S]
+        live = recent if lane is self._backlog else stored
         names = self._replica.ledger.roster.arrays.names
-        for gate, reports in ((self._whole_gate, stored), (self._live_gate, live)):
+        for gate, reports in (
+            (self._whole_gate, stored),
+            (self._live_gate, live),
+            (self._recent_gate, recent),
+        ):
             gate.charge(Counter([names[array] for array in reports["array"].tolist()]), time.monotonic())
 
     async def _bar_here(self, group: list[_Piece]) -> None:
