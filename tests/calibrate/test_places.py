@@ -202,7 +202,9 @@ def test_each_tie_of_an_array_has_its_own_state():
     site = Site()
     ties = [tie(array, PLACES_M[array]) for array in (0, 2, 9, 11)]
     ties += [tie(9, PLACES_M[9] + 250), tie(9, PLACES_M[9] + 101e3j, START_S)]
-    line = calibration_lines(1, START_S, site.publish(ties), site.roster)[9]
+    calibration = site.publish(ties)
+    assert calibration_lines(1, START_S, calibration, site.roster, widened=False)[9].ties is None
+    line = calibration_lines(1, START_S, calibration, site.roster)[9]
     assert [(each.lat, each.time) for each in line.ties] == [
         (each.lat, each.time) for each in (ties[2], *ties[4:])
     ]

@@ -84,7 +84,7 @@ def calibration_lines(
 ) -> list[ArrayLine]:
     """Return a line for each array that the calibration knows of.
 
-    Unless they are `widened`, the ellipses are plain 95% regions.
+    Unless `widened`, they are as release 0.4.0 gives them: plain 95% regions, and no ties or second names.
     """
     arrays = calibration.arrays
     rejected_ties = dict(calibration.rejected_ties)
@@ -103,12 +103,13 @@ def calibration_lines(
             arrays[["boot", "state", "reason", "refusal"]].tolist()
         )
     ]
-    for array in np.flatnonzero(arrays["second_name"]).tolist():
-        lines[array].reason, lines[array].refusal = "second_name", None
+    if widened:
+        _add_ties(lines, calibration)
+        for array in np.flatnonzero(arrays["second_name"]).tolist():
+            lines[array].reason, lines[array].refusal = "second_name", None
     _add_placements(lines, Epoch(epoch, calibration), widened)
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)
-    _add_ties(lines, calibration)
     # A row with no boot only fills the place of a name that the calibrator was not told of.
     return [line for line in lines if line.boot != NO_ROW]
 

@@ -34,7 +34,7 @@ class StoredEpoch:
     calibration: Calibration
     widened: bool = True
     """Whether its arrays' ellipses are those of `site/array_ellipse.py`. An epoch's lines never change, so
-    one that was stored by a release up to 0.4.0, or beside one, keeps its 95% regions."""
+    one that was stored by a release up to 0.4.0, or beside one, keeps that release's lines."""
 
 
 class _Stored(msgspec.Struct):
