@@ -103,6 +103,7 @@ CORRUPTIONS = {
     "shuffle all": (district(1.0), moved(lambda places, rng: rng.permutation(places))),
     "crack 150 m": (district(1.0), crack(150.0)),
     "bend 30 m": (district(1.0), bend(30.0)),
+    "bend 60 m": (district(1.0), bend(60.0)),
     "clocks 0.03 s": (district(0.2), offset(0.03)),
     "clocks 0.06 s": (district(0.2), offset(0.06)),
     "clocks 0.15 s": (district(0.2), offset(0.15)),

@@ -28,6 +28,15 @@ def fewest_in_use(drive):
     return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
+def shares_on_time(drive, arrays, within_s):
+    """Yield the share of reports that the last epoch times rightly, before a step at 40 s and after it."""
+    world, reports = drive.world, drive.reports
+    for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
+        rows = after(world, reports, arrays, since_s) & ~after(world, reports, arrays, until_s)
+        error_s = ClockIndex(drive.last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
+        yield np.mean(np.abs(error_s - np.nanmedian(error_s)) < within_s)
+
+
 @pytest.mark.parametrize(
     "name", ["shift 200 m", "shift 20 km", "shift half", "turn 90", "mirror", "shuffle", "stretch 30%"]
 )
@@ -43,6 +52,18 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     wrong, right = judge(world, drive.last, drive.now_s)
     assert len(drive.last.frames) == 1 and len(right) > 0.95 * len(calibrated(good)) and len(wrong) < 3
     assert not drive.last.regions["fault"].any()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="so slight a fault leaves most reports matched, and takes longer to prove"
+)
+@pytest.mark.parametrize("name", ["crack 150 m", "bend 60 m"])
+def test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute(name):
+    world, good = calibrated_site()
+    previous = corrupted(good, name, seed=1)[0]
+    drive = resume(world, previous, START_S).until(START_S + 30)
+    published = [previous, *(found for time_s, found in drive.epochs if time_s < START_S + 30)]
+    assert len(judge(world, published[-1], START_S + 30)[0]) < 4
 
 
 def test_a_stretched_district_is_out_within_half_a_minute_and_put_right():
@@ -67,12 +88,48 @@ def test_clocks_whose_step_the_receipts_did_not_show_are_mended_and_keep_their_p
     reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.6
     drive = Drive(world, reports, good, START_S).until(START_S + 120)
     assert faults(drive) and len(drive.last.frames) == 1
-    for since_s, until_s in ((START_S, START_S + 30), (START_S + 60, START_S + 120)):
-        rows = after(world, reports, calibrated(good), since_s) & ~after(
-            world, reports, calibrated(good), until_s
-        )
-        error_s = ClockIndex(drive.last.clocks).read(reports[rows])[1] - world.origins["time_s"][rows]
-        assert np.mean(np.abs(error_s - np.nanmedian(error_s)) < RIGHT_WITHIN_S) > 0.95
+    assert min(shares_on_time(drive, calibrated(good), RIGHT_WITHIN_S)) > 0.95
+
+
+UNSEEN = pytest.mark.xfail(
+    strict=True, reason="the checker withdraws the wrong arrays, and then parts the frame"
+)
+
+
+@pytest.mark.parametrize("by_receipts", [True, pytest.param(False, marks=UNSEEN)])
+def test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after(
+    by_receipts, monkeypatch
+):
+    if not by_receipts:
+        monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
+    world, good = calibrated_site()
+    reports = world.reports.copy()
+    reports["array_time_s"][after(world, reports, central(world, 40), START_S + 40)] += 0.2
+    drive = Drive(world, reports, good, START_S).until(START_S + 120)
+    assert min(shares_on_time(drive, calibrated(good), 0.03)) > 0.95
+
+
+def test_a_ridge_that_stops_most_sound_all_along_is_no_crack():
+    world, good = calibrated_site()
+    sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]
+    array, middle = true_xy(world, world.reports["array"]), true_xy(world, calibrated(good)).mean()
+    shadowed = ((sound - middle).real * (array - middle).real < 0) & (world.origins["path"] == DIRECT)
+    shadowed &= np.random.default_rng(0).random(len(array)) < 0.6
+    kept = ~shadowed & (world.reports["received_s"] > world.header.start + START_S - 60)
+    drive = Drive(world, world.reports[kept], good, START_S).until(START_S + 150)
+    assert drive.calibrator._checker._record.entries["num_ridges"].any()
+    assert not faults(drive) and fewest_in_use(drive) > 0.95 * len(calibrated(good))
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a crack, so the frame is parted")
+def test_a_ridge_that_no_sound_crosses_is_no_crack():
+    world, good = calibrated_site()
+    sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]
+    array, middle = true_xy(world, world.reports["array"]), true_xy(world, calibrated(good)).mean()
+    shadowed = ((sound - middle).real * (array - middle).real < 0) & (world.origins["event"] >= 0)
+    kept = ~shadowed & (world.reports["received_s"] > world.header.start + START_S - 60)
+    drive = Drive(world, world.reports[kept], good, START_S).until(START_S + 150)
+    assert not faults(drive) and len(drive.last.frames) == 1
 
 
 def test_a_ridge_that_sound_crosses_only_at_a_pass_is_no_crack():

@@ -6,7 +6,7 @@ import pytest
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.model.calibration import Reason
 from tests.calibrate.driving import calibrated
-from tests.calibrate.plain import Plain
+from tests.calibrate.plain import GUNSHOT, OTHER, Plain
 
 ARRAYS, NEW_ARRAYS = range(25), range(25, 50)
 CALIBRATED_S, LATER_S = 120.0, 200.0
@@ -121,3 +121,11 @@ def test_fixes_hold_while_a_quiet_site_relearns_headings_after_a_round_of_batter
         shots = [each[3:] for each in plain.shots(LATER_S, 20, 40.0)]
         missed += plain.misses(plain.drive(LATER_S + 800), *shots).tolist()
     assert len(missed) > 40 and np.mean(missed) < 0.1
+
+
+def test_faint_sounds_take_no_array_out_of_use():
+    plain = calibrated_plain()
+    plain.false_reports(0, 720, 0.05)
+    plain.sounds(CALIBRATED_S, 720, 0.005, kind=GUNSHOT)
+    plain.sounds(CALIBRATED_S, 720, 2.5, kind=OTHER, half_range_m=175)
+    assert fewest_in_use(plain.drive(720)) == 25

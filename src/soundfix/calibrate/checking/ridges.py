@@ -61,7 +61,7 @@ def examine(banks: Banks, first_id: int, chart: Chart, intake: Intake, effort: E
             in_place.score > _BORNE_OUT_NATS and _verdict(in_place, places_m, speed_mps) == Verdict.RIDGE
         )
         return Verdict.RIDGE if borne_out else Verdict.UNKNOWN
-    if (verdict := _verdict(found, places_m, speed_mps)) == Verdict.CRACK:
+    if (verdict := _verdict(found, places_m, speed_mps)) != Verdict.RIDGE:
         # A bank locates the sounds beyond it from one side, so their shared errors can draw any fit aside.
         probe = int(np.append(own, other)[0])
         if found.score < aligner.fit_in_place(probe, held=True).score + _LEAD_NATS:

@@ -25,6 +25,8 @@ _DOUBTFUL_SHARE = 0.3  # of them; the first may be from before the step, which i
 # A clock is out if it is this far from the commonest, in time and in its own sigmas.
 _LEAST_STEP_S, _STEP_SIGMAS = 0.025, 2.5
 _ALIKE_S = 0.012  # clocks that have stepped alike are found within this of their step
+# Most clocks have either not stepped or stepped alike. Each such group holds over this share of them.
+_MOST_COMMON, _COMMON_SHARE, _GATHERINGS = 2, 0.15, 2
 
 
 class Resync:
@@ -38,8 +40,24 @@ class Resync:
         self.reports = reports[int(_DOUBTFUL_SHARE * len(reports)) :]
         self.draft = replace(chart, clocks=chart.clocks.copy())
         self._found = sharpen(self.reports, self.draft, rows, _SIGMAS_S, effort)
+        for _ in range(_GATHERINGS):
+            self._gather(effort)
         self.draft.clocks["offset_sigma_s"] = chart.clocks["offset_sigma_s"]
         self._known, self._anchored = self._found.sigmas_s < _LEAST_STEP_S, near.sum() > len(arrays)
+
+    def _gather(self, effort: Effort) -> None:
+        """Solve again from the commonest steps. A few sounds leave the clocks tilted across the site."""
+        steps_s, common_s = self._found.steps_s, list[float]()
+        left_s = steps_s[self._found.sigmas_s < _LEAST_STEP_S]
+        while len(left_s) > _COMMON_SHARE * len(steps_s) and len(common_s) < _MOST_COMMON:
+            common_s.append(left_s[pile_sizes(left_s, _ALIKE_S).argmax()])
+            left_s = left_s[np.abs(left_s - common_s[-1]) > _LEAST_STEP_S]
+        if common_s:
+            nearest_s = np.array(common_s)[np.abs(steps_s[:, None] - common_s).argmin(axis=1)]
+            start_s = np.where(np.abs(steps_s - nearest_s) < _LEAST_STEP_S, nearest_s, steps_s)
+            self.draft.clocks["offset_s"][self._rows] += start_s - steps_s
+            more_s = sharpen(self.reports, self.draft, self._rows, (_ALIKE_S,), effort).steps_s
+            self._found = replace(self._found, steps_s=start_s + more_s)
 
     @property
     def share_out(self) -> float:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.chart import Chart
@@ -21,8 +22,8 @@ _MIN_LOG_ODDS = 5.0
 # Among this many strays a second over the usual, a sound with few reports may be a bird, whose onsets follow
 # no learned law, or owe one of them to a raindrop.
 _SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
-# Arrays spread evenly over a disc have a mean range of two thirds of its radius. A fifth is added for chance.
-_RADIUS_PER_MEAN_RANGE = 1.8
+# As many arrays as report a sound stand within 0.9 of its half range, or 0.75 if half of them miss it.
+_RANGE_PER_CROWD_RADIUS = 1.3
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -117,9 +118,23 @@ class Hearing:
             landmarks[name] = regions[name]
         landmarks["sigma_m"] = np.sqrt(np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
         landmarks["onset_sigma_s"] = noise.onset_sigma_s[sounds["kind"]]
-        # Rain shortens the range, and an array beyond it must not seem to have missed the sound.
-        masked = self.mean(self.matches["surge_hz"]) >= _SURGE_HZ
-        carried_m = np.where(masked, _RADIUS_PER_MEAN_RANGE * self.mean(self.matches["range_m"]), np.inf)
+        carried_m = _RANGE_PER_CROWD_RADIUS * _crowd_radii_m(landmarks, sounds["support"], chart)
         landmarks["half_range_m"] = np.minimum(noise.half_range_m[sounds["kind"]], carried_m)
         landmarks["weight"], landmarks["region"] = 1.0, sounds["region"]
         return landmarks
+
+
+def _crowd_radii_m(landmarks: Table, support: Ints, chart: Chart) -> Floats:
+    """Return how far from each sound as many arrays with clocks stand as reported it.
+
+    A faint sound, or one in rain, falls short of its kind's range, and no array beyond has missed it. Its
+    hearers' own ranges would not show that, since one chance report from far off outweighs them.
+    """
+    radii_m = np.full(len(landmarks), np.inf)
+    frames = np.where(chart.arrays["clock"] != NO_ROW, chart.frame_of_arrays(), NO_ROW)
+    for frame in np.unique(landmarks["frame"]):
+        tree = KDTree(chart.placements["position_m"][chart.arrays["placement"][frames == frame]])
+        for count in np.unique(support[own := landmarks["frame"] == frame]).tolist():
+            rows = own & (support == count)
+            radii_m[rows] = tree.query(landmarks["position_m"][rows], [count])[0][:, 0]
+    return radii_m
