@@ -27,7 +27,9 @@ def test_a_shifted_district_is_named_and_its_sounds_end_up_located_once_and_righ
     states = [state for batch in batches for state in batch.regions or ()]
     told = next(state for state in states if state.reason in ("detached", "doubled"))
     assert told.state == "degraded" and SPOILED_S < told.published - start_s < SPOILED_S + 30
-    assert states[-1].state == "healthy"
+    # The replay may go on for a sweep after the reports end, and then rightly finds every array unreachable.
+    last = {state.region: state.state for state in states if state.published - start_s <= END_S}
+    assert last[told.region] == "healthy" and "degraded" not in last.values()
 
     arrays = calibrated(good)
     from_map = np.polyfit(present(good, arrays)["position_m"][:, :2] @ [1, 1j], true_xy(world, arrays), 1)
