@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import sqlite3
 import sys
+from unittest import mock
 
 import pytest
 
+from soundfix.cluster import node as node_module
 from soundfix.cluster import scrubbing
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
@@ -91,3 +93,67 @@ def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):
     site.report(node)
     site.assert_every_report_is_kept_once()
     assert not archives_set_aside(site.folder / node["name"])
+
+
+class Alone:
+    """A node's backing whose one peer seems to have a sound archive, and never sends it."""
+
+    def __init__(self, folder):
+        self.folder, self.num_copies_tried = folder, 0
+
+    async def log(self):
+        return None
+
+    async def refill(self, cause):
+        self.num_copies_tried += 1
+        return False
+
+    async def until_replaceable(self):
+        while not self.folder.damage:
+            await asyncio.sleep(0.01)
+
+
+def run_node_until(folder, monkeypatch, on_service):
+    """Run a node's loop round stand-ins for its service, until `on_service` returns true for one."""
+
+    async def forever(*_):
+        await asyncio.Event().wait()
+
+    async def run():
+        done = asyncio.Event()
+
+        def service(*_):
+            if on_service():
+                done.set()
+            return mock.Mock(run=forever, synced_position=1)
+
+        monkeypatch.setattr(node_module, "Service", service)
+        port = mock.Mock(serving=lambda _: contextlib.nullcontext())
+        async with running(
+            node_module._Node("n1", mock.Mock(), folder, backing, port, mock.Mock(), False).run()
+        ):
+            await done.wait()
+
+    backing = Alone(folder)
+    asyncio.run(within_deadline(run()))
+    return backing
+
+
+def test_a_node_with_a_damaged_old_block_serves_again_if_no_copy_comes(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrubbing, "_FIRST_AFTER_S", 0.0)
+    add_reports(tmp_path, 9000)
+    (folder := NodeFolder(tmp_path)).inspect_archive()
+    with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
+        db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    assert run_node_until(folder, monkeypatch, lambda: folder.damage).num_copies_tried == 1
+
+
+def test_an_earlier_release_s_archive_is_indexed_before_the_node_serves(tmp_path, monkeypatch):
+    add_reports(tmp_path, 10)
+    (folder := NodeFolder(tmp_path)).inspect_archive()
+    found = []
+    with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
+        db.execute("DROP INDEX events_mirror")
+        sql = "SELECT count(*) FROM sqlite_master WHERE name = 'events_mirror'"
+        run_node_until(folder, monkeypatch, lambda: found.append(db.execute(sql).fetchone()) or True)
+    assert found == [(1,)]

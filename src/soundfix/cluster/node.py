@@ -30,15 +30,21 @@ from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_writer import SyncFailed
+from soundfix.store.archive_writer import SyncFailed, add_indexes
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
 from soundfix.store.settings import Role
 
 _RESTART_S = 1.0
+# A node is out of service while it copies, so one that can serve does not try again at once.
+_COPY_AGAIN_S = 3600.0
 _FORESEEN = (Trimmed, ArchiveDamaged, SyncFailed)
 
 _logger = logging.getLogger(__name__)
+
+
+class _Replaceable(ArchiveDamaged):
+    """The service was working, and was ended only to take a copy."""
 
 
 class Front(Protocol):
@@ -100,6 +106,8 @@ class _Node:
     is_alone: bool
     trouble: str | None = None
     """What keeps the archive from being opened."""
+    copy_after_s: float = 0.0
+    """How long it serves before it looks for a copy of a damaged archive."""
 
     @property
     def waiting_for(self) -> str:
@@ -122,6 +130,10 @@ class _Node:
                     failure = error
 
     async def _serve(self, not_ready: contextlib.AsyncExitStack) -> None:
+        # On a large archive of an earlier release this is long, and the next node must not be upgraded yet.
+        self.trouble = "indexing its archive"
+        await asyncio.to_thread(add_indexes, self.folder.archive)
+        self.trouble = None
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
         app = self.front.app(service)
@@ -130,8 +142,9 @@ class _Node:
             flushes = answer_flushes(self.folder.path, service.until_archived)
             async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
                 await not_ready.aclose()
+                await asyncio.sleep(self.copy_after_s)
                 await self.backing.until_replaceable()
-        raise ArchiveDamaged(self.folder.damage)
+        raise _Replaceable(self.folder.damage)
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:
         if request.path == "/healthz":
@@ -148,9 +161,13 @@ class _Node:
         elif isinstance(failure, ArchiveDamaged):
             folder.damage = str(failure)
             # A check may miss what a read has met, so another node's copy is the better choice.
+            self.copy_after_s = 0.0
             if not await self.backing.refill(folder.damage):
                 await self._rest(f"checking its archive: {failure}")
                 await self._inspect(whole=True)
+                if isinstance(failure, _Replaceable) and folder.lacks_only_old_blocks:
+                    self.trouble, self.copy_after_s = None, _COPY_AGAIN_S
+                    return
         elif failure is not None or (folder.is_unread and not folder.damage):
             await self._rest(f"checking its archive: {failure or 'it could not be read'}")
             await self._inspect(whole=isinstance(failure, SyncFailed))

@@ -5,6 +5,7 @@ A write is not synced until `sync`: the log still holds whatever a power cut tak
 
 import contextlib
 import os
+import sqlite3
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -174,8 +175,7 @@ class ArchiveWriter:
             self._db.execute("BEGIN IMMEDIATE")
             with self._db:
                 if not self._has_mirrors:
-                    num_indexed(self._db)  # makes its tables
-                    add_mirrors(self._db)
+                    _add_indexes(self._db)
                 self._write(changes)
         self._has_mirrors = True
 
@@ -244,6 +244,19 @@ class ArchiveWriter:
         self._db.execute(f"DELETE FROM {series.table} WHERE first >= ?", [first])
         row = [first, len(items), series.pack(items)]
         self._db.execute(f"INSERT INTO {series.table} VALUES (?, ?, ?)", row)
+
+
+def add_indexes(path: Path) -> None:
+    """Give an archive, if there is one, the indexes that an earlier release did not make."""
+    if path.exists():
+        with naming_damage(), contextlib.closing(connect(path)) as db, db:
+            db.execute("BEGIN IMMEDIATE")
+            _add_indexes(db)
+
+
+def _add_indexes(db: sqlite3.Connection) -> None:
+    num_indexed(db)  # makes its tables
+    add_mirrors(db)
 
 
 def _event_rows(lines: Sequence[Committed]) -> list[tuple[object, ...]]:

@@ -1,7 +1,7 @@
 """A second copy of each column of the archive that no block's checksum covers.
 
 Each copy is an SQLite index, so `integrity_check` compares it with its table. Releases up to 0.4.0 keep it
-up to date without knowing of it, as they would not a checksum. Their archives gain it at the next write.
+up to date without knowing of it, as they would not a checksum. Their archives gain it before a node serves.
 """
 
 import sqlite3

@@ -25,7 +25,7 @@ from soundfix.cluster.files.origin import (
     set_aside,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import import_archive, read_state, take_over
+from soundfix.store.archive_files import OldBlockDamaged, import_archive, read_state, take_over
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
@@ -66,6 +66,8 @@ class NodeFolder:
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
         self.untried = load_untried(path, archived)
+        self.lacks_only_old_blocks = False
+        """Whether the damage that the last inspection found can make no answer wrong."""
         self.damage: str | None = None
         """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
         self._archived = archived
@@ -131,7 +133,7 @@ class NodeFolder:
         try:
             archived = take_over(self.archive, whole=whole) if self.archive.exists() else 0
         except ArchiveDamaged as error:
-            self.damage = str(error)
+            self.damage, self.lacks_only_old_blocks = str(error), isinstance(error, OldBlockDamaged)
             return
         self._archived, self._unread, self.damage = archived, False, None if whole else self.damage
         if archived > self.origin.base:

@@ -223,7 +223,7 @@ class Replicated:
     def progress(self) -> Progress:
         archived = self._folder.archived
         joining = self._voter is not None and self._voter.joining
-        needs_after = self._fetching or archived
+        needs_after = self._fetching or (archived if self.seats() is None else self._folder.synced)
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
