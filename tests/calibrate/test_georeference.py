@@ -86,6 +86,32 @@ def test_a_wrong_tie_is_set_aside_and_named(off_m, count):
     assert site.misses(fit) == 0
 
 
+def failed_sites(count, off_m=0.0, scale=1.0):
+    """Of a hundred whose first tie is so far out, in any direction, how many are tied and miss over 5%."""
+    failed = 0
+    for seed in range(100):
+        site = Site(seed, scale=scale)
+        offsets_m = site.phone_errors_m(count)
+        offsets_m[0] += off_m * np.exp(2j * np.pi * site.rng.random())
+        fit = site.fit(offsets_m, scale_sigma=0.005)
+        failed += fit is not None and site.misses(fit) > 0.05
+    return failed
+
+
+def unseen(count, off_m):
+    reason = "too few ties check it: journal/bugs/r30-few-ties.md"
+    return pytest.param(count, off_m, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+@pytest.mark.parametrize(("count", "off_m"), [(3, 150), (4, 60), unseen(3, 30), unseen(2, 60)])
+def test_ellipses_cover_a_wrong_tie_that_is_not_set_aside(count, off_m):
+    assert failed_sites(count, off_m) <= 5
+
+
+def test_three_ties_cover_a_scale_that_is_three_per_cent_out():
+    assert failed_sites(3, scale=1.03) <= 5
+
+
 def test_it_declines_rather_than_guess():
     site = Site()
     assert site.fit(np.zeros(1)) is None

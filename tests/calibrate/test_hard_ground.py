@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from soundfix.calibrate.calibrator import Calibrator
 from soundfix.model.calibration import MIRROR
 from soundfix.model.measurement import Sensing
 from soundfix.simulator.truth import make_world
@@ -29,13 +30,25 @@ def test_each_arrays_kind_is_learned_and_survives_a_restart_in_silence():
     assert present(restarted, arrays)["sensing"].tolist() == kinds[arrays].tolist()
 
 
+@pytest.mark.parametrize("duration_s", [240, 480])
 @pytest.mark.parametrize(("scenario", "seed", "tied"), [("flat", 9, False), ("slope", 1, True)])
-def test_ellipses_hold(tmp_path, scenario, seed, tied):
-    assert run_trial(tmp_path, scenario, seed, tied=tied, num_arrays=60, duration_s=480).failures == {}
+def test_ellipses_hold(tmp_path, scenario, seed, tied, duration_s):
+    assert run_trial(tmp_path, scenario, seed, tied=tied, num_arrays=60, duration_s=duration_s).failures == {}
 
 
-def test_ellipses_hold_on_a_slope_while_the_map_is_young(tmp_path):
-    assert run_trial(tmp_path, "slope", 1, tied=True, num_arrays=60, duration_s=240).failures == {}
+def test_ties_hold_though_the_calibrator_starts_again_every_45_seconds(tmp_path, monkeypatch):
+    run, began_s = Calibrator.run, {}
+
+    def run_for_a_while(calibrator, now_s):
+        if now_s > began_s.setdefault(calibrator, now_s) + 45:
+            raise InterruptedError  # a replay then starts another, as a node would
+        return run(calibrator, now_s)
+
+    monkeypatch.setattr(Calibrator, "run", run_for_a_while)
+    trial = run_trial(tmp_path, "grove", 1, tied=True, **SMALL)
+    assert len(began_s) >= 4
+    assert trial.failures == {}
+    assert trial.figures["arrays.ever_wrong"] == 0 and trial.figures["arrays.calibrated"] > 0.95
 
 
 @pytest.mark.parametrize(("effects", "height_m", "shape_m"), [([], 4, 2), (["flat"], 12, 5)])

@@ -37,18 +37,21 @@ def test_a_reboot_is_mended_and_published_while_a_solve_runs_aside(monkeypatch):
     assert np.nanquantile(np.abs(error_s - np.nanmedian(error_s)), 0.9) < 0.01
 
 
-def speed_after_a_solve_mps(seam_error_m):
+def speed_change_in_a_solve_mps(seam_error_m):
     drive = Drive(grove()).until(150)
     chart = drive.calibrator._chart
     (frame,), x_m = chart.frames(), chart.placements["position_m"][:, 0]
     guest = chart.placements["withheld"] = x_m > np.quantile(x_m, 0.6)
     x_m[guest] -= seam_error_m
+    before_mps = chart.speed_mps(frame)
     drive.calibrator._refiner.refine(frame, grove().header.start + drive.now_s, Effort())
-    return chart.speed_mps(frame)
+    return chart.speed_mps(frame) - before_mps
 
 
 def test_a_frame_that_was_laid_wrongly_at_a_seam_leaves_the_size_and_the_speed_of_sound_alone():
-    assert abs(speed_after_a_solve_mps(25.0) - speed_after_a_solve_mps(0.0)) < 0.3
+    change_mps = speed_change_in_a_solve_mps(25.0)
+    assert abs(change_mps) < 1
+    assert abs(change_mps - speed_change_in_a_solve_mps(0.0)) < 0.3
 
 
 def test_with_no_thermometer_a_frame_whose_first_size_was_wrong_returns_to_the_assumed_speed():

@@ -88,6 +88,12 @@ def test_arrays_with_no_directions_locate_by_times_and_a_wrong_tie_is_set_aside(
     assert not any("orientation" in line for line in calibration)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r23-r24-survey-starts.md")
+def test_arrays_with_no_directions_locate_every_sound_that_four_of_them_heard(tmp_path):
+    surveyed_world(tmp_path, "grove", "--duration", 200, "--seed", 1003, directions=False, wrong_m=150)
+    assert replay(tmp_path)[0]["recall.four"] >= 0.995
+
+
 def test_a_survey_whose_headings_are_all_wrong_loses_no_sounds(tmp_path):
     surveyed_world(tmp_path, "grove", "--duration", 60, "--seed", 2, heading_error_deg=90)
     figures, _, _ = replay(tmp_path)

@@ -39,6 +39,11 @@ _BETTER_TILT = 0.5  # in squared sigmas; between two that fit alike, the frame w
 # The other slope is covered in full while it fits worse by at most the first of these squared sigmas, which
 # are odds of 20 to 1, and not at all from the second. Even odds put it root two sigmas out.
 _RIVAL_MISFITS, _RIVAL_SIGMAS = (6.0, 12.0), 2**0.5
+# One tie in twenty is taken at the wrong tree, or before the phone has settled, and is this far out on each
+# axis. Once the odds on that reach the first of the next two, the fit without it is put so many sigmas out.
+_WRONG_ODDS, _WRONG_M = 0.05, 40.0
+_COVERED_ODDS, _COVERED_SIGMAS = 0.2, 1.5
+_CHECKING_TIES = 6  # among so many, the misfit of a wrong one widens the fit by as much as it draws it aside
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
@@ -77,6 +82,8 @@ class Georeference:
     """Of the heading beyond that reach. Bending turns neighbouring ties together, so it does not average."""
     other_slope: Floats = field(default_factory=lambda: np.zeros((2, 3)))
     """From a point's tied arm to a sigma of its move, should the ties' plane slope the other way."""
+    if_wrong: Floats = field(default_factory=lambda: np.zeros((0, 2, 4)))
+    """For each tie, from a point's tied arm and a 1 to a sigma of its move, should that tie be wrong."""
     rejected: tuple[tuple[int, str], ...] = ()
     """The index and the cause of each tie that was set aside."""
 
@@ -106,8 +113,14 @@ class Georeference:
             + (self.scale_variance + arc) * outward[:, :, None] * outward[:, None, :]
             + turn[:, None, None] * sideways[:, :, None] * sideways[:, None, :]
         )
-        moved_m = arm_m @ self.other_slope.T
-        return covariance + moved_m[:, :, None] * moved_m[:, None, :]
+        moves = np.concatenate([np.pad(self.other_slope, ((0, 0), (0, 1)))[None], self.if_wrong])
+        moved_m = np.einsum("kij,nj->nik", moves, np.column_stack([arm_m, np.ones(len(arm_m))]))
+        return np.asarray(covariance + moved_m @ moved_m.mT)
+
+    def move_to(self, other: "Georeference") -> Floats:
+        """Return (2, 4): from a point's tied arm and a 1, to how far east and north another fit puts it."""
+        apart = other.scale * other.rotation @ self.rotation.T - self.scale * np.eye(3)
+        return np.column_stack([apart, other.apply(self.centre_m[None])[0] - self.tied_centre_m])[:2]
 
 
 def georeference(
@@ -186,8 +199,22 @@ class _Fits:
         if (self._slope(other, used) * self._slope(fit, used).conjugate()).real >= 0:
             return np.zeros((2, 3))  # it is on its way back to this fit, so there is only one
         worse = (self._misfit(other, used) - self._misfit(fit, used)) / excess
-        apart = other.scale * other.rotation @ fit.rotation.T - fit.scale * np.eye(3)
-        return np.asarray(np.interp(worse, _RIVAL_MISFITS, (1 / _RIVAL_SIGMAS, 0.0)) * apart[:2])
+        return np.asarray(
+            np.interp(worse, _RIVAL_MISFITS, (1 / _RIVAL_SIGMAS, 0.0)) * fit.move_to(other)[:, :3]
+        )
+
+    def _if_wrong(self, fit: Georeference, used: Mask) -> Floats:
+        """A tie that few others check draws the fit after it, and leaves little misfit to show that."""
+        ties = np.flatnonzero(used) if 2 < used.sum() < _CHECKING_TIES else np.zeros(0, np.int64)
+        moves = np.zeros((len(ties), 2, 4))
+        for move, tie in zip(moves, ties, strict=True):
+            other = self._fit_from(used & (np.arange(len(used)) != tie), fit.tilt, fit.heading_rad)
+            miss_m2, sound_m2 = self.misses_m(other)[tie] ** 2, self._expected_m2(other)[tie]
+            wrong_m2 = sound_m2 + _WRONG_M**2
+            log_odds = np.log(_WRONG_ODDS * sound_m2 / wrong_m2) + miss_m2 * (1 / sound_m2 - 1 / wrong_m2) / 2
+            share = np.exp(min(log_odds - np.log(_COVERED_ODDS), 0.0))
+            move[:] = np.sqrt(share) / _COVERED_SIGMAS * fit.move_to(other)
+        return moves
 
     def _fit_from(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         """A tilt also shortens what it lifts, so a great one is found in several steps."""
@@ -269,9 +296,12 @@ class _Fits:
 
     def surprises(self, fit: Georeference) -> Floats:
         """Return each tie's squared distance, in sigmas, from a fit that it had no part in."""
+        return self.misses_m(fit) ** 2 / self._expected_m2(fit)
+
+    def _expected_m2(self, fit: Georeference) -> Floats:
+        """Return the variance, on each axis, with which a sound tie misses a fit that it had no part in."""
         fit_variance_m2 = np.trace(fit.covariance_m2(self.positions_m), axis1=1, axis2=2) / (2 * MARGIN)
-        surprises: Floats = self.misses_m(fit) ** 2 / (1 / self.weights + fit_variance_m2)
-        return surprises
+        return np.asarray(1 / self.weights + fit_variance_m2)
 
     def majority(self) -> Mask | None:
         """Return the largest group of ties that agree, if it holds most of them and has no equal rival."""
@@ -321,6 +351,7 @@ class _Fits:
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             other_slope=self._other_slope(fit, used, excess),
+            if_wrong=self._if_wrong(fit, used),
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),
         )
 

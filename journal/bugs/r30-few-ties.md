@@ -1,0 +1,36 @@
+# Among few ties, a wrong one drew the map aside unseen (fixed in part)
+
+- **Found by** our own benchmarks, and known before.
+- **How it showed.** With three ties, one of them 150 m out, one site in seven was tied and missed over 5%.
+- **Cause.** Three ties leave two numbers to check them by. The fit turns and stretches to meet the wrong one, and the little misfit
+  that is left widened the ellipse by much less than the map had moved.
+- **Fix.** With three to five ties, the fit is repeated without each. How far that tie then misses gives the odds that it is wrong,
+  from a prior of one in twenty and 40 m. The ellipse covers the other fit in proportion to those odds, and in full from one in five.
+- **Tests.** `test_ellipses_cover_a_wrong_tie_that_is_not_set_aside`, two of whose cases are expected to fail, and
+  `test_three_ties_cover_a_scale_that_is_three_per_cent_out`, in `tests/calibrate/test_georeference.py`.
+
+Cells are the sites of 200 fresh ones (seeds from 26000) that miss over 5%, and the median semi-major of the ties' part. Phones claim 8 m.
+
+| Fault | Three ties: before | now | Four: before | now |
+|---|---|---|---|---|
+| none | 1, 20 m | 1, 22 m | 0, 16 m | 0, 16 m |
+| one tie 30 m out | 49, 39 m | 35, 63 m | 25, 31 m | 10, 39 m |
+| 60 m | 44, 75 m | 21, 122 m | 18, 27 m | 5, 38 m |
+| 150 m; with three, 48 sites stay untied | 28, 110 m | 7, 188 m | 2, 20 m | 2, 22 m |
+| all twice as bad as they claim | 43, 28 m | 33, 45 m | 22, 26 m | 20, 34 m |
+| the scale 3% out | 5, 22 m | 5, 24 m | 0, 16 m | 0, 17 m |
+
+**Cost.** With three honest ties, the widest twentieth of sites go from 35 to 57 m. Six ties or more are fitted as before.
+
+## What lost
+
+- Half as wide again: 29 and 19 sites in place of 35 and 21, for ellipses a third longer.
+- The same for eight ties: a tie 30 m out then failed 1 site in place of 5, but the widest twentieth of honest sites went from 12.5 to 13.7 m,
+  where [15 m is promised](r63-tied-ellipses-over-15-m.md).
+
+## What no fit can see
+
+Two ties give four numbers, and a shift, a turn and a scale take them up. Move one across their line, and they are the honest ties of a site
+that is turned. Two ties of a mirrored site are likewise those of a plain one. The same holds of three ties for an error that the turn
+and the scale happen to absorb. The ties' file is then the same as an honest one, so only widening every such site would cover it.
+Two or three ties on flat arrays were not measured again.

@@ -1,0 +1,18 @@
+# Without ties, a wrong scale made ellipses miss (fixed up to 6 °C; no fix beyond)
+
+- **Found by** our own benchmarks, on the third generator.
+- **Cause.** Multiply every position and the speed of sound by one factor, and no time or direction changes. Only thermometers and ties know
+  that factor, so thermometers that all read high look exactly like a larger site on a warmer day: [unseen-scale.md](../unseen-scale.md).
+- **Fix.** The ellipse allows for 6 °C, or 1% of scale, which also covers long paths. Any allowance has an error that exceeds it, and
+  each degree more widens every untied site. Ties measure the scale.
+- **Test.** `test_untied_ellipses_hold_though_every_thermometer_reads_high` in `tests/calibrate/test_limits.py`. Its case of 12 °C is expected to fail.
+
+| `python -m bench.other_physics` | Misses | Worst kind | Semi-major | Recall |
+|---|---|---|---|---|
+| `cold-detours`: paths 0.6% long (11 to 15% before) | 0.49% | 0.79% | 27 m | 99.8% |
+| `bursts`: fast volleys (5.6% of shots before) | 0.76% | 0.85% | 21 m | 100% |
+| `thermometer_shared_c=5` | 0.95% | 2.0% | 21 m | 99.85% |
+| `thermometer_shared_c=8` | **39%** | **49%** | 21 m | 99.85% |
+| `mixed` 401 to 438 (two over 5% before) | at most 1.9% | at most 3.3% | 20 to 37 m | 99.3% or more |
+
+Eight of those `mixed` worlds still have over 0.5% of ghosts, and seeds 430 and 438 have 3.1 and 3.7%. That is no fault of scale, and was not traced.

@@ -1,0 +1,17 @@
+# A cold start in birdsong leaves arrays on the rim unplaced (open)
+
+- **Found by** our own test: `chorus`, seed 4, has 42 of its 50 arrays after 420 s, and 48 without the songs. Seeds 1 to 3, 5 and 6 have 47 to 49.
+- **Cause.** In a surge of strays, a sound is trusted only if five arrays heard it, since a bird or a raindrop can make up a lesser one. Beyond the map's rim few
+  placed arrays hear anything, so six of the eight keep only 2 to 8 landmarks of their 14 to 21 reports. The other two have heard six sounds in all.
+  The search is not at fault: fitted from their true places, seven score under the 30 or so that rules out chance, and the eighth has too few spots.
+- **Test.** `test_nine_arrays_in_ten_are_calibrated_in_birdsong` in `tests/calibrate/test_founding.py` is expected to fail.
+
+| Tried | Seed 4 | Seeds 1, 2, 3, 5, 6 |
+|---|---|---|
+| as it is | 42 | 49, 49, 47, 49, 47 |
+| trust four reports in a surge | 43 | 49, 49, 46, 50, 46 |
+| trust three | 48 | 49, 49, 46, 50, 46 |
+| trust three, only when hearing again round newcomers on the rim | 42 | 50, 49, 47, 49, 47 |
+
+Trusting three passes the test, but gains nothing on the other seeds, and would let songs and rain into every solve. It was not kept.
+The arrays are withheld, so no position is wrong.

@@ -1,0 +1,48 @@
+"""Where a map still falls short of its targets. Each reason names the journal file that says why."""
+
+import numpy as np
+import pytest
+
+from bench import churn
+from bench.third_world import Switches, write_world
+from soundfix.model.location import SIGMAS_95
+from tests.calibrate.driving import grove
+from tests.calibrate.test_georeference import Site
+from tests.simulator.trial import replay_and_score, run_trial
+
+
+def known(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@pytest.mark.parametrize("accuracy_m", [8, pytest.param(14, marks=known("r63-tied-ellipses-over-15-m"))])
+def test_eight_honest_ties_add_under_15_m_to_the_usual_ellipse(accuracy_m):
+    majors_m = []
+    for site in map(Site, range(20)):
+        fit = site.fit(site.phone_errors_m(8, accuracy_m), accuracy_m=accuracy_m)
+        majors_m.append(SIGMAS_95 * np.linalg.eigvalsh(fit.covariance_m2(site.frame_m))[:, 1] ** 0.5)
+    assert np.median(majors_m) <= 15
+
+
+@pytest.mark.parametrize("high_c", [5, pytest.param(12, marks=known("r33-untied-scale"))])
+def test_untied_ellipses_hold_though_every_thermometer_reads_high(tmp_path, high_c):
+    write_world(Switches(arrays=60, duration_s=200, thermometer_shared_c=high_c), 1, tmp_path)
+    assert replay_and_score(tmp_path).figures["misses.all"] <= 0.05
+
+
+@known("r32-hinge")
+def test_two_lobes_on_a_strip_are_mapped_to_five_metres(tmp_path):
+    trial = run_trial(tmp_path, "weather", 6202, num_arrays=100, duration_s=300)
+    assert trial.figures["arrays.shape_median_m"] < 5
+
+
+@known("r34-r38-slight-and-fresh-changes")
+def test_no_moved_array_is_ever_called_calibrated_at_its_old_place(tmp_path):
+    assert run_trial(tmp_path, "churn", 6211, num_arrays=60, duration_s=400).figures["arrays.ever_wrong"] == 0
+
+
+@known("r34-r38-slight-and-fresh-changes")
+def test_a_clock_step_of_5_ms_is_recorded():
+    trial, stepped = churn.Trial(grove()), np.arange(4)
+    trial.shift("", stepped, 0.005)
+    assert np.isfinite(churn.relearned_s(trial, churn.calibrate(trial.world, trial.reports))[stepped]).all()
