@@ -181,12 +181,15 @@ def test_a_later_clock_that_dates_reports_after_their_receipt_spoils_no_event(nu
 
 
 def test_the_backlog_of_an_outage_of_weeks_is_read_between_the_clocks_before_and_after_it():
-    """Both epochs have the time right, and the rates as far out as they say."""
+    """Both epochs have the time right, and the rates as far out as they say. The later has more placements."""
     rng, middle_s = np.random.default_rng(4), 10 * DAY_S
     before = changed(GROVE, "clocks", drift=rng.normal(0, 3e-5, 49), drift_sigma=3e-5)
     after = changed(
         before, "clocks", drift=rng.normal(0, 3e-5, 49), reference_array_time_s=START_S + 2 * middle_s
     )
+    after = replace(after, placements=np.tile(after.placements, 2))
+    after.clocks["placement"] += 49
+    after = changed(after, "arrays", placement=after.clocks["placement"])
     stage = Stage(held_until(shots(middle_s, middle_s + 3600), 2 * middle_s + 5), calibration=before)
     stage.leap(2 * middle_s)
     stage.adopt(after)

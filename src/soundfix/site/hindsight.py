@@ -189,7 +189,7 @@ def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
     They need neither reading's rate, which is what puts a line out after days.
     """
     since_s, until_s = shown_s - before["reference_array_time_s"], after["reference_array_time_s"] - shown_s
-    bridged, span_s = after.copy(), since_s + until_s
+    bridged, span_s = before.copy(), since_s + until_s
     bridged["reference_array_time_s"], bridged["drift"] = (
         shown_s,
         (after["offset_s"] - before["offset_s"]) / span_s,
