@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import CHANGE, Frame, Reason
+from soundfix.model.tables import joined
 from soundfix.site.hindsight import as_of
 from tests.locate.forest import START_S, changed, drone, hear
 from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
@@ -181,7 +182,7 @@ def test_a_later_clock_that_dates_reports_after_their_receipt_spoils_no_event(nu
 
 
 def test_the_backlog_of_an_outage_of_weeks_is_read_between_the_clocks_before_and_after_it():
-    """Both epochs have the time right, and the rates as far out as they say. The later has more placements."""
+    """Both epochs have the time right, and the rates far out. The later has more placements."""
     rng, middle_s = np.random.default_rng(4), 10 * DAY_S
     before = changed(GROVE, "clocks", drift=rng.normal(0, 3e-5, 49), drift_sigma=3e-5)
     after = changed(
@@ -203,3 +204,20 @@ def test_clocks_that_are_taken_from_two_epochs_keep_one_time():
     stage = aged(0.5, today, held_until(shots(10, 20, 30, 40), DAY_S / 2 + 5))
     stage.until(stage.now_s + 20)
     assert_at_their_spots(stage, [10, 20, 30, 40])
+
+
+UNSEEN = pytest.mark.xfail(strict=True, reason="nothing says where an earlier epoch dated a backlog")
+
+
+@pytest.mark.parametrize("held_s", [0, pytest.param(400, marks=UNSEEN)])
+def test_an_event_keeps_its_reports_when_a_new_row_reads_them_as_a_minute_earlier(held_s):
+    """No change is listed, and the present is read as before. One more report then brings a sweep."""
+    reports = hear(GROVE, *SPOTS_M[0], 200, count=13)
+    stage = Stage(held_until(reports[:12], held_s), held_until(reports[12:], 700))
+    stage.until(600)
+    past = out_by(60.0, from_array_time_s=START_S + 100, until_array_time_s=START_S + 300).clocks
+    after = changed(GROVE, "clocks", from_array_time_s=START_S + 300).clocks
+    before = changed(GROVE, "clocks", until_array_time_s=START_S + 100).clocks
+    stage.adopt(replace(GROVE, clocks=joined(after, past, before)))
+    stage.until(800)
+    assert len(stage.standing()) == 1

@@ -218,9 +218,13 @@ class Backfill:
     def _offer(self, found: _Found) -> Steps[None]:
         """Offer some sounds. Their reports are owed again if their frame or their clocks have since gone."""
         self._labels.recall(found.reports)
+        ids, received_s = found.reports["id"].tolist(), found.reports["received_s"].tolist()
+        receipts_s = dict(zip(ids, received_s, strict=True))
         for sound in found.sounds:
-            for _ in self._arbiter.prepare(sound.time_s):
-                yield True
+            # If its reports came promptly, an event may hold them at that time, whatever the clocks say now.
+            for time_s in (receipts_s[sound.report_ids[0]], sound.time_s):
+                for _ in self._arbiter.prepare(time_s):
+                    yield True
             if not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross:
                 self.owe_reports(found.reports)
                 break
