@@ -1,11 +1,16 @@
 """Where a map still falls short of its targets. Each reason names the journal file that says why."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from bench import churn
 from bench.third_world import Switches, write_world
 from soundfix.model.location import SIGMAS_95
+from soundfix.simulator.folder import write_world as write_stage
+from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.stage import draw_stage
 from tests.calibrate.driving import grove
 from tests.calibrate.test_georeference import Site
 from tests.simulator.trial import replay_and_score, run_trial
@@ -46,3 +51,13 @@ def test_a_clock_step_of_5_ms_is_recorded():
     trial, stepped = churn.Trial(grove()), np.arange(4)
     trial.shift("", stepped, 0.005)
     assert np.isfinite(churn.relearned_s(trial, churn.calibrate(trial.world, trial.reports))[stepped]).all()
+
+
+@known("r39-crowd")
+def test_sounds_are_located_when_they_come_eighteen_times_as_thick(tmp_path):
+    usual = SCENARIOS["fernmoor"]
+    thick = replace(usual, num_arrays=60, duration_s=140, events_per_array_s=18 * usual.events_per_array_s)
+    stage = draw_stage(thick, 6503)
+    kept = (stage.sounds["time_s"] > 110) | (np.random.default_rng(0).random(len(stage.sounds)) < 1 / 18)
+    write_stage(replace(stage, sounds=stage.sounds[kept]), tmp_path)
+    assert replay_and_score(tmp_path).figures["recall.three"] >= 0.99

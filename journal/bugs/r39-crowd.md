@@ -1,0 +1,17 @@
+# Where sounds come eighteen times as thick, one in twenty is not located (open)
+
+- **Found by** our own benchmark of a park, at 91.7% located, 1.3% ghosts and 1.5% twins. That park was not run again. Small sites at its density show the same.
+- **Cause.** It is association, and not the map: given the true geometry and clocks, the locator loses as many. Every array then reports so often that three or four
+  reports meet by chance. Of sounds that three arrays heard, 57% are located; of four, 85%; of five, 96%; of seven or more, all.
+- **Tried.** Odds of 0 or -1 to publish, in place of 2, left the recall at 94.6%, and raised the ghosts from 1.2% to 2.2%.
+- **Test.** `test_sounds_are_located_when_they_come_eighteen_times_as_thick` in `tests/calibrate/test_limits.py` is expected to fail.
+
+Each world has 110 s at Fernmoor's rate, and then 30 s at eighteen times that. Cells give 0.4.0, and then now.
+
+| Arrays, seed | Recall | Ghosts | Twins | Misses | Semi-major |
+|---|---|---|---|---|---|
+| 60, 6503 | 94.5, 94.3% | 1.6, 1.2% | 1.7, 0.7% | 2.8, 2.6% | 23, 20 m |
+| 200, 6503 | 95.8, 94.8% | 0.83, 0.52% | 0.60, 0.45% | 2.0, 1.6% | 26, 24 m |
+| 200, 26001 | 94.8, 94.3% | 0.77, 0.63% | 0.32, 0.33% | 1.7, 1.3% | 27, 25 m |
+
+When the crowd covers only thirty arrays of 600, the site's recall is 99.5%, with 0.2% ghosts.
