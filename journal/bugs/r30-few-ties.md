@@ -21,6 +21,7 @@ Cells are the sites of 200 fresh ones (seeds from 26000) that miss over 5%, and 
 | the scale 3% out | 5, 22 m | 5, 24 m | 0, 16 m | 0, 17 m |
 
 **Cost.** With three honest ties, the widest twentieth of sites go from 35 to 57 m. Six ties or more are fitted as before.
+On six tied `islands` worlds, whose frames share eight ties, the median semi-major grew by 2 m in one and by under 0.1 m in the rest, at the same misses and recall.
 
 ## What lost
 

@@ -15,3 +15,6 @@
 
 Trusting three passes the test, but gains nothing on the other seeds, and would let songs and rain into every solve. It was not kept.
 The arrays are withheld, so no position is wrong.
+
+After other changes to the calibrator and locator, seed 4 has 46, and the others 49, 49, 45, 49 and 46. The cause stands, and the count has crossed its bound
+in both directions before, so the test's mark is not strict.
