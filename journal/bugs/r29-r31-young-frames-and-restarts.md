@@ -12,6 +12,7 @@
 |---|---|---|---|---|
 | `bench.slow_sites rollout`, seed 6301 | 0.43% | 5.0% | 22 m | 99.8% |
 | the same with `--restart-hours 2.3` | 0.45% | 4.4% | 25 m | 99.5% |
+| fresh: 26001, with those restarts | 0.31% | 6.4% | 42 m | 99.3% |
 | tied `fernmoor`, restarted every 30 to 60 s: five fresh seeds of 200 arrays, two of 800 | 0.09 to 0.78% | | 11 to 14 m | 99.9% or more |
 
-No array was ever wrongly `calibrated` in those seven. They are replays whose calibrator is started again from its last epoch, and not live kills.
+Whole runs are well inside the 5%, but a stretch of 500 lines can still pass it. No array was ever wrongly `calibrated` in those seven. They are replays whose calibrator is started again from its last epoch, and not live kills.
