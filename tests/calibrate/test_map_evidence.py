@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.checking.trials import hold_trials
 from soundfix.calibrate.mending.mend import Mender
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.hearing import Hearing
 from soundfix.model.calibration import Reason
 from tests.calibrate.driving import calibrated
 from tests.calibrate.plain import GUNSHOT, OTHER, Plain
@@ -129,3 +132,14 @@ def test_faint_sounds_take_no_array_out_of_use():
     plain.sounds(CALIBRATED_S, 720, 0.005, kind=GUNSHOT)
     plain.sounds(CALIBRATED_S, 720, 2.5, kind=OTHER, half_range_m=175)
     assert fewest_in_use(plain.drive(720)) == 25
+
+
+def test_among_faint_sounds_only_the_loud_ones_test_the_map():
+    plain = calibrated_plain()
+    chart, count = plain.drive(CALIBRATED_S).calibrator._chart, len(plain.reports)
+    plain.sounds(LATER_S, LATER_S + 400, 2.5, kind=OTHER, half_range_m=175)
+    plain.shots(LATER_S, 3, 30.0)
+    heard = Hearing.of(plain.reports[count:], chart, Effort())
+    trials = hold_trials(heard, heard.trusted(), chart)
+    hearers = np.bincount(trials["sound"], trials["heard"])
+    assert len(heard.trusted().sounds) > 15 and len(hearers) >= 3 and hearers.min() >= 5

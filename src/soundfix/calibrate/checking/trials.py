@@ -38,6 +38,9 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 _SWAMPED_RATIO, _SWAMPED_REPORTS = 2.0, 4
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
+# Where over this share of the sounds have fewer reports than this, as among birds, many of those owe one to
+# chance. They are misplaced, and the arrays beside them only seem to miss them.
+_FAINT_SHARE, _LOUD_SUPPORT = 0.6, 5
 _WORTH_A_LOOK = 12  # misses; a fault takes about as many to show, and a quiet site's round has one
 _FRAMES_APART_M = 1e7  # wider than any site
 
@@ -47,6 +50,8 @@ def hold_trials(heard: Hearing, trusted: Hearing, chart: Chart) -> Table:
 
     `heard` holds all the reports of the same stretch, matched or not.
     """
+    if (thin := trusted.sounds["support"] < _LOUD_SUPPORT).sum() > _FAINT_SHARE * len(thin):
+        trusted = trusted.part(~thin[trusted.matches["sound"]])
     sounds, sound, hearer = trusted.sounds, trusted.matches["sound"], trusted.placements(chart)
     clocked = heard.matches["clock"] != NO_ROW
     sender = chart.clocks["placement"][heard.matches["clock"][clocked]].astype(np.int64)
