@@ -27,6 +27,8 @@ from soundfix.model.arrays import Floats
 
 MOST_CRACKS = 10
 """No more cracks than this agree on one point."""
+LEAST_SHARE = 0.02
+"""A site with a smaller share of bullets has no rifles. Its next sound may still be one, with this chance."""
 LONGEST_LEAD_S = 2.0
 """A crack is at most this far ahead of the blast, a kilometre or two down range."""
 # A bullet's slowing brings a crack forward by up to this share of the blast's travel.
@@ -45,10 +47,10 @@ _AGREEING, _AGREEING_FIRST = 2, 3
 # Until a site has shown its share of supersonic shots, this many are imagined among this many.
 _IMAGINED_BULLETS, _IMAGINED_SHOTS = 0.3, 1.0
 _SHOTS_REMEMBERED = 200.0
+# A rifle that comes to a site without any fires again, so only this many of the shots before it still count.
+_SHOTS_BEFORE_RIFLE = 10.0
 # A bullet is counted at these log odds, and only this share of all leave cracks enough for them.
 _BULLET_ODDS, _NOTICED_SHARE = 4.5, 0.5
-# Under this share, cracks are too rare to be sought before their shot is known.
-_LEAST_SHARE = 0.02
 # A member stays only if it is a blast by these log odds, since a crack bends the fit without showing.
 _BLAST_ODDS = 1.0
 
@@ -62,7 +64,7 @@ def bullet_share(desk: Record, family: int) -> float:
 
 @kernel
 def has_rifles(desk: Record, family: int) -> bool:
-    return bullet_share(desk, family) > _LEAST_SHARE
+    return bullet_share(desk, family) > LEAST_SHARE
 
 
 @kernel
@@ -229,6 +231,8 @@ def trace_bullet(scene: Scene, memory: Memory, shot: Record) -> bool:
 @kernel
 def note_shot(desk: Record, family: int, had_bullet: bool) -> None:
     kept = 1 - 1 / _SHOTS_REMEMBERED
+    if had_bullet and not has_rifles(desk, family):
+        desk["shots_seen"][family] = min(desk["shots_seen"][family], _SHOTS_BEFORE_RIFLE)
     desk["shots_seen"][family] = kept * desk["shots_seen"][family] + 1
     desk["bullets_seen"][family] = kept * desk["bullets_seen"][family] + had_bullet
 

@@ -8,7 +8,7 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 import math
 
 from soundfix.locate.bullets import HEADING, TAILS, aim_shot, cone_rad, fit_shot, foresee, stand_for
-from soundfix.locate.cracks import bullet_share, has_rifles
+from soundfix.locate.cracks import LEAST_SHARE, MOST_CRACKS, bullet_share, has_rifles
 from soundfix.locate.drafts import gain_by_joining, is_readable
 from soundfix.locate.evidence import find_witnesses, place_of_array
 from soundfix.locate.kernel import Record, kernel
@@ -27,13 +27,18 @@ from soundfix.locate.memory import (
 from soundfix.locate.radio import share_delivered
 from soundfix.locate.scene import Scene
 
-# Among more reports than this, the blasts outvote any crack.
+# Among more reports than this the blasts outvote any crack, unless all are cracks from one side of the path.
 _MOST_REPORTS = 5
 # The muzzle is sought about a point this far up range of the bang, with these sigmas of place and time.
 _SETBACK_M, _MUZZLE_SIGMA_M, _MUZZLE_SIGMA_S = 100.0, 180.0, 10.0
+# Cracks alone may be of a bullet that has already flown this far, and is slower.
+_FAR_SETBACK_M = 700.0
+# Cracks from one side look like a bang far beyond the path, which is about this near the nearest of them.
+_ASIDE_M = 250.0
+# The share of bullets whose blast no array reports, as from a suppressor or from behind a ridge.
+_UNHEARD_SHARE = 0.05
 # The ground at the muzzle is known as well as at this distance from the bang.
 _GROUND_M = 80.0
-_CONE_RAD = cone_rad(_SETBACK_M)
 # A fit starts this far up range for each crack in its reading.
 _START_M = 40.0
 # Two cracks' headings differ by this much through the bullet's unknown speed alone, as a sigma.
@@ -58,42 +63,61 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
     for k in range(line["count"]):
         label = at(memory.heard, line["members"][k])["family"]
         family = label if bullet_share(desk, label) > bullet_share(desk, family) else family
-    share, kinds = bullet_share(desk, family), scene.laws["kind_share"]
-    if not 3 <= line["count"] <= _MOST_REPORTS or not has_rifles(desk, family):
+    if not 3 <= line["count"] <= MOST_CRACKS:
         return 0.0
-    _start(scene, memory, line, line["family"], 0.0, 0)
-    bang = fit_shot(scene, memory, line, 0)
-    prior = math.log(share * kinds[family] / kinds[line["family"]]) - bang
-    readings, count = desk["shot"]["readings"], 0
-    witnessed = _ask_witnesses(scene, memory, line, False)
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
         desk["shot"]["headings_rad"][k] = math.atan2(-heard["north"], -heard["east"])
-    for left in range(1 << line["count"]):
-        for right in range(1 << line["count"]):
-            heading_rad = math.nan if left & right else _common_heading_rad(memory, line, left, right)
-            if math.isnan(heading_rad) or count == len(readings):
-                continue
-            _start(scene, memory, line, family, heading_rad, left | right)
-            odds = prior + fit_shot(scene, memory, line, left | right) - desk["shot"]["behind"] / 2
-            if odds > min(witnessed, 0.0) - _HOPELESS and _has_sides(memory, line, left, right):
-                _note(desk["shot"], line, readings[count], odds - witnessed)
-                readings[count]["odds"] *= math.exp(_ask_witnesses(scene, memory, line, True))
-                count += 1
-    paired = share * math.exp(_PAIRED_ODDS - line["odds"]) if line["count"] == 3 else 0.0
-    paired *= desk["bullets_seen"][family] > 0
-    return float(_widen(scene, line, readings, count) + paired)
+    everyone = (1 << line["count"]) - 1
+    if line["count"] > _MOST_REPORTS and math.isnan(_common_heading_rad(memory, line, everyone, 0, 0.0)):
+        return 0.0
+    count = _fit_readings(scene, memory, line, family)
+    paired = 0.0
+    if line["count"] == 3 and has_rifles(desk, family) and desk["bullets_seen"][family] > 0:
+        paired = bullet_share(desk, family) * math.exp(_PAIRED_ODDS - line["odds"])
+    return float(_widen(scene, line, desk["shot"]["readings"], count) + paired)
 
 
 @kernel
-def _common_heading_rad(memory: Memory, line: Record, left: int, right: int) -> float:
+def _fit_readings(scene: Scene, memory: Memory, line: Record, family: int) -> int:
+    """Put on the desk the readings that are not hopeless, as shots with this label. Return their number."""
+    desk, kinds, everyone = memory.desk, scene.laws["kind_share"], (1 << line["count"]) - 1
+    share, rifles = max(bullet_share(desk, family), LEAST_SHARE), has_rifles(desk, family)
+    _start(scene, memory, line, line["family"], 0.0, 0, 0.0)
+    prior = math.log(share * kinds[family] / kinds[line["family"]]) - fit_shot(scene, memory, line, 0)
+    readings, count, witnessed = desk["shot"]["readings"], 0, _ask_witnesses(scene, memory, line, False)
+    step = 1 if line["count"] <= _MOST_REPORTS else everyone
+    for left in range(0, everyone + 1, step):
+        for right in range(0, everyone + 1, step):
+            cracks = left | right
+            # A lone crack moves a fix by tens of metres at most, which is worth the work only among rifles.
+            if left & right or not (rifles or cracks & (cracks - 1)):
+                continue
+            for far in range(2 if cracks == everyone else 1):
+                setback_m = _FAR_SETBACK_M if far else _SETBACK_M
+                heading_rad = _common_heading_rad(memory, line, left, right, setback_m)
+                if math.isnan(heading_rad) or count == len(readings):
+                    continue
+                _start(scene, memory, line, family, heading_rad, cracks, setback_m)
+                odds = prior + fit_shot(scene, memory, line, cracks) - desk["shot"]["behind"] / 2
+                if odds > min(witnessed, 0.0) - _HOPELESS and _has_sides(memory, line, left, right):
+                    _note(desk["shot"], line, readings[count], odds - witnessed)
+                    unheard = _UNHEARD_SHARE * (cracks == everyone)
+                    readings[count]["odds"] *= math.exp(_ask_witnesses(scene, memory, line, True)) + unheard
+                    count += 1
+    return count
+
+
+@kernel
+def _common_heading_rad(memory: Memory, line: Record, left: int, right: int, setback_m: float) -> float:
     """Return the heading at which these members are cracks on either side of a path, or NaN if none is."""
     going_rad, first_rad, total_rad, count = memory.desk["shot"]["headings_rad"], 0.0, 0.0, 0
+    shock_rad = cone_rad(setback_m)
     for k in range(line["count"]):
         heard, side = at(memory.heard, line["members"][k]), (left >> k & 1) - (right >> k & 1)
         if not (side and heard["aimed"]):
             continue
-        heading_rad = going_rad[k] - side * _CONE_RAD
+        heading_rad = going_rad[k] - side * shock_rad
         first_rad = first_rad if count else heading_rad
         turn_rad = (heading_rad - first_rad + math.pi) % math.tau - math.pi
         if turn_rad**2 > _SIGMAS**2 * (_HEADING_SIGMA_RAD**2 + 2 * heard["bearing_var"]):
@@ -114,8 +138,10 @@ def _has_sides(memory: Memory, line: Record, left: int, right: int) -> bool:
 
 
 @kernel
-def _start(scene: Scene, memory: Memory, line: Record, family: int, heading_rad: float, cracks: int) -> None:
-    """Start a shot with a vague muzzle, a little up range of the bang."""
+def _start(
+    scene: Scene, memory: Memory, line: Record, family: int, heading_rad: float, cracks: int, setback_m: float
+) -> None:
+    """Start a shot with a vague muzzle, up range of the bang."""
     muzzle, memory.drafts[CRACKS] = memory.drafts[CRACKS], line
     covariance, laws = muzzle["covariance"], scene.laws
     if family != line["family"]:
@@ -127,18 +153,33 @@ def _start(scene: Scene, memory: Memory, line: Record, family: int, heading_rad:
     covariance[0, 0] = covariance[1, 1] = _MUZZLE_SIGMA_M**2
     covariance[2, 2] = (line["ground_var"] + (laws["ground_slope"] * _GROUND_M) ** 2) / TAILS
     covariance[3, 3], muzzle["source"][2] = _MUZZLE_SIGMA_S**2, line["ground_m"]
+    if cracks == (1 << line["count"]) - 1:
+        _bring_near(memory, muzzle)
     aim_shot(scene, memory, muzzle, heading_rad)
-    shot, start_m, late_s = memory.desk["shot"], 0.0, 0.0
+    shot, start_m, late_s = memory.desk["shot"], max(setback_m - _SETBACK_M, 0.0), 0.0
     for k in range(line["count"]):
         start_m += _START_M * (cracks >> k & 1)
     for axis, ahead in enumerate((math.cos(heading_rad), math.sin(heading_rad))):
-        shot["mean"][axis] -= ahead * (_SETBACK_M if cracks else 0.0)
+        shot["mean"][axis] -= ahead * setback_m
         shot["state"][axis] -= ahead * start_m
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
         stand_for(memory, heard, bool(cracks >> k & 1))
         late_s += heard["time_s"] - arrival(memory.drafts[STAND_IN], heard)[1]
     shot["state"][3] += late_s / line["count"]
+
+
+@kernel
+def _bring_near(memory: Memory, draft: Record) -> None:
+    """Move a draft's source toward its nearest member, until a crack could have come from there."""
+    source, nearest_m, x_m, y_m = draft["source"], math.inf, 0.0, 0.0
+    for k in range(draft["count"]):
+        heard = at(memory.heard, draft["members"][k])
+        range_m = arrival(draft, heard)[0]
+        if range_m < nearest_m:
+            nearest_m, x_m, y_m = range_m, heard["x_m"] - source[0], heard["y_m"] - source[1]
+    share = max(1 - _ASIDE_M / nearest_m, 0.0)
+    source[0], source[1] = source[0] + share * x_m, source[1] + share * y_m
 
 
 @kernel

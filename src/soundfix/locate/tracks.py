@@ -45,6 +45,7 @@ from soundfix.locate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revision, publish, would_list
 from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
+from soundfix.locate.spots import start_at_known_spots
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
@@ -137,6 +138,7 @@ def follow_up(scene: Scene, memory: Memory, track: Record, heard: Record) -> Non
         if has_rifles(memory.desk, track["family"]):
             _set_cracks_aside(scene, memory, track)
         _untangle(scene, memory, track)
+        _try_known_spots(scene, memory, track)
     # A revision comes with the report that it lists, so one that would be left out prompts none.
     if track["serial"] != NOBODY and (track["number"] == NOBODY or would_list(track, heard)):
         publish(scene, memory, track, True)
@@ -221,6 +223,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         _gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
+        _try_known_spots(scene, memory, track)
         if track["serial"] != NOBODY and give_way(scene, memory, track):
             _dissolve(memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
@@ -231,6 +234,9 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
             _learn_from(scene, memory, track)
             publish(scene, memory, track, False)
     elif track["count"] <= YOUNG or track["number"] == NOBODY:
+        _try_known_spots(scene, memory, track)
+        if track["serial"] == NOBODY:
+            return
         spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
         _review(scene, memory, track, -math.inf if spared else options["withdraw_odds"])
         settled = track["serial"] != NOBODY and desk["streaming"] and age_s > options["reprieve_s"] / 2
@@ -299,6 +305,13 @@ def _untangle(scene: Scene, memory: Memory, track: Record) -> None:
         _become(memory, track, larger)
         adopt(scene, memory, smaller)
         _review(scene, memory, track, -math.inf)
+
+
+@kernel
+def _try_known_spots(scene: Scene, memory: Memory, track: Record) -> None:
+    """Give a judged track's reports to a better sound at a known spot, if any. That may end the track."""
+    if track["serial"] != NOBODY and start_at_known_spots(scene, memory, track):
+        adopt(scene, memory, memory.drafts[1])
 
 
 @kernel

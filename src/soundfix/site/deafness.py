@@ -26,6 +26,8 @@ from soundfix.site.epoch import Epoch
 _DEAFENING_HZ = (0.25, 0.6)
 # On a site that is always noisy, they must also be this many times the usual ones.
 _DEAFENING_FACTOR = 2.0
+# No forest is usually noisier than this. A site that has learned more was switched on in a downpour.
+_MOST_USUAL_HZ = 1.0
 # A deafened region recovers at this share of both, or when they fall to this share of their recent number.
 _RECOVERY_SHARE, _EBB_SHARE = 0.5, 0.3
 # Thunder makes every array report for a moment, so a region is deafened only after so many seconds.
@@ -120,7 +122,7 @@ class Deafness:
         """Return, by region, the unexplained reports over the number that would deafen it."""
         calibration, num_regions = epoch.calibration, len(epoch.region_names)
         usual_hz = calibration.placements["clutter_hz"][calibration.arrays["placement"][epoch.placed]]
-        usual_hz = np.where(usual_hz > 0, usual_hz, calibration.noise.clutter_hz)
+        usual_hz = np.where(usual_hz > 0, usual_hz, calibration.noise.clutter_hz).clip(max=_MOST_USUAL_HZ)
         listed = span_s * np.array([self._listed_hz[name] for name in epoch.region_names])
         true_hz = listed[regions] / (span_s * np.bincount(regions)[regions])
         deafening = span_s * np.maximum(true_hz.clip(*_DEAFENING_HZ), _DEAFENING_FACTOR * usual_hz)
