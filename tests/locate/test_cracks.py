@@ -4,6 +4,7 @@ import pytest
 from bench.locator import figures, judge, learned_calibration, stream
 from soundfix.locate.batch import associate
 from soundfix.locate.bullets import aim_shot, stand_for
+from soundfix.locate.cracks import has_rifles
 from soundfix.locate.locator import Locator
 from soundfix.locate.memory import SHOT_STATE, STAND_IN, TRACK, empty_memory
 from soundfix.locate.options import LocatorOptions
@@ -128,3 +129,42 @@ def test_simulated_rifles_get_right_answers():
     assert row["ghost"] <= 0.5
     assert row["recall4"] >= 99.5
     assert row["wait99"] < 1000
+
+
+def after_shots_with_no_bullet():
+    locator, spots_m = Locator(SITE), np.random.default_rng(0).uniform(-900, 900, (200, 2))
+    play(locator, numbered(*(hear(SITE, *spot_m, 5.0 * shot - 1200) for shot, spot_m in enumerate(spots_m))))
+    return locator
+
+
+def blurred(reports, rng):
+    reports["array_time_s"] += rng.normal(0, 0.003, len(reports))
+    doa = reports["doa"] + rng.normal(0, 0.05, (len(reports), 3))
+    reports["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
+    return reports
+
+
+def share_missed(locator, muzzle_mps=850.0, flight_m=800.0):
+    """The share of the lines of 360 shots that miss, when no array reports a blast."""
+    rng, missed = np.random.default_rng(0), []
+    for shot, heading_rad in enumerate(np.tile(HEADINGS_RAD, 15) + rng.uniform(0, 0.26, 360)):
+        cracks = hear_cracks(heading_rad, 40.0 * shot, muzzle_mps, flight_m)
+        proposals = play(locator, blurred(numbered(cracks), rng))
+        missed += [sigmas2(each, *MUZZLE_M) > 6 for each in proposals if each.fix]
+    return np.mean(missed)
+
+
+@pytest.mark.parametrize("known", [among_rifles, after_shots_with_no_bullet])
+def test_lines_made_of_cracks_alone_hold_the_muzzle(known):
+    assert share_missed(known()) <= 0.05
+
+
+@pytest.mark.xfail(strict=True, reason="cracks do not say how far up range the muzzle is")
+def test_lines_made_of_the_cracks_of_a_fast_bullet_that_flies_far_hold_the_muzzle():
+    assert share_missed(after_shots_with_no_bullet(), 1000.0, 1200.0) <= 0.05
+
+
+def test_one_bullet_is_enough_for_a_site_to_expect_more():
+    locator = after_shots_with_no_bullet()
+    play(locator, numbered(*hear_rifle(0.0)))
+    assert has_rifles(locator._memory.desk, locator._memory.heard[1]["family"])

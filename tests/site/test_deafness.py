@@ -49,3 +49,11 @@ def test_as_many_reports_deafen_no_region_if_they_point_at_an_aircraft(downpour)
 
 def test_nor_do_they_if_they_are_of_sounds_in_the_next_region(downpour):
     assert not is_ever_deafened(*downpour, listed_in=1)
+
+
+def test_a_site_that_has_learned_a_downpour_as_its_usual_clutter_is_deafened_all_the_same():
+    world = make_world("rain", 21, num_arrays=80)
+    calibration, from_s = true_calibration(world), world.header.spells[0].since + 20
+    reports = world.reports[np.abs(world.reports["received_s"] - from_s - 10) < 10]
+    calibration.placements["clutter_hz"] = len(reports) / (20 * 80)
+    assert is_ever_deafened(calibration, reports)

@@ -113,3 +113,8 @@ def test_an_old_line_that_is_read_again_does_not_hide_its_incident_s_place_in_a_
     known.learn(newer)
     known.learn(line)
     assert known.choose(replace(newer, event="e3", incident=None, time=116.0), None, []) == line.incident
+
+
+@pytest.mark.xfail(strict=True, reason="a vehicle is awaited for only 30 s, or others would join it")
+def test_a_vehicle_that_was_out_of_hearing_for_a_minute_carries_on_its_incident():
+    assert incidents(stretch(1, range(8)), stretch(2, range(10, 18), time_s=160.0, x_m=450.0))[0] == [0, 0]

@@ -1,0 +1,61 @@
+"""Promises that the locator does not yet keep, even on the true map. The README lists them as known issues."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from bench import odds
+from bench.locator import figures, judge, learned_calibration, stream
+from bench.second_world.folder import write_world
+from bench.second_world.scenarios import SCENARIOS
+from bench.second_world.world import generate
+from soundfix.locate.locator import Locator
+from soundfix.locate.options import LocatorOptions
+from soundfix.simulator.truth import load_world
+
+from .forest import START_S, drone, error_m, forest, numbered, play, standing
+
+SITE = forest(side=9)
+
+
+def falls_short(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def second_world(folder, scenario, seed, **changes):
+    write_world(generate(replace(SCENARIOS[scenario], **changes), seed), folder)
+    return load_world(folder)
+
+
+@falls_short("three or four faint reports in rain agree no better than drops do")
+def test_nine_sounds_in_ten_are_found_in_rain_among_other_troubles(tmp_path):
+    world = second_world(tmp_path, "mixed", 1002, arrays=80, duration_s=720)
+    judged = judge(world, stream(world, odds.calm_calibration(world), LocatorOptions())[0])
+    lines = ~odds.phases(world, np.array([each.time_s for each in judged.proposals]))["calm"]
+    events = ~odds.phases(world, world.events["time_s"])["calm"]
+    assert odds.figures(world, judged, lines, events)["recall3"] >= 90
+
+
+@falls_short("three or four reports from one side, off the edge of an island, agree no better than chance")
+def test_99_sounds_in_100_are_found_on_a_site_of_islands(tmp_path):
+    world = second_world(tmp_path, "islands", 8001, arrays=60, duration_s=400)
+    judged = judge(world, stream(world, learned_calibration(world), LocatorOptions())[0])
+    assert figures(world, judged)["recall3"] >= 99
+
+
+@falls_short("the directions to two saws this close are taken for those to one")
+def test_two_saws_60_m_apart_are_each_located():
+    for seed in range(6):
+        first = drone(SITE, np.zeros(3), 0, 60, seed=seed)
+        second = drone(SITE, np.array([60.0, 0, 0]), 10, 60, seed=seed + 9)
+        lines = standing(play(Locator(SITE), numbered(first, second)))
+        for x_m in (0, 60):
+            assert any(error_m(line, x_m, 0) < 15 for line in lines if line.time_s > START_S + 20)
+
+
+@falls_short("each array reports a steady sound only every few seconds, and three rays can meet by chance")
+def test_a_running_saw_is_located_within_two_seconds_of_its_start():
+    for seed in range(10):
+        reports = drone(SITE, np.array([130.0, 130, 0]), 0, 30, seed=seed)
+        assert play(Locator(SITE), reports)[0].decided_s <= START_S + 2
