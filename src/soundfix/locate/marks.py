@@ -1,7 +1,8 @@
 """What a surge of false reports looks like, learned from the reports as they come.
 
 Rain is the same all over a site, so the labels, elevations and cues of a surge are tallied for the whole
-locator. Perches and dripping twigs belong to one array, so directions come from that array's last strays.
+locator. A downpour has tallies of its own, or it would swamp those of a chorus in another district.
+Perches and dripping twigs belong to one array, so directions come from that array's last strays.
 How much a surge repeats its directions, and its labels with them, is learned too.
 """
 
@@ -24,6 +25,8 @@ from soundfix.model.measurement import Sensing
 
 CHORUS_PERCH_SHARES = (0.45, 0.6)
 """Dripping twigs are under half of the reports of rain, and perches two thirds or more of a chorus's."""
+DOWNPOUR_HZ = 1.5
+"""No chorus gives an array more strays than this."""
 # The usual clutter wanders by less than this factor, and rises by more when it takes in a thin chorus.
 _RISEN = 1.3
 # The tallies are halved on reaching this many reports, so that they follow a change within seconds.
@@ -51,9 +54,15 @@ _BLIND_SHARE = 0.05
 
 
 @kernel
+def marks_for(desk: Record, heard: Record) -> Record:
+    """Return the tallies of the surge that a report was made in."""
+    return desk["downpour_marks"] if heard["district_surge_hz"] > DOWNPOUR_HZ else desk["marks"]
+
+
+@kernel
 def weigh_marks(laws: Record, memory: Memory, heard: Record) -> None:
     """Set how much likelier a report's label, direction and duration are in the surge, and its cues."""
-    marks, family = memory.desk["marks"], heard["family"]
+    marks, family = marks_for(memory.desk, heard), heard["family"]
     total = marks["total"]
     usual = _USUAL_REPORTS + _USUAL_SHARE * total
     label_share = (marks["labels"][family] + usual * laws["label_share"][family]) / (total + usual)
@@ -87,7 +96,8 @@ def _blind_share(desk: Record) -> float:
 @kernel
 def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: float) -> float:
     """Return the density of the report's direction in the surge, over a chance report's."""
-    marks, listener, causes = memory.desk["marks"], memory.listeners[heard["array"]], heard["surge_causes"]
+    marks = marks_for(memory.desk, heard)
+    listener, causes = memory.listeners[heard["array"]], heard["surge_causes"]
     aimed, anywhere = marks["total"] - marks["blind"], _elevation_focus(marks, heard, usual)
     strays, alike, perch, labelled = _NEW_PERCHES, 0.0, 0.0, 0.0
     for place in heard_between(listener, heard["time_s"] - _PERCH_S, heard["time_s"]):
@@ -166,13 +176,14 @@ def _rise_odds(heard: Record, other: Record) -> float:
 def learn_marks(scene: Scene, memory: Memory, heard: Record, weight: float) -> None:
     """Tally a stray that has been weighed, by the chance that it is part of a surge."""
     desk, marks = memory.desk, memory.desk["marks"]
-    if marks["total"] > _MOST_TALLIED:
-        _halve(marks)
     if not is_surging(scene, desk):
         marks["calm_s"] = desk["now_s"]
         if not is_learned_chorus(marks, scene.laws["clutter_hz"]):
             marks["calm_hz"] = scene.laws["clutter_hz"]
     marks["recent"], marks["recent_s"] = _recent(desk) + weight, desk["now_s"]
+    marks = marks_for(desk, heard)
+    if marks["total"] > _MOST_TALLIED:
+        _halve(marks)
     marks["total"] += weight
     marks["labels"][heard["family"]] += weight
     if heard["aimed"] and heard["sensing"] == Sensing.FULL:

@@ -333,6 +333,7 @@ DESK = np.dtype(
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
         ("marks", MARKS),
+        ("downpour_marks", MARKS),  # only its tallies of looks are used
         (
             "masking",
             "f8",

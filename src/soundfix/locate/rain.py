@@ -5,7 +5,7 @@ between them, and that nothing which it sent meanwhile is lost or still on its w
 """
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.marks import perch_share
+from soundfix.locate.marks import marks_for, perch_share
 from soundfix.locate.memory import RECENT, Memory, at, heard_between
 
 # Sounds are lost when arrays hear less than this share of their usual range, or are this often deaf.
@@ -24,7 +24,7 @@ def is_masked(heard: Record) -> bool:
 @kernel
 def is_in_rain(memory: Memory, heard: Record) -> bool:
     masking = heard["district_surge_hz"] > 0 and is_masked(heard)
-    return bool(masking and perch_share(memory.desk["marks"]) < _MOST_DRIPS)
+    return bool(masking and perch_share(marks_for(memory.desk, heard)) < _MOST_DRIPS)
 
 
 @kernel

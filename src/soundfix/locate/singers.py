@@ -6,13 +6,20 @@ rates of single strays foretell. A song that three arrays do hear may be publish
 """
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.marks import CHORUS_PERCH_SHARES, is_learned_chorus, is_surging, perch_share
+from soundfix.locate.marks import (
+    CHORUS_PERCH_SHARES,
+    DOWNPOUR_HZ,
+    is_learned_chorus,
+    is_surging,
+    marks_for,
+    perch_share,
+)
 from soundfix.locate.measure import arrival, detection
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 
-# A bird has sung a few times from its perch after this long, and no chorus gives an array more than this.
-_WAKING_S, _LOUDEST_HZ = 40.0, 1.5
+# A bird has sung a few times from its perch after this long.
+_WAKING_S = 40.0
 # No song carries much farther than this share of the way that other sounds do.
 _SONG_CARRY = 0.5
 # Songs must not pass for activity, so a sound counts as one if its ranges are this much in favour.
@@ -35,7 +42,8 @@ def is_in_surge(memory: Memory, track: Record) -> bool:
 @kernel
 def chorus(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how surely the track is in a chorus, from 0 to 1. Where it is thin, no district may show it."""
-    marks, lull = memory.desk["marks"], at(memory.heard, track["members"][0])["lull"]
+    first = at(memory.heard, track["members"][0])
+    marks, lull = marks_for(memory.desk, first), first["lull"]
     surging = is_in_surge(memory, track) or is_surging(scene, memory.desk)
     if not (surging or is_learned_chorus(marks, lull * scene.laws["clutter_hz"])):
         return 0.0
@@ -80,5 +88,5 @@ def _near_enough(scene: Scene, memory: Memory, track: Record) -> float:
 def may_be_waking(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether the track is in a surge that is too young to have shown whether it has perches."""
     desk, first = memory.desk, at(memory.heard, track["members"][0])
-    young = desk["now_s"] - desk["marks"]["calm_s"] < _WAKING_S and first["district_surge_hz"] < _LOUDEST_HZ
+    young = desk["now_s"] - desk["marks"]["calm_s"] < _WAKING_S and first["district_surge_hz"] < DOWNPOUR_HZ
     return bool(young and (is_in_surge(memory, track) or is_surging(scene, desk)))
