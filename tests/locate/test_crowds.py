@@ -63,3 +63,9 @@ def test_a_saw_on_a_vague_map_has_a_line_when_it_is_found_and_then_seldom():
     for earlier, line in pairwise(lines):
         assert len(set(line.kin_ids) & set(earlier.report_ids)) >= 2
     assert associate(reports, vague).runs
+
+
+def test_the_final_ellipses_of_a_busy_camp_hold_even_on_the_true_map():
+    world = make_world("camps", 6112)
+    row = figures(world, judge(world, stream(world, learned_calibration(world), LocatorOptions())[0]))
+    assert row["final"] <= 5

@@ -1,4 +1,4 @@
-"""Promises that the locator does not yet keep, even on the true map. The README lists them as known issues."""
+"""Promises that the locator does not keep, even on the true map. The README lists them as known issues."""
 
 from dataclasses import replace
 

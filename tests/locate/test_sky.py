@@ -61,15 +61,36 @@ def lines_of_helicopter(reports, site=SITE):
     return [each for each in lines if np.mean(reports["sender"][each.report_ids] == HELICOPTER) > 0.5]
 
 
+def among_strays(seed, x_m=-3200.0, until_s=130):
+    """Return a helicopter's reports, with errors, echoes and strays, and the y at which it flies."""
+    rng = np.random.default_rng(seed)
+    reports = helicopter(seed, y_m := rng.uniform(-2500, 2500), x_m, until_s)
+    echoed = rng.random(len(reports)) < 0.15
+    doa = reports["doa"] + rng.normal(0, 0.06, (len(reports), 3))
+    doa[echoed] += rng.normal(0, [1, 1, 0.1], (echoed.sum(), 3))
+    reports["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
+    return numbered(reports, strays(rng, until_s, 0.05)), y_m
+
+
 def test_a_helicopter_among_strays_never_gets_a_line():
     for seed in range(30):
-        rng = np.random.default_rng(seed)
-        reports = helicopter(seed, rng.uniform(-2500, 2500))
-        echoed = rng.random(len(reports)) < 0.15
-        doa = reports["doa"] + rng.normal(0, 0.06, (len(reports), 3))
-        doa[echoed] += rng.normal(0, [1, 1, 0.1], (echoed.sum(), 3))
-        reports["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
-        assert lines_of_helicopter(numbered(reports, strays(rng, 130, 0.05)), BLURRED) == [], seed
+        assert lines_of_helicopter(among_strays(seed)[0], BLURRED) == [], seed
+
+
+@pytest.mark.xfail(strict=True, reason="an aircraft's first two reports and a stranger can pass for a bang")
+def test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing():
+    for seed in range(30, 230):
+        assert lines_of_helicopter(among_strays(seed, until_s=70)[0], BLURRED) == [], seed
+
+
+def test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off():
+    far_off = 0
+    for seed in range(30, 230):
+        reports, y_m = among_strays(seed, -900.0, 25)
+        for line in lines_of_helicopter(numbered(reports[reports["received_s"] > START_S + 12]), BLURRED):
+            place_m = -900 + 45 * (line.time_s - START_S), y_m
+            far_off += error_m(line, *place_m) > 500 and sigmas2(line, *place_m) > SIGMAS_95**2
+    assert far_off <= 4
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -8,7 +8,7 @@ from bench.odds import calm_calibration, figures, outcomes, phases, reliability
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
-from soundfix.model.report import REPORT
+from soundfix.model.report import OTHER_KIND, REPORT
 from soundfix.simulator.truth import make_world
 from tests.locate.forest import (
     GUNSHOT,
@@ -142,3 +142,38 @@ def test_stated_odds_are_borne_out_in_a_spell(weather, live):
     # Blends of two sounds on top of each other count as ghosts here, which no odds against chance foretell.
     for lines, foretold, seen in np.concatenate([pooled, *tables]):
         assert seen <= foretold + 3 * np.sqrt(foretold) + 1 + 0.005 * lines
+
+
+def songs(until_s, arrays, seed):
+    """A report a second from each of some arrays, from five perches each."""
+    reports, rng = drops(1.0, 0, until_s, arrays, seed + 100), np.random.default_rng(seed)
+    perches = rng.normal([0, 0, 0.5], [1, 1, 0.2], (len(EVERY_ARRAY), 5, 3))
+    toward = perches[reports["array"], rng.integers(5, size=len(reports))]
+    toward += rng.normal(0, 0.04, toward.shape)
+    toward /= np.linalg.norm(toward, axis=1, keepdims=True)
+    reports["doa"] = np.vecmat(toward, SITE.placements["frame_from_array"][reports["array"]])
+    reports["kind"] = OTHER_KIND
+    return reports
+
+
+def share_found_in_chorus(western_drops_hz):
+    """The share of 80 faint shots that are found in a chorus in the east."""
+    found = []
+    for seed in range(2):
+        spots_m = np.random.default_rng(seed).uniform([600, -1400], [1400, 1400], (40, 2))
+        shots = (hear(SITE, *spot_m, 15 + n, count=3 + n % 3) for n, spot_m in enumerate(spots_m))
+        noise = drops(0.1, -40, 60, seed=seed + 50), drops(western_drops_hz, 0, 60, WEST, seed)
+        lines = standing(play(Locator(SITE), numbered(*noise, songs(60, EVERY_ARRAY[72:], seed), *shots)))
+        found += [any(error_m(line, *spot_m) < 30 for line in lines) for spot_m in spots_m]
+    return np.mean(found)
+
+
+def test_a_downpour_in_one_district_costs_a_chorus_in_another_few_faint_shots():
+    assert share_found_in_chorus(5.0) > 0.78
+
+
+@pytest.mark.xfail(
+    strict=True, reason="lighter rain and a chorus share one tally of what their reports look like"
+)
+def test_steady_rain_in_one_district_costs_a_chorus_in_another_no_faint_shots():
+    assert share_found_in_chorus(1.3) > share_found_in_chorus(0.0) - 0.03

@@ -1,0 +1,16 @@
+# Echoes drew one shot of a volley 100 m from the others
+
+- **Found by** an independent test on three firing points in Pittsburgh that we do not have.
+- **How it showed.** The RMS error rose from 4.8 m in release 0.3.0 to 6.2 m in 0.4.0. One shot 40 m out in a hundred is
+  enough for that. To get such sites from our six points, we took away a random fifth of the sensors and started anew every
+  six tests. Of 860 shots, 0.3.0 put 3 over 15 m out (RMS 7.4 m), and 0.4.0 put 13 (9.1 m). The medians were the same. That
+  this is also what happened at the three points is an inference.
+- **Cause.** Commit ac2bcd6 moved the bench from six passes of the batch, with laws learned from all the shots, to the live
+  service. The bad shots are all among a site's first nine, before it has learned its laws. In a volley, one or two echoes at
+  near sensors and the true times of far ones fit a wrong place, which a robust fit never leaves.
+- **Fix.** A track with under two directions is also started at the spots of the sounds just before and after it, and the
+  better one stands (`locate/spots.py`). On those 860 shots the RMS fell from 10.9 m to 5.1 m, against 5.3 m for plain least
+  squares, and misses from 1.0% to none. Trying it only when a track closes gave 7.1 m. On 860 more that were not looked at,
+  it fell from 12.5 m to 7.9 m, against 6.7 m, with 2 shots over 15 m in place of 10. A site's very first volley can still go
+  wrong as a whole. On three simulated groves with no directions, misses and recall are no worse.
+- **Test.** `tests/locate/test_volleys.py`.
