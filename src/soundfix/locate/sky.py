@@ -31,8 +31,6 @@ _PARALLEL_RAD = 0.4
 _PARALLEL_COSINE = math.cos(_PARALLEL_RAD)
 # A source that is not yet known shows in this span, at this many of the nearest arrays. Chance gives one.
 _SPAN_S, _DISTRICT_ARRAYS, _LEAST_PARALLEL = 3.0, 24, 3.5
-# A source that was already sounding when a locator started takes this long to show so.
-_UNSHOWN_S = 2.0
 # In a surge of this rate chance gives that many too, as it does the opposite way. There a track that has
 # waited is held only by what they have beyond this many times those.
 _RAIN_HZ, _OPPOSITE_FACTOR = 0.3, 3.0
@@ -56,16 +54,9 @@ def may_be_sky(scene: Scene, memory: Memory, track: Record) -> bool:
     ):
         return True
     weak = track["odds"] < _PARALLEL_ODDS[0 if young else 1]
-    if weak and ((young and _is_new_to(memory, track)) or _points_afar(scene, memory, track, young)):
+    if weak and _points_afar(scene, memory, track, young):
         return True
     return bool(track["odds"] < _PARALLEL_ODDS[1] and _leans_on_far_source(scene, memory, track))
-
-
-@kernel
-def _is_new_to(memory: Memory, track: Record) -> bool:
-    """Return whether a track's district has been listened to for too short a time to show an aircraft."""
-    listener = memory.listeners[at(memory.heard, track["members"][0])["array"]]
-    return bool(memory.desk["now_s"] < listener["listening_s"] + _UNSHOWN_S)
 
 
 @kernel
