@@ -5,7 +5,7 @@
   `saws` 1400 to 1403 pass on both generators. But its `mixed` 1002 and 1003 recall 89.5% and 88.5% in rain, where 90% is
   promised. Its `islands` 8001, 8003 and 8005 recall 97.9 to 98.8%, where 99% is, and its `mixed` 8002 never finishes its
   cold start.
-- **Cause.** Nine in ten of the lost sounds have three or four reports. On `islands` 8001 and 8003, 26 of 53 and 64 of 90
+- **Cause.** Most of the lost sounds have three or four reports. On `islands` 8001 and 8003, 26 of 53 and 64 of 90
   were heard by an array that has no place yet, and `mixed` 1002 ends with 49 such arrays. The rest are lost on the true map
   too: faint, from one side, and with directions 10 to 40° out.
 - **Fix.** None. On the true map we lowered every threshold, to publish at log odds of 0.5 and stand at -1. Lost sounds went
