@@ -1,0 +1,358 @@
+# Journal
+
+The [README](../README.md#known-issues) says which bugs are open.
+
+## Design decisions
+
+- [A map that checks itself](a-map-that-checks-itself.md)
+- [A margin for a hinge](a-margin-for-a-hinge.md)
+- [A second map: what may end a frame](a-second-map.md)
+- [One arbiter that knows events by their reports](arbiter-and-backfill.md)
+- [The archive: 19 bytes a report, and a year that costs nothing at start-up](archive.md)
+- [Grouping reports as they come](association.md)
+- [Audit: the code against its sources](audit.md)
+- [Batching: the log's cost is its number of entries](batching.md)
+- [The binary report](binary-report.md)
+- [Remembering changes, and two devices with one name](changes-and-namesakes.md)
+- [Churn: noticing a change, and relearning](churn.md)
+- [Clocks that step together](clock-steps.md)
+- [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
+- [A cold start among birds, saws and strangers](cold-start-in-clutter.md)
+- [The cold start](cold-start.md)
+- [The calibration's uncertainty, without a dense inverse](covariance.md)
+- [Finding a crack in the map](cracks.md)
+- [Sound that comes from the crest](crests.md)
+- [Locating on other machines](crews.md)
+- [Ghosts in camps and among saws](crowds-and-vague-runs.md)
+- [How long to wait after the third report](deciding-sooner.md)
+- [Delivering alerts, and holding uplinks](delivery.md)
+- [Ellipses that hold](ellipses.md)
+- [Ended placements, and the ties that belong to them](ended-placements.md)
+- [Where an untied fix's error and area come from](error-account.md)
+- [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
+- [Fanning the feed out](fan-out.md)
+- [An independent check of the promises](fault-check.md)
+- [Honest ellipses on a slow, growing map](frontier-ellipses.md)
+- [Growing the map: from linked fragments to one frame](growing-the-map.md)
+- [Guarded records: tokens and repeats are judged in the ledger](guarded-records.md)
+- [Holding uplinks on the node's disk](held-uplinks.md)
+- [Joining two parts across a thin strip](joining-across-a-strip.md)
+- [Running saws and engines](lasting-sources.md)
+- [Writes that land late](late-writes.md)
+- [The screen, as products of signatures](link-screen.md)
+- [The main job, its target, and the baseline](main-job.md)
+- [The map page](map.md)
+- [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
+- [Mountains, slopes, warm boxes and mirrors](mountains.md)
+- [Event names, and sounds that overlap](names-and-overlaps.md)
+- [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
+- [One gate for an array](one-gate.md)
+- [One log, and a ledger that decides](one-log.md)
+- [One measurement model, and flat arrays](one-measurement-model.md)
+- [One source, one incident](one-source-one-incident.md)
+- [Where we had fitted our generators, and not physics](other-physics.md)
+- [Telling an outage from a quiet forest](outage-or-silence.md)
+- [Spreading the locating](parts.md)
+- [Pages that agree with one another](pinned-pages.md)
+- [Parts of a site that stayed out of use](pockets-and-false-overlaps.md)
+- [Two real data sets](real-recordings.md)
+- [Rejoining: a member never votes from a disk that may be old](rejoining.md)
+- [What is owed a second look, and how the past is solved](reports-owed.md)
+- [Making every resend progress](resends.md)
+- [A cold start that survives the calibrator's restarts](restarts-in-a-cold-start.md)
+- [History by the best ties now known](restating.md)
+- [Rifles: cracks, and what a first line may claim](rifles.md)
+- [Small steps and wander: a race of filters](rival-clocks.md)
+- [From 800 arrays to 20,000](scale.md)
+- [Scoring from the truth alone](scoring.md)
+- [Real forests in the second generator](second-generator.md)
+- [A simulator that the estimator cannot flatter](simulator.md)
+- [Aircraft and lightning: the last stray lines](sky.md)
+- [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
+- [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
+- [The ellipses of birds' songs](songs.md)
+- [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
+- [Splitting a solve into regions, and stitching them](stitching.md)
+- [The store: one log of opaque records, on etcd](store.md)
+- [Alerts to real TAK servers](tak-servers.md)
+- [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
+- [The service's share of the wait](the-wait.md)
+- [Thunder: a front that a bang must beat](thunder.md)
+- [Tied ellipses: too large on gentle ground, and one site that misses](tied-ellipses.md)
+- [What a token can learn, forge and fill](tokens-and-leaks.md)
+- [A location from two reports](two-reports.md)
+- [Ties in one plane, and the width of tied ellipses in hills](two-slopes.md)
+- [The two steps, the refinement, and what biased them](two-step-calibration.md)
+- [The cold start where traffic is uneven](uneven-traffic.md)
+- [The scale that sound cannot check](unseen-scale.md)
+- [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
+- [Odds that follow the weather](weather.md)
+- [A history is copied or replaced whole](whole-histories.md)
+- [The write path on small machines](write-path.md)
+
+## Work that was not shipped
+
+- [Sounds on a border](not-shipped/borders.md)
+- [Cells](not-shipped/cells.md)
+- [One feed from many cells](not-shipped/cuts.md)
+- [History across cells](not-shipped/history-across-cells.md)
+- [Homes: where a report is stored, and how cells are made](not-shipped/homes.md)
+- [The locator's speed on a large site](not-shipped/locator-speed.md)
+- [One writer, one commit](not-shipped/one-writer.md)
+- [Making and scoring the reserve in parts](not-shipped/reserve.md)
+- [One map from cells that calibrate apart](not-shipped/stitching-cells.md)
+
+## Bugs
+
+- [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
+- [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
+- [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
+- [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
+- [Shots that rebooted arrays delivered late kept the time of their delivery](bugs/backlog-after-reboot-gets-wrong-times.md)
+- [A backlog of several arrays was sent again for ever, also as uplinks](bugs/backlog-never-drains.md)
+- [A backlog from clocks that start at 1970 was never located](bugs/backlog-of-unset-clocks-lost.md)
+- [Resending a backlog after 429 kept its arrays over their limit](bugs/backlog-resends-never-end.md)
+- [After a reboot, a backlog waited for some other sound](bugs/backlog-waits-after-reboot.md)
+- [A backup took a history that had been replaced](bugs/backup-copies-replaced-history.md)
+- [A backup of a ready node lacked acknowledged reports](bugs/backup-misses-acknowledged.md)
+- [A backup of a stopped replica was stale](bugs/backup-of-stopped-replica-is-stale.md)
+- [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
+- [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
+- [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
+- [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
+- [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
+- [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
+- [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
+- [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
+- [Corrections and retractions waited for a lull](bugs/corrections-wait-for-a-lull.md)
+- [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
+- [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
+- [One flipped bit in the archive's first page kept a replica out for good](bugs/damage-not-recognised.md)
+- [A flipped bit in `uplinks.sqlite` stopped the node](bugs/damaged-hold-stops-node.md)
+- [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
+- [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
+- [A `delayed` line stood for ever while any array was late](bugs/delayed-line-never-settled.md)
+- [A restart forgot the `delayed` lines](bugs/delayed-never-resolved.md)
+- [`--dir` lost to the variables](bugs/dir-option-loses-to-variables.md)
+- [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
+- [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
+- [After a power cut that cost one machine, a slow clock beat the right one](bugs/early-clock-wins-after-power-cut.md)
+- [A proxy's 404 passed for a finished retraction](bugs/earthranger-404-drops-retraction.md)
+- [An update changed an EarthRanger event's state](bugs/earthranger-update-changes-state.md)
+- [Echoes drew one shot of a volley 100 m from the others](bugs/echoes-draw-a-shot-away.md)
+- [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
+- [The export of a running saw had no verdict or note](bugs/export-drops-verdict.md)
+- [`export` gave up on a search that took over 5 s](bugs/export-gives-up-on-long-search.md)
+- [`export` could replace a good file with part of one](bugs/export-replaces-good-file.md)
+- [A slow answer left an EarthRanger event active](bugs/failed-update-leaves-event-active.md)
+- [Faint sounds took healthy arrays out of use](bugs/faint-sounds-unplace-sound-arrays.md)
+- [A false mark hid a shot that the ranger had never seen](bugs/false-mark-hides-unseen-shot.md)
+- [One tie at 0,0 crashed a surveyed site's calibrator for good](bugs/far-tie-crashes-survey.md)
+- [A withdrawal until the year 9999 crashed `withdraw` for good](bugs/far-until-breaks-withdraw.md)
+- [Corrected ties that moved four arrays or fewer were not sent to rangers' tools](bugs/few-corrected-ties-not-sent.md)
+- [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
+- [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
+- [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
+- [Former replicas' logs made a stopped site's backup pass for whole](bugs/former-replicas-vouch-for-backup.md)
+- [After a restart, a new frame got the name of a former one](bugs/frame-name-reused-after-restart.md)
+- [A failed sync stopped a single node, which asked for a restore](bugs/full-disk-at-sync-taken-for-damage.md)
+- [A stopped node on a full or read-only disk could not be backed up](bugs/full-disk-blocks-backup.md)
+- [A full disk gave a traceback and left part of a file](bugs/full-disk-in-backup-or-restore.md)
+- [After its disk had been full, a replica looked well but had no vote](bugs/full-disk-silent-loss-of-vote.md)
+- [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
+- [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
+- [Open: a leader whose core alone hangs holds the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
+- [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
+- [An incident vanished with its marks when its event changed kind](bugs/incident-vanishes-on-change-of-kind.md)
+- [Paging dropped the one incident that was active](bugs/incidents-newest-skips.md)
+- [A later `init` dropped the alerts that a restore had added](bugs/init-drops-restored-settings.md)
+- [`init` left out the files that the settings name](bugs/init-leaves-out-https-files.md)
+- [An interrupted restore left neither history](bugs/interrupted-restore-empties-site.md)
+- [200,000 names with no place took the core to 2.6 GB](bugs/junk-names-fill-the-core.md)
+- [A flipped bit in `epochs.key_frame` gave a wrong calibration](bugs/key-frame-bit-unseen.md)
+- [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
+- [Two admins revoked each other](bugs/last-admin-revoked.md)
+- [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
+- [A late old node copied an archive, served, and lost the reports' tokens](bugs/late-old-node-copies-archive-and-forgets-tokens.md)
+- [A node that was off during an upgrade lost reports' tokens](bugs/late-old-node-forgets-tokens.md)
+- [A survey was ignored if sounds had already made a small map](bugs/late-survey-ignored.md)
+- [A later clock moved good events to after their reports' receipt](bugs/later-clock-postdates-reports.md)
+- [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
+- [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
+- [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
+- [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
+- [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
+- [A very loud shot was published twice](bugs/loud-shot-published-twice.md)
+- [Debts were dropped when boot counters went lower](bugs/lower-boot-drops-debts.md)
+- [After a boot number went lower, the first shots were never located](bugs/lower-boot-first-shots-lost.md)
+- [With over 1,000 feed clients, a restarted core or calibrator crashed for ever](bugs/many-clients-crash-new-workers.md)
+- [Marks followed only an incident's first sound](bugs/marks-follow-only-founder.md)
+- [After three crashes of the core, a quiet forest was marked `degraded`](bugs/masked-reports-pass-for-heartbeats.md)
+- [A takeover just after two frames joined lost the sounds between them](bugs/merge-debts-lost-at-takeover.md)
+- [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
+- [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
+- [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
+- [A new frame took its scale from air that another had measured long before](bugs/new-frame-borrows-stale-air.md)
+- [New labels turned a known kind into `other`](bugs/new-labels-crowd-out-known-kind.md)
+- [New ties that moved only arrays which joined later were not sent](bugs/new-ties-not-sent-after-growth.md)
+- [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
+- [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
+- [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
+- [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
+- [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
+- [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
+- [One device under two names counted as two witnesses](bugs/one-device-two-names.md)
+- [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
+- [A node served another site's archive](bugs/other-sites-archive-accepted.md)
+- [Another site's disk led the log after a restart of all](bugs/other-sites-log-wins-restart.md)
+- [Three nodes that ran out of file descriptors all set their archives aside](bugs/out-of-files-discards-archives.md)
+- [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
+- [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
+- [From after Until showed and exported the old span](bugs/page-backward-span.md)
+- [A page that was behind the feed said Live](bugs/page-behind-says-live.md)
+- [The page did not say that the site had no majority](bugs/page-hides-no-majority.md)
+- [A live page showed retracted shots for over a minute](bugs/page-keeps-retracted-shots.md)
+- [The page kept a replaced revision, and counted one shot as two](bugs/page-keeps-superseded-revision.md)
+- [The operator's list lacked new arrays, and kept retired ones](bugs/page-lists-wrong-arrays.md)
+- [The page lost marks that it seemed to have saved](bugs/page-loses-marks.md)
+- [A page hid as false the shot that its ranger had confirmed](bugs/page-orders-marks-wrongly.md)
+- [The tie form misreported, doubled and wiped ties](bugs/page-tie-form.md)
+- [A pasted token lost the feed, and an old link wiped a good token](bugs/page-token-slips.md)
+- [A paused calibrator kept its seat](bugs/paused-calibrator-not-replaced.md)
+- [A paused search process hung every search, and the alerts behind one](bugs/paused-historian-hangs-searches.md)
+- [A former leader overwrote a newer position](bugs/paused-leader-overwrites-earthranger.md)
+- [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
+- [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
+- [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
+- [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
+- [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
+- [A burst to several nodes passed a token's quota of names](bugs/quota-passed-by-a-burst.md)
+- [A node of 0.3.0 replaced an acknowledged mark](bugs/r1-old-node-overwrites-mark.md)
+- [Thunder and helicopters were put on the ground (partly open)](bugs/r10-aircraft-on-the-ground.md)
+- [On ridges and slopes, over 5% of ellipses missed](bugs/r11-r12-r22-steep-ground.md)
+- [Over 5% of one kind's ellipses missed, and rain made ghosts](bugs/r13-r18-r19-r21-r45-kinds-that-miss.md)
+- [A noisy park of 20,000 arrays was torn, or stopped growing (not measured again)](bugs/r17-noisy-park.md)
+- [A backup of a killed node lacked its last reports](bugs/r2-backup-of-killed-node.md)
+- [Faint sounds are lost in rain and on islands (partly open)](bugs/r20-r40-faint-sounds-are-lost.md)
+- [A start from a survey missed, with no directions or with wrong headings (fixed, but for recall)](bugs/r23-r24-survey-starts.md)
+- [The final ellipses of a busy camp missed 5.1% on the true map](bugs/r25-crowds-miss.md)
+- [One vehicle is several incidents, and two saws are one (open)](bugs/r26-r27-engines-split-or-merged.md)
+- [A bullet's cracks passed for a bang hundreds of metres from the muzzle (partly open)](bugs/r28-cracks-without-a-blast.md)
+- [Young frames missed, above all when the calibrator restarted](bugs/r29-r31-young-frames-and-restarts.md)
+- [An uplink that was answered 202 was lost if its node stopped](bugs/r3-held-uplinks-only-in-memory.md)
+- [Among few ties, a wrong one drew the map aside unseen (fixed in part)](bugs/r30-few-ties.md)
+- [Two lobes on a strip swing about it, or stay two frames (open; ellipses cover it)](bugs/r32-hinge.md)
+- [Without ties, a wrong scale made ellipses miss (fixed up to 6 °C; no fix beyond)](bugs/r33-untied-scale.md)
+- [A moved array is trusted until it misses sounds, and slight changes go unrecorded (open)](bugs/r34-r38-slight-and-fresh-changes.md)
+- [Where sounds come eighteen times as thick, one in twenty is not located (open)](bugs/r39-crowd.md)
+- [A downpour in one district cost a chorus in another its faint shots (partly open)](bugs/r42-surges-in-two-districts.md)
+- [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
+- [An old copy can vote after a memory snapshot, or after `recover --without` (open)](bugs/r5-r6-an-old-copy-that-votes.md)
+- [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
+- [The backfill was held for good after six crashes, and a harmful array's half minute was dropped](bugs/r56-backfill-held-for-good.md)
+- [A running saw is located after 4 s, and 2 s are promised (open)](bugs/r62-saws-take-four-seconds.md)
+- [With eight ties, the median ellipse was over 15 m (regression fixed; open for vague ties)](bugs/r63-tied-ellipses-over-15-m.md)
+- [Without heartbeats, an outage of the whole site is not marked (open)](bugs/r64-whole-site-outage-unmarked.md)
+- [A cold start in birdsong leaves arrays on the rim unplaced (open)](bugs/r65-rim-in-birdsong.md)
+- [A standard client with no cursor missed lines](bugs/r67-standard-client-has-no-cursor.md)
+- [Damage to old history in a large archive was found late, or never](bugs/r7-old-damage-found-late.md)
+- [One tied site misses 16% (no fault: an unlucky draw of honest ties)](bugs/r9-one-draw-of-ties.md)
+- [A reboot in a radio outage published shots that never happened](bugs/reboot-in-outage-invents-shots.md)
+- [A quick backlog after a reboot gave wrong clocks, doubled shots and false steps](bugs/reboot-in-short-outage-doubles-backlog.md)
+- [A recovery applied the settings of a history that had been replaced](bugs/recover-applies-set-aside-settings.md)
+- [A recovery began from a log that a later one had followed](bugs/recover-from-older-generation.md)
+- [`recover --from-archive` lost the last second](bugs/recover-loses-last-second.md)
+- [Arrays that were all redeployed were never placed again](bugs/redeployed-arrays-never-placed.md)
+- [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
+- [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
+- [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
+- [A replica that rejoined waited for a silent peer, though a majority answered](bugs/rejoin-waits-for-silent-peer.md)
+- [A replica that the operator had removed voted again](bugs/removed-replica-takes-its-vote-back.md)
+- [With clocks at 1970, recognising one repeat read the whole history](bugs/repeat-lookup-reads-all-history.md)
+- [A webhook kept the position of ties that were undone](bugs/repeated-opening-hides-undo.md)
+- [`--kind gunshot --kind chainsaw` left out the gunshots](bugs/repeated-option-drops-gunshots.md)
+- [A replaced machine came back, and the two took the vote from each other](bugs/replaced-machine-returns-and-fights.md)
+- [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
+- [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
+- [A report was in two live events](bugs/report-in-two-live-events.md)
+- [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
+- [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
+- [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
+- [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
+- [A restore wrote settings that nothing could read](bugs/restore-breaks-settings.md)
+- [A restore to one node overrode the others unasked](bugs/restore-ignores-other-nodes.md)
+- [A restore could leave no admin](bugs/restore-leaves-no-admin.md)
+- [A restore lifted the limit of a first token that was newer than the backup](bugs/restore-lifts-limit-of-first-token.md)
+- [One backup restored on every machine at once gave three feeds](bugs/restore-on-each-machine-splits-site.md)
+- [After a restore, frames' names and ties' versions were given again](bugs/restore-reuses-frame-names.md)
+- [A restore under a clock that was ahead moved the service's clock for good](bugs/restore-takes-wrong-clock.md)
+- [`init` after a restore left the history behind](bugs/restore-then-init-starts-empty.md)
+- [A history restored to a node that is no replica was ignored](bugs/restore-to-a-worker.md)
+- [A restore under a clock that was behind was thrown away](bugs/restore-undone-by-slow-clock.md)
+- [A rebuilt machine did not get its secret files](bugs/restore-withholds-secret-files.md)
+- [A restored site acknowledged reports while one disk had the only archive](bugs/restored-site-acknowledges-on-one-disk.md)
+- [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
+- [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
+- [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
+- [One reused array kept a new district from calibrating](bugs/reused-array-blocks-new-district.md)
+- [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
+- [A revoked token's feed went on for a quarter of a second](bugs/revoked-stream-lingers.md)
+- [An export outlived its token](bugs/revoked-token-keeps-exporting.md)
+- [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
+- [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
+- [A running saw made a surveyed site throw its true headings away](bugs/saw-discredits-survey-headings.md)
+- [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
+- [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
+- [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
+- [`Client.send` repeated a batch that could never arrive, and did not say so](bugs/send-never-ends-on-slow-link.md)
+- [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
+- [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
+- [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
+- [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A client that was behind never heard that a region was degraded](bugs/slow-client-misses-region-changes.md)
+- [A backlog that came while the service's clock was slow was never located](bugs/slow-clock-drops-backlog.md)
+- [A slow create landed after the retraction](bugs/slow-earthranger-keeps-ghost.md)
+- [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
+- [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
+- [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
+- [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
+- [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
+- [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
+- [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
+- [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
+- [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)
+- [A surveyed site kept a clock row for every boot](bugs/survey-keeps-every-boot.md)
+- [`ties --clear` ended a survey for good](bugs/survey-lost-after-clear-and-undo.md)
+- [A dated tie for a moved array dragged a survey's earlier sounds along](bugs/survey-move-shifts-history.md)
+- [A busy surveyed site ran full rounds every 1.5 s, not every 8](bugs/surveyed-site-runs-rounds-too-often.md)
+- [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
+- [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
+- [A tie taken at an array's new place went to its old place](bugs/tie-of-moved-array-goes-to-old-place.md)
+- [A set of ties lost its author](bugs/tie-set-loses-author.md)
+- [A GPX file of ties, and an EUI in capitals, named no cause](bugs/tie-slips.md)
+- [A right tie was blamed with its array's wrong one, and a new tie was green before it was judged](bugs/tie-state-kept-by-array.md)
+- [Ties above the header were dropped without a word](bugs/ties-above-header-dropped.md)
+- [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
+- [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
+- [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
+- [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](bugs/tools-keep-old-release-s-positions.md)
+- [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
+- [A report can be in two live events if its clock changes unannounced (partly open)](bugs/unlisted-clock-change-doubles-reports.md)
+- [On a site with a worker, an upgrade ended after a few seconds' silence](bugs/upgrade-ends-early-with-worker.md)
+- [A rolling upgrade stopped all three nodes at once](bugs/upgrade-indexing-stops-site.md)
+- [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
+- [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
+- [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
+- [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
+- [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
+- [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
+- [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
+- [A withdrawal retracted a shot that five other arrays had reported](bugs/withdrawal-ignores-unlisted-reports.md)
+- [A lost answer made two withdrawals, or two tokens](bugs/withdrawal-made-twice.md)
+- [Withdrawing one array retracted a saw that seven others heard](bugs/withdrawal-retracts-saws.md)
+- [A withdrawal retracted shots of a week before, and blurred the rest](bugs/withdrawal-spoils-old-events.md)
+- [Withdrawn reports ended a retirement that came before their `since`](bugs/withdrawn-reports-end-retirement.md)
+- [Withdrawn reports revived a retired array, and counted in a replay](bugs/withdrawn-reports-still-counted.md)
+- [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)
+- [A slightly or smoothly wrong map is noticed late, or never (open)](bugs/wrong-map-noticed-late.md)
+- [A trial in a yard kept the forest from calibrating](bugs/yard-trial-blocks-calibration.md)
