@@ -27,8 +27,6 @@ from soundfix.model.arrays import Floats
 
 MOST_CRACKS = 10
 """No more cracks than this agree on one point."""
-LEAST_SHARE = 0.02
-"""A site with a smaller share of bullets has no rifles. Its next sound may still be one, with this chance."""
 LONGEST_LEAD_S = 2.0
 """A crack is at most this far ahead of the blast, a kilometre or two down range."""
 # A bullet's slowing brings a crack forward by up to this share of the blast's travel.
@@ -51,6 +49,8 @@ _SHOTS_REMEMBERED = 200.0
 _SHOTS_BEFORE_RIFLE = 10.0
 # A bullet is counted at these log odds, and only this share of all leave cracks enough for them.
 _BULLET_ODDS, _NOTICED_SHARE = 4.5, 0.5
+# A site with a smaller share of bullets has no rifles.
+_LEAST_SHARE = 0.02
 # A member stays only if it is a blast by these log odds, since a crack bends the fit without showing.
 _BLAST_ODDS = 1.0
 
@@ -64,7 +64,7 @@ def bullet_share(desk: Record, family: int) -> float:
 
 @kernel
 def has_rifles(desk: Record, family: int) -> bool:
-    return bullet_share(desk, family) > LEAST_SHARE
+    return bullet_share(desk, family) > _LEAST_SHARE
 
 
 @kernel

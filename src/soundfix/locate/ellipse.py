@@ -17,9 +17,6 @@ from soundfix.locate.strokes import stroke_var
 # With three reports the fix follows their errors, Student-t tails and all, and none of them is checked by the
 # others. Its variance is widened by this much. Further reports outvote an outlier, and the excess fades.
 _TAIL_EXCESS = 2.1
-# In a crowd some members are of other sounds a few metres off, and fit too well to be doubted. They draw the
-# fix aside, so its variance gains this share for each unit of crowding.
-_CROWD_EXCESS = 0.3
 # A clock is tracked against sounds that the map located, so it takes on the map's error and then confirms it.
 # That grows with what the tracker is left to follow, which its own variance shows, up to this sigma.
 _CLOCK_MARGIN, _MOST_FOLLOWED_S = 12.0, 0.008
@@ -36,7 +33,7 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     # Reweighting overstates the information in a Student-t sample by this factor.
     factor = (scene.laws["time_dof"] + 3) / (scene.laws["time_dof"] + 1)
     factor *= scene.options["margin"] * (1 + _TAIL_EXCESS / max(track["count"] - 2, 1))
-    factor *= 1 + _CROWD_EXCESS * crowding(scene, memory, track)
+    factor *= 1 + scene.options["crowd_excess"] * crowding(scene, memory, track)
     xx, xy, yy = factor * covariance[0, 0], factor * covariance[0, 1], factor * covariance[1, 1]
     blur_var, drawn = song_doubts(scene, memory, track)
     xx, xy, yy = xx + drawn[0], xy + drawn[1], yy + drawn[2]

@@ -65,6 +65,10 @@ class LocatorOptions:
     """It waits no longer than this."""
     patient_odds: float = 5.0
     """Until then it also waits if a known shot's cracks, or a far front, are less than this far behind."""
+    first_rifle_share: float = 0.02
+    """The chance that a sound is a rifle's on a site that has had none. With 0 its cracks are not weighed."""
+    crowd_excess: float = 0.3
+    """What a fit's variance gains for each unit of crowding, since other sounds' reports may be in it."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

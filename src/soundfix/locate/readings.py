@@ -8,7 +8,7 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 import math
 
 from soundfix.locate.bullets import HEADING, TAILS, aim_shot, cone_rad, fit_shot, foresee, stand_for
-from soundfix.locate.cracks import LEAST_SHARE, MOST_CRACKS, bullet_share, has_rifles
+from soundfix.locate.cracks import MOST_CRACKS, bullet_share, has_rifles
 from soundfix.locate.drafts import gain_by_joining, is_readable
 from soundfix.locate.evidence import find_witnesses, place_of_array
 from soundfix.locate.kernel import Record, kernel
@@ -63,7 +63,8 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
     for k in range(line["count"]):
         label = at(memory.heard, line["members"][k])["family"]
         family = label if bullet_share(desk, label) > bullet_share(desk, family) else family
-    if not 3 <= line["count"] <= MOST_CRACKS:
+    possible = has_rifles(desk, family) or scene.options["first_rifle_share"] > 0
+    if not (possible and 3 <= line["count"] <= MOST_CRACKS):
         return 0.0
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
@@ -82,7 +83,10 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
 def _fit_readings(scene: Scene, memory: Memory, line: Record, family: int) -> int:
     """Put on the desk the readings that are not hopeless, as shots with this label. Return their number."""
     desk, kinds, everyone = memory.desk, scene.laws["kind_share"], (1 << line["count"]) - 1
-    share, rifles = max(bullet_share(desk, family), LEAST_SHARE), has_rifles(desk, family)
+    share, rifles = (
+        max(bullet_share(desk, family), scene.options["first_rifle_share"]),
+        has_rifles(desk, family),
+    )
     _start(scene, memory, line, line["family"], 0.0, 0, 0.0)
     prior = math.log(share * kinds[family] / kinds[line["family"]]) - fit_shot(scene, memory, line, 0)
     readings, count, witnessed = desk["shot"]["readings"], 0, _ask_witnesses(scene, memory, line, False)

@@ -1,7 +1,7 @@
 """The calibrator's own association, and the choice of the sounds that are fit to learn from."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -12,6 +12,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.workers import InProcess, Workers
+from soundfix.locate.batch import BATCH_OPTIONS
 from soundfix.locate.runs.handover import NO_RUNS
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
@@ -24,6 +25,9 @@ _MIN_LOG_ODDS = 5.0
 _SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
 # As many arrays as report a sound stand within 0.9 of its half range, or 0.75 if half of them miss it.
 _RANGE_PER_CROWD_RADIUS = 1.3
+
+# Sounds are weighed by their covariances, so these leave out the margins that only a published ellipse needs.
+_OPTIONS = replace(BATCH_OPTIONS, first_rifle_share=0.0, crowd_excess=0.0)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -48,7 +52,9 @@ class Hearing:
     ) -> "Hearing":
         """`earlier` is the `sounding` of the hearing that this one carries on from."""
         effort.spend(Task.ASSOCIATE_REPORT, len(reports))
-        found = associate_in_slices(reports, chart.snapshot(), workers or InProcess(), earlier=earlier)
+        found = associate_in_slices(
+            reports, chart.snapshot(), workers or InProcess(), options=_OPTIONS, earlier=earlier
+        )
         return cls(reports, found.matches, found.sounds, found.sounding)
 
     @classmethod
