@@ -14,6 +14,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
+- [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Churn: noticing a change, and relearning](churn.md)
 - [Clocks that step together](clock-steps.md)
 - [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
@@ -119,7 +120,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
-- [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
+- [One array got 20,000 reports through a stated burst of 10,000 (open)](bugs/burst-is-larger-than-stated.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)

@@ -73,6 +73,17 @@ def test_a_flood_of_recent_reports_waits_after_its_burst_and_one_request(cluster
     assert 10_000 < node.gauge("stored_reports") <= 10_000 + size + 100 * (cluster.now_s - began_s)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the request that passes the burst is stored whole"
+)
+def test_no_request_takes_an_array_past_its_burst(cluster):
+    node, began_s = cluster.nodes[0], cluster.now_s
+    with contextlib.suppress(Overloaded):
+        for start in (0, 10_000):
+            submit(cluster, [report("oak", seq=start + n, time=cluster.wall_s) for n in range(10_000)])
+    assert node.gauge("stored_reports") <= 10_000 + 100 * (cluster.now_s - began_s)
+
+
 def test_live_reports_of_a_clock_that_was_set_back_overtake_a_backlog(cluster):
     node = cluster.nodes[0]
     submit(cluster, [report("stepped", seq=seq, time=START_S - 100 + seq) for seq in range(400)])

@@ -1,0 +1,35 @@
+# Existing tests that were changed for 0.5.0
+
+An independent check, by a model that wrote none of the changes, of every line of a test or benchmark of 0.4.0 that was changed or
+deleted. `bench/promises`, the simulator, its scorer and the second generator are untouched. No test's limit was eased.
+
+## Changed inputs or expectations
+
+The old forms of the first four were run on the new code.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `locate/test_surges.py`, stated odds | Rain gains a second world, and the guard of over 3 foretold ghosts is on the two together. | As strict. The old form fails only that guard on its sample, with 2.87. The bound on ghosts still holds for the old world alone, and now for the new one and both. |
+| `site/test_wrong_map.py` | The last state is judged at the recording's end, and for every region. | As strict. The old form passes too, but judged one region at whatever time the replay stopped. |
+| `calibrate/test_clock_steps.py`, a backlog that spans a step | The reports are read with the ids that the calibrator was given. | Follows from clocks' runs being told apart by id. With the stale ids the step of -3,600 s reads 53%. The limits are the same. |
+| `cluster/test_withdrawals.py`, no sender beside an old node | The old node beats from the start. | Intended. The old form fails: an old node that first appears on an upgraded site is now [locked out](guarded-records.md). The assertion is the same. |
+| `cluster/test_service.py`, a flooding array | The second 10,000 reports are new, not repeats. | Intended, as repeats are free. But it takes 20,000 through a burst of 10,000, and the limit had been reworded to allow that. The limit is back, with [a test that is expected to fail](bugs/burst-is-larger-than-stated.md). |
+| `cluster/test_recovery.py`, a revoked token after a restore | Deleted. | Covered through the commands, in `test_restoring.py` and `test_backups.py`. |
+| `web/test_map_page_edges.py`, a note | The note's own mark is `seen`. | [Intended](bugs/note-files-a-verdict.md). It now also asserts that the verdict stays `confirmed`. |
+| `web/test_feed_filters.py`, `test_feed_stream.py` | A `delayed` line brings its region's box. | Intended. Both outcomes are still asserted. |
+| `connectors/test_uplinks.py`, uplinks come again | The disk is full too. | Needed to reach the broker's resend, now that held uplinks are on disk. Same 1,200 uplinks and assertions. |
+| `cluster/test_released_site.py` | Gains 0.4.0 and its backup, which lacks the last report. | The old cases are as they were. |
+| `store/test_archive.py`, `test_ledger.py` | The unknown format is 3. | Format 2 now exists. |
+| `calibrate/test_founding.py`, birdsong | Says `strict=False`. | It was so by default, and the limit is the same. It cannot fail either way; the test before it sets the floor. |
+
+## Stricter
+
+- `calibrate/`: `test_checker.py` (the stretch) and `test_hard_ground.py` (the young slope) are no longer expected to fail. `test_aligner.py`
+  has ten cases for three. `test_refine.py` gains an absolute bound.
+- `cli/test_survey.py`, `cluster/test_backups.py`, `test_historian.py`, `test_voter.py`, `site/test_warm.py`, `store/test_ledger.py` and
+  `web/test_api.py` gain cases or assertions.
+- The stand-in for EarthRanger changes an edited event's state, and a proxy's errors are HTML.
+
+## No change in what is checked
+
+The rest follow a renamed or moved function or a new argument, move shared code, or copy a stand-in's dictionary before reading it.
