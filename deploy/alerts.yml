@@ -32,7 +32,9 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Most arrays cannot be reached in {{ $value }} region(s). Check their radio gateways."
+          summary: >-
+            {{ $value }} region(s) are degraded. The map gives the reason for each; if it is
+            `unreachable`, check the radio gateways.
 
       - alert: SoundfixDiskFailing
         expr: soundfix_archive_failing == 1

@@ -136,7 +136,7 @@ standby's 30, of which the locator had 26.
 
 ## Parts are gone
 
-Cells replace parts, crews, the chair and letters ([parts.md](parts.md), [crews.md](crews.md)); the commit "Delete parts,
+Cells replace parts, crews, the chair and letters ([parts.md](../parts.md), [crews.md](../crews.md)); the commit "Delete parts,
 crews, the chair and letters" removes them. A site of one part gives the same feed, byte for byte, through five takeovers and a
 restart. The price is that one locator carries an undivided site, in a replay too. At 20,000 arrays it took 45 µs a report
 and could carry 25,700 a second (`python -m bench.core_ceiling --arrays 20000 --duration 25 --seed 11004`), against a peak of 15,000.

@@ -5,7 +5,7 @@
 ## The problem
 
 In 0.3.0 every node applied every record, and one process each arbitrated, calibrated and backfilled. Sixteen machines held no more than eight
-([scale.md](scale.md)). Parts and crews shared out only the locating.
+([scale.md](../scale.md)). Parts and crews shared out only the locating.
 
 ## The design, and what else was considered
 
@@ -37,7 +37,7 @@ The target was 6,500 arrays for each 4-core machine. All runs are uneven, from t
 | A quieter archive | 32,500 on 10 | One cell fell behind on two slow machines. Its 429s made the client ask all ten nodes at once, and every cell's queue filled. |
 | The client waits out a 429; the locator is 30% faster; players send by district | 12,500 on 5; 25,000 on 10; 50,000 on 20 | With a machine lost, 96.4%, 96.4% and 75.5% within 2 s. The last had a gap of 10 s at the whole feed's client, whose cause was not found. |
 | 40 to 50 ms between entries, 60 to 80 between calls, 60 between cuts | the same worlds and machines | 99.8%, 99.8% and 97.3%. Two of these froze the lost machine where the row above cut it off. |
-| The lead passes only to a core that has caught up | 20,000 on 5; 25,000 on 10; 50,000 on 20; a new seed | 98.5%, 99.85% and 99.83%: [docs/sizing.md](../docs/sizing.md) |
+| The lead passes only to a core that has caught up | 20,000 on 5; 25,000 on 10; 50,000 on 20; a new seed | 98.5%, 99.85% and 99.83%: [docs/sizing.md](../../docs/sizing.md) |
 
 **The wrong guess was that cost follows reports.** The estimate was 350 to 400 µs a report for three replicas. It is 0.8 to 1.2 ms, and a site of 12,500 arrays
 used nearly as much of five machines as one of 20,000. Per cent of a core on one machine, at 4,000 arrays a cell and 25 ms between entries:

@@ -6,12 +6,12 @@
 
 In release 0.3.0 a report crossed the log, and then its line did, each behind a batching timer. On three 2-core machines the third
 report reached a client in 46 / 134 ms (p50 / p99), and the target is 25 / 150. Locating beside the write had been tried
-([the-wait.md](the-wait.md#locating-beside-the-write)). It was 8 ms faster, but it guessed ids, and any node's own append spoiled the guess.
+([the-wait.md](../the-wait.md#locating-beside-the-write)). It was 8 ms faster, but it guessed ids, and any node's own append spoiled the guess.
 
 ## The design
 
 Only the leader commits reports, so it knows their ids. It gives them to its core, and appends them with the lines that come back.
-[architecture.md](../docs/architecture.md#the-way-of-a-report) has the steps.
+[architecture.md](../../docs/architecture.md#the-way-of-a-report) has the steps.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -45,7 +45,7 @@ gap was chosen on these runs. Times are in milliseconds, p50 / p99. CPU is nodes
 The shared entry by itself, against the same writer with every report going ahead (`ahead`, seed 11003, a gap of about 9 ms): the line
 takes 21.4 / 50 in place of 29.5 / 59, and the acknowledgement 20.3 / 41 in place of 16.8 / 38. That is the whole gain, and its price.
 
-**I expected less CPU, and it is more.** The cost is by the entry, as [batching.md](batching.md) found, and the leader's profile is flat: the
+**I expected less CPU, and it is more.** The cost is by the entry, as [batching.md](../batching.md) found, and the leader's profile is flat: the
 writer's own Python is about 1% of it. The old path's entries of lines already took the waiting reports along, so one commit in place of two
 saves no entries. An acknowledgement now also waits for the core. To keep it as quick as before, entries must leave more often, which is
 the extra fifth. The busiest node gains more, because it now has both the leader's core and etcd's lead.
