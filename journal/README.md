@@ -13,13 +13,14 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Audit: the code against its sources](audit.md)
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
-- [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
+- [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Churn: noticing a change, and relearning](churn.md)
 - [Clocks that step together](clock-steps.md)
 - [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
 - [A cold start among birds, saws and strangers](cold-start-in-clutter.md)
 - [The cold start](cold-start.md)
+- [What the fixes of 0.5.0 cost](costs-of-0.5.0.md)
 - [The calibration's uncertainty, without a dense inverse](covariance.md)
 - [Finding a crack in the map](cracks.md)
 - [Sound that comes from the crest](crests.md)
@@ -319,6 +320,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
+- [Clock steps in a quiet forest misdate shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
 - [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)

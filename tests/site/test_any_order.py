@@ -111,3 +111,8 @@ def faults_of(world):
 def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
     world = troubles.draw(seed)
     assert not faults_of(world), "\n".join(world.story)
+
+
+@pytest.mark.xfail(strict=True, reason="a step of the clocks in a quiet forest is dated wrongly")
+def test_shots_keep_their_times_through_steps_in_a_quiet_forest():
+    assert not faults_of(troubles.draw(31))
