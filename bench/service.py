@@ -11,7 +11,6 @@ The true calibration is stored beforehand: `bench/live.py` is the test from a co
 import argparse
 import asyncio
 import contextlib
-import dataclasses
 import gc
 import itertools
 import json
@@ -34,12 +33,9 @@ import uvloop
 
 from bench.crowd import follow_crowd
 from bench.live import AREA_M, Cluster
-from soundfix.cluster.files.origin import declare_origin, incoming_archive
+from bench.park.calibrated import plant, shifted
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.state import Changes, State
 
 VARIANTS = "bench.alternatives.node_variant"
 WARM_UP_S = 5.0  # of the run, left out of the figures
@@ -68,23 +64,6 @@ def parse_arguments():
     )
     parser.add_argument("--keep", type=Path, help="keep the site in this new folder")
     return parser.parse_args()
-
-
-def store_calibration(node_dir, world, shift_s):
-    calibration = true_calibration(world)
-    tables = {name: getattr(calibration, name).copy() for name in ("regions", "placements", "clocks")}
-    for table in tables.values():
-        for field in table.dtype.names:
-            if field.endswith("time_s") or field in ("from_s", "until_s"):
-                table[field] += shift_s
-    block = pack_calibration(dataclasses.replace(calibration, **tables), None)
-    state = State(position=1, cursor_base=2**48, cursor=2**48, stored_epoch=1)
-    with incoming_archive(node_dir) as path:
-        create_archive(path)
-        with contextlib.closing(ArchiveWriter(path)) as writer:
-            names = world.roster.arrays.names, world.roster.kinds.names
-            writer.write(Changes(state, *names, calibrations=[(1, True, block)]))
-        declare_origin(node_dir, state.position)
 
 
 def make_requests(world, shift_s, gather_s):
@@ -356,7 +335,8 @@ def main():
         folder.mkdir(exist_ok=True)
         site = Site(folder, arguments, stack)
         start_s = time.time() + arguments.lead
-        store_calibration(Path(site.nodes[0]["dir"]), world, start_s - world.header.start)
+        calibration = shifted(true_calibration(world), start_s - world.header.start)
+        plant(Path(site.nodes[0]["dir"]), calibration, world.roster)
         for node in site.nodes:
             site.start(node)
         requests, due_of = make_requests(world, start_s - world.header.start, arguments.gather_ms / 1000)

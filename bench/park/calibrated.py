@@ -2,9 +2,10 @@
 
 import contextlib
 import pickle
+import time
 from dataclasses import replace
 
-from soundfix.cluster.files.origin import declare_origin, incoming_archive
+from soundfix.cluster.files.origin import Untried, declare_origin, incoming_archive
 from soundfix.simulator.stage import DEFAULT_START_UNIX_S
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
@@ -23,7 +24,12 @@ def make(scenario, seed, cache):
 def store(node_dir, scenario, seed, start_s, cache):
     make(scenario, seed, cache)
     calibration, roster = pickle.loads(cache.read_bytes())
-    block = pack_calibration(shifted(calibration, start_s - DEFAULT_START_UNIX_S), None)
+    plant(node_dir, shifted(calibration, start_s - DEFAULT_START_UNIX_S), roster)
+
+
+def plant(node_dir, calibration, roster):
+    """Begin the site's history anew from this calibration, as a restore given now would."""
+    block = pack_calibration(calibration, None)
     state = State(position=1, cursor_base=2**48, cursor=2**48, stored_epoch=1)
     with incoming_archive(node_dir) as path:
         create_archive(path)
@@ -31,7 +37,7 @@ def store(node_dir, scenario, seed, start_s, cache):
             writer.write(
                 Changes(state, roster.arrays.names, roster.kinds.names, calibrations=[(1, True, block)])
             )
-        declare_origin(node_dir, state.position)
+        declare_origin(node_dir, state.position, untried=Untried(given_s=time.time()))
 
 
 def shifted(calibration, shift_s):
