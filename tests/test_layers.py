@@ -28,7 +28,17 @@ INNER_LAYERS = {
         "workers",
         "options",
     ],
-    "store": ["archive", "mirrors", "late_index", "epochs", "state", "queries", "records", "blocks"],
+    "store": [
+        "archive",
+        "mirrors",
+        "late_index",
+        "copies",
+        "epochs",
+        "state",
+        "queries",
+        "records",
+        "blocks",
+    ],
 }
 CORE = LAYERS[LAYERS.index("site") :]
 # All that the core may import from outside, so that a new way of doing I/O cannot pass unnoticed.

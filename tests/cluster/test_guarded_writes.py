@@ -364,7 +364,6 @@ def test_retired_names_that_return_to_every_node_at_once_do_not_pass_a_quota(clu
     assert together(cluster, *returns).count({}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a report keeps only the first token that brought it")
 def test_a_report_that_an_honest_token_brought_too_outlasts_the_other_s_withdrawal(cluster):
     node = cluster.nodes[0]
     for name in ("stolen", "honest"):

@@ -168,6 +168,8 @@ class Leader:
         for each in self.withdrawals.take(withdrawals, next_report_id):
             arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
             self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
+        for ids in self.withdrawals.newly_spared():
+            self.backfill.owe(range(len(self._roster.arrays)), ids.start, ids.stop)
 
     def begin(self, epoch: Epoch, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from soundfix.locate.proposal import Proposal
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.site.arbiter import Arbiter, Refit
 from soundfix.site.corrections import Corrections
 from soundfix.site.epoch import Epoch
@@ -30,7 +30,7 @@ class Withdrawn(msgspec.Struct, frozen=True):
     """The reports of one sender or one array that were received from `since_s` and before `until_s`."""
 
     name: str
-    """It changes when the withdrawal is cancelled."""
+    """It changes when the withdrawal is cancelled, and when another strikes out copies that it had spared."""
     column: str
     """`sender` or `array`."""
     number: int
@@ -39,6 +39,15 @@ class Withdrawn(msgspec.Struct, frozen=True):
     first_id: int
     """No earlier report is among them."""
     cancelled: bool = False
+    spared: bytes = b""
+    """A bit for each report from `first_id` on, lowest first. It is set if another sender's copy counts."""
+
+    def spares(self, ids: Ints) -> Mask:
+        """Return which of these reports count all the same."""
+        offsets, bits = ids - self.first_id, np.frombuffer(self.spared, np.uint8)
+        inside = (offsets >= 0) & (offsets < 8 * len(bits))
+        inside[inside] = bits[offsets[inside] // 8] >> (offsets[inside] % 8) & 1
+        return inside
 
 
 def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
@@ -46,6 +55,7 @@ def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
     found, received_s = np.zeros(len(reports), np.bool_), reports["received_s"]
     for each in withdrawals:
         if not each.cancelled and (own := reports[each.column] == each.number).any():
+            own &= ~each.spares(reports["id"])
             found |= own & (each.since_s <= received_s) & (received_s < each.until_s)
     return found
 
@@ -63,11 +73,12 @@ class Withdrawals:
     ) -> None:
         self._history, self._pen, self._corrections, self._refit = history, pen, corrections, refit
         self.progress = dict(progress)
-        """By name: the cursor from which the feed has been put right, or DONE."""
+        """By name: the cursor from which the feed has been put right, or DONE. See also `newly_spared`."""
         self._all: Sequence[Withdrawn] = ()
         self._clean_from_id = 0
         """Every locator knew of every withdrawal before it read this report."""
         self._readings: dict[str, Iterator[bool]] = {}
+        self._spared: dict[str, int] = {}
 
     @property
     def busy(self) -> bool:
@@ -87,6 +98,19 @@ class Withdrawals:
         cancelled = [each for each in undone if each.cancelled]
         self.progress.update((each.name, DONE) for each in cancelled)
         return cancelled
+
+    def newly_spared(self) -> Iterator[range]:
+        """Yield spans of ids in which reports have come to count since a leader last asked."""
+        for each in self._all:
+            key = f"{each.name.partition('+')[0]}/spared"
+            bits = int.from_bytes(each.spared, "little")
+            # What an earlier leader knew is not kept, but the count shows whether there is more.
+            is_same = self.progress.get(key, 0) == bits.bit_count()
+            if new := bits & ~self._spared.get(key, bits if is_same else 0):
+                yield range(each.first_id + (new & -new).bit_length() - 1, each.first_id + new.bit_length())
+            self._spared[key] = bits
+            if not is_same:
+                self.progress[key] = bits.bit_count()
 
     def work(self) -> bool:
         """Take one small step of each reading. Return whether any has finished."""

@@ -16,13 +16,14 @@ import msgspec
 import numpy as np
 from cachetools import LRUCache
 
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.kinds import kind_key
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
 from soundfix.site.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
+from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.mirrors import check_mirror
@@ -49,6 +50,7 @@ _PASSING_CODES = (
 _NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
 _Value = TypeVar("_Value")
+_Number = TypeVar("_Number", int, Ints)
 
 
 def connect(path: Path, mode: str = "rw") -> sqlite3.Connection:
@@ -89,6 +91,16 @@ def as_json(values: object) -> str:
 def unpack_reports_block(block: bytes) -> Table:
     """Return a block's `REPORT` rows."""
     return recast(unpack_table(block), REPORT)
+
+
+def copies_key(owner: _Number, report_id: _Number) -> _Number:
+    """Return the key of the block that has the copies of a sender's report."""
+    return owner * 2**32 + report_id // CHUNK_REPORTS
+
+
+def unpack_copies_block(block: bytes) -> Table:
+    """Return a block's `COPY` rows."""
+    return recast(unpack_table(block), COPY)
 
 
 class Archive:
@@ -207,10 +219,22 @@ class Archive:
 
     def holds(self, reports: Table) -> Mask:
         """Return which of these reports are stored."""
-        found = np.zeros(len(reports), np.bool_)
-        for chunk in chunks_that_may_hold(self.select, reports, BUCKET_S):
-            found |= among(reports, self.report_chunk(chunk))
-        return found
+        return among(reports, self.repeated_by(reports))
+
+    def repeated_by(self, reports: Table) -> Table:
+        """Return the stored reports that these repeat."""
+        chunks = map(self.report_chunk, chunks_that_may_hold(self.select, reports, BUCKET_S))
+        return join([chunk[among(chunk, reports)] for chunk in chunks], REPORT)
+
+    def copies(self, owner: int, first_id: int, stop_id: int) -> Iterator[Table]:
+        """Yield in order the `COPY` rows of one sender's reports, by whole chunks that hold these ids."""
+        if self.select("SELECT 1 FROM sqlite_master WHERE name = 'copies'"):
+            first, last = copies_key(owner, first_id), copies_key(owner, stop_id - 1)
+            check_mirror(self.select, "copies", first, last)
+            for (block,) in self.scan(
+                f"SELECT block FROM copies WHERE key BETWEEN {first} AND {last} ORDER BY key"
+            ):
+                yield unpack_copies_block(block)
 
     def line_chunk(self, chunk: int) -> dict[int, Entry]:
         """Return one chunk's lines by cursor, in order."""

@@ -21,7 +21,14 @@ from soundfix.store.archive import (
     may_pass,
     naming_damage,
 )
-from soundfix.store.archive_writer import SCHEMA, ArchiveWriter, install, new_draft, remove_archive
+from soundfix.store.archive_writer import (
+    COPIES_TABLE,
+    SCHEMA,
+    ArchiveWriter,
+    install,
+    new_draft,
+    remove_archive,
+)
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.late_index import num_indexed
@@ -70,8 +77,9 @@ def read_state(path: Path) -> State:
 def check_archive(path: Path, *, whole: bool = False) -> int:
     """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
     with _blaming_the_file(), contextlib.closing(Archive(path)) as archive, archive.snapshot():
-        has_late_index = bool(archive.select("SELECT 1 FROM sqlite_master WHERE name LIKE 'late%'"))
-        if missing := _columns(has_late_index) - set(archive.select(_COLUMNS)):
+        has = "SELECT 1 FROM sqlite_master WHERE name LIKE ?"
+        has_late_index, has_copies = (bool(archive.select(has, name)) for name in ("late%", "copies%"))
+        if missing := _columns(has_late_index, has_copies) - set(archive.select(_COLUMNS)):
             raise ArchiveDamaged(f"the schema of {min(missing)[0]} is wrong")
         state = archive.state()
         archive.roster()
@@ -81,7 +89,7 @@ def check_archive(path: Path, *, whole: bool = False) -> int:
         archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
         archive.line_chunk(state.cursor // CHUNK_LINES)
         if whole or path.stat().st_size <= _SMALL_BYTES:
-            _check_everything(archive, state)
+            _check_everything(archive, state, has_copies)
         return state.position
 
 
@@ -116,22 +124,24 @@ def _blaming_the_file() -> Iterator[None]:
 
 
 @functools.cache
-def _columns(has_late_index: bool) -> frozenset[tuple[str, int, str, int]]:
+def _columns(has_late_index: bool, has_copies: bool) -> frozenset[tuple[str, int, str, int]]:
     with contextlib.closing(sqlite3.connect(":memory:")) as db:
         db.executescript(SCHEMA)
         if has_late_index:
             num_indexed(db)
+        if has_copies:
+            db.execute(COPIES_TABLE)
         return frozenset(db.execute(_COLUMNS))
 
 
-def _check_everything(archive: Archive, state: State) -> None:
+def _check_everything(archive: Archive, state: State, has_copies: bool) -> None:
     (verdict,) = archive.select("PRAGMA integrity_check(1)")[0]
     if verdict != "ok":
         raise ArchiveDamaged(verdict)
     for table, expected in (("reports", state.next_report_id), ("lines", state.num_lines)):
         if archive.select(f"SELECT total(count) FROM {table}")[0][0] != expected:
             raise ArchiveDamaged(f"some {table} are missing")
-    for table in _BLOCK_TABLES:
+    for table in (*_BLOCK_TABLES, "copies") if has_copies else _BLOCK_TABLES:
         for (block,) in archive.scan(f"SELECT block FROM {table}"):
             try:
                 verify(block)

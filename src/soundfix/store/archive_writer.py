@@ -25,11 +25,14 @@ from soundfix.store.archive import (
     PLAIN_FORMAT,
     as_json,
     connect,
+    copies_key,
     naming_damage,
+    unpack_copies_block,
     unpack_reports_block,
 )
 from soundfix.store.archive_events import INDEX_COLUMNS, index_values
 from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
+from soundfix.store.copies import merged
 from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.mirrors import add_mirrors
@@ -59,6 +62,7 @@ CREATE INDEX events_by_time ON events (time_us);
 CREATE INDEX events_by_incident ON events (incident, time_us);
 COMMIT;
 """
+COPIES_TABLE = "CREATE TABLE IF NOT EXISTS copies (key INTEGER PRIMARY KEY, block BLOB NOT NULL)"
 # One statement for all the lines: a call for each would contend with the event loop for Python's lock.
 _INDEX_EVENTS = f"""
 INSERT INTO events (id, revisions, {", ".join(INDEX_COLUMNS)})
@@ -186,6 +190,8 @@ class ArchiveWriter:
             execute("INSERT INTO names VALUES (?)", [seal((changes.arrays, changes.kinds))])
         if changes.reports is not None:
             self._add_reports(changes.reports)
+        if changes.copies:
+            self._add_copies(merged(changes.copies))
         if changes.marks is not None:
             execute("DELETE FROM marks")
             execute(
@@ -212,6 +218,14 @@ class ArchiveWriter:
             buckets = np.unique(np.concatenate(times_s) // BUCKET_S).astype(np.int64)
             self._db.execute(_INDEX_TIMES, [chunk, as_json(buckets.tolist())])
         self._index_finished(len(reports) // CHUNK_REPORTS + _OLD_CHUNKS_A_WRITE)
+
+    def _add_copies(self, copies: Table) -> None:
+        keys = copies_key(copies["owner"].astype(np.int64), copies["id"])
+        for key in np.unique(keys).tolist():
+            earlier = self._db.execute("SELECT block FROM copies WHERE key = ?", [key])
+            rows = merged([*(unpack_copies_block(block) for (block,) in earlier), copies[keys == key]])
+            block = pack_table(rows, rising=("id", "first_s", "received_s"))
+            self._db.execute("INSERT OR REPLACE INTO copies VALUES (?, ?)", [key, block])
 
     def _index_finished(self, most_chunks: int) -> None:
         first = num_indexed(self._db)
@@ -256,6 +270,7 @@ def add_indexes(path: Path) -> None:
 
 def _add_indexes(db: sqlite3.Connection) -> None:
     num_indexed(db)  # makes its tables
+    db.execute(COPIES_TABLE)
     add_mirrors(db)
 
 

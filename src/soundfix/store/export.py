@@ -1,6 +1,7 @@
 """Stored reports as the JSON Lines that they came in, which a replay takes."""
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -22,6 +23,8 @@ class StoredReport(Report, frozen=True, omit_defaults=True, kw_only=True, gc=Fal
 
     token: str | None = None
     """The id of the token that brought it, or `mqtt/NAME`."""
+    also: list[str] = msgspec.field(default_factory=list)
+    """The others that brought the same."""
     withdrawn: bool = False
 
 
@@ -35,6 +38,12 @@ def export_reports(
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
     columns.append([roster.senders.names[sender] or None for sender in rows["sender"].tolist()])
     columns.append(is_withdrawn(rows, withdrawals).tolist())
+    also = defaultdict(list)
+    for owner in np.unique(rows["sender"]).tolist():
+        for copies in archive.copies(owner, first_id, stop_id):
+            for report_id, sender in copies[["id", "sender"]].tolist():
+                also[report_id].append(roster.senders.names[sender])
+    columns.append([also.get(report_id, []) for report_id in range(first_id, stop_id)])
     arrays, kinds = roster.arrays.names, roster.kinds.names
     return _encode_lines(
         StoredReport(
@@ -51,6 +60,7 @@ def export_reports(
             received=received_s,
             token=more[3],
             withdrawn=more[4],
+            also=more[5],
         )
         for array, kind, boot, seq, time_s, received_s, doa, reliability, *more in zip(*columns, strict=True)
     )

@@ -25,7 +25,8 @@ from soundfix.model.report import MAX_ARRAYS, Roster
 from soundfix.model.tables import recast, widened
 from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
 from soundfix.store.archive import Archive
-from soundfix.store.recent import RecentReports
+from soundfix.store.copies import COPY, originals_of
+from soundfix.store.recent import RecentCopies, RecentReports
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
@@ -72,6 +73,8 @@ class Outcome:
     """False if it was void."""
     reports: Table | None = None
     """Those that were new."""
+    copies: Table | None = None
+    """A `COPY` for each that another sender had brought before."""
     refused_arrays: frozenset[str] = frozenset()
     """New arrays for which the roster has no room."""
     barred: dict[tuple[str, str], str] = field(default_factory=dict)
@@ -91,6 +94,7 @@ class Ledger:
         self.roster = archive.roster()
         self.settings = archive.settings()
         self.reports = RecentReports(archive, self.state.next_report_id)
+        self.copies = RecentCopies(archive)
         self._max_arrays = max_arrays
         self._changes = Changes()
         self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
@@ -139,6 +143,9 @@ class Ledger:
                 outcome = Outcome(self._add_part(record))
             case Put():
                 outcome = self._put(record)
+        if outcome.copies is not None:
+            self.copies.add(position, outcome.copies)
+            self._changes.copies.append(outcome.copies)
         self.state.position = position
         return outcome
 
@@ -204,8 +211,9 @@ class Ledger:
         if (unsure := verdicts == UNSURE).any():
             since_checked = self.reports.by_id(record.checked_id, self.state.next_report_id)
             new[unsure] = first_copies(table)[unsure] & ~among(table[unsure], since_checked)
+        repeated = table[:0]
         if not new.all():
-            table = table[new]
+            table, repeated = table[new], table[~new]
         state = self.state
         state.received_s = max(state.received_s, record.received_s)
         table["received_s"] = state.received_s
@@ -215,9 +223,29 @@ class Ledger:
         self._note_heard(table)
         self._note_returns(arrays)
         outcome.reports = table
+        if isinstance(record, GuardedReports) and (len(repeated) or record.copies):
+            self._note_copies(record, repeated, outcome)
         if _UNKNOWN in numbers:
             outcome.refused_arrays = frozenset(arrays).difference(self.roster.arrays.index)
         return outcome
+
+    def _note_copies(self, record: GuardedReports, repeated: Table, outcome: Outcome) -> None:
+        now_s, since_checked = (
+            self.state.received_s,
+            self.reports.by_id(record.checked_id, self.state.next_report_id),
+        )
+        rows = [
+            (report_id, owner, repeated["sender"][row], first_s, now_s)
+            for row, report_id, owner, first_s in originals_of(repeated, since_checked)
+        ]
+        brought = defaultdict(list)
+        for each in record.copies:
+            brought[each.sender].append(each)
+        for sender, copies in brought.items():
+            barred, number = self.barred(sender, {each.array for each in copies}), self._number_sender(sender)
+            outcome.barred |= {(sender, array): cause for array, cause in barred.items()}
+            rows += [(c.id, c.owner, number, c.first_s, now_s) for c in copies if c.array not in barred]
+        outcome.copies = np.array(rows, COPY) if rows else None
 
     def _permitted(self, record: GuardedReports, table: Table, outcome: Outcome) -> Table:
         """Return the rows that their senders may bring, and note the others in the outcome."""

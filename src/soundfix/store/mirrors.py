@@ -20,6 +20,7 @@ _COLUMNS = {
     "report_times": "bucket, chunk",
     "late_reports": "array, boot, period, first_chunk, last_chunk",
     "late_chunks": "begun_s, chunk",
+    "copies": "key",
 }
 
 

@@ -1,11 +1,14 @@
 """All of a site's reports: the newest in memory, because the archive lags, and the rest from the archive."""
 
+import itertools
+
 import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
+from soundfix.store.copies import merged
 
 
 class RecentReports:
@@ -51,3 +54,26 @@ class RecentReports:
         chunks = self._archive.chunks_around(since_s, until_s)
         older = [within(self._archive.report_chunk(chunk), self.first_id) for chunk in chunks]
         return join([*older, within(self.by_id(self.first_id, self.next_id), self.next_id)], REPORT)
+
+
+class RecentCopies:
+    """All of a site's `COPY` rows, in the same way."""
+
+    def __init__(self, archive: Archive) -> None:
+        self._archive = archive
+        self._tables: list[tuple[int, Table]] = []
+
+    def add(self, position: int, copies: Table) -> None:
+        """Take those of a record at this position of the log."""
+        self._tables.append((position, copies))
+
+    def forget(self, position: int) -> None:
+        """Drop those through this position, which the archive now has."""
+        self._tables = [each for each in self._tables if each[0] > position]
+
+    def of(self, owner: int, first_id: int, stop_id: int, until_s: float) -> Table:
+        """Return those of a sender's reports with first_id <= id < stop_id, received before a time."""
+        stored = self._archive.copies(owner, first_id, stop_id)
+        tables = itertools.takewhile(lambda each: each["first_s"][0] < until_s, stored)
+        rows = merged([*tables, *(table[table["owner"] == owner] for _, table in self._tables)])
+        return rows[(first_id <= rows["id"]) & (rows["id"] < stop_id) & (rows["first_s"] < until_s)]

@@ -102,12 +102,24 @@ class Reports(_ReportsFields, tag=2, kw_only=True):
     """How many of the roster's names do not count toward its limit."""
 
 
+class Copy(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Another sender's delivery of a stored report."""
+
+    sender: str
+    array: str
+    id: int
+    owner: int
+    first_s: float
+
+
 class GuardedReports(Reports, tag=9, kw_only=True):
     """The ledger leaves out the rows that their sender's token, as it then stands, may not bring."""
 
     room: dict[str, int] = {}
     """By sender: how many more names its quota allowed when the roster had `num_known` arrays."""
     num_known: int = 0
+    copies: list[Copy] = []
+    """Of reports below `checked_id`. The ledger finds those of later ones among the rows."""
 
 
 class Claim(_Record, tag=3):

@@ -116,6 +116,8 @@ class Changes:
     kinds: list[str] = field(default_factory=list)
     """New names, in the roster's order."""
     reports: Table | None = None
+    copies: list[Table] = field(default_factory=list)
+    """`COPY` rows."""
     marks: Table | None = None
     """Now and then, a `STORED_MARK` for each array, as of the last report."""
     lines: list[Committed] = field(default_factory=list)

@@ -15,6 +15,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
+from soundfix.site.withdrawals import Withdrawn
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
@@ -80,7 +81,8 @@ class CalibratorRole:
                     worker.send(Prepare(path, self._options, self._processes, reread, exclude))
                     # A calibrator cannot unlearn reports or names, so another starts without them.
                     most_absent = absent.sum() + _ABSENT_TO_RESTART
-                    while census.withdrawals == exclude.withdrawals and census.absent().sum() < most_absent:
+                    names = _names(exclude.withdrawals)
+                    while _names(census.withdrawals) == names and census.absent().sum() < most_absent:
                         await self._run_round(worker, tenure)
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)
@@ -114,3 +116,8 @@ class CalibratorRole:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Put) and record.key == TIES_KEY:
             self._ties_changed.set()
+
+
+def _names(withdrawals: list[Withdrawn]) -> list[tuple[str, int]]:
+    """Reports that are spared later are not worth a new start."""
+    return [(each.name, each.number) for each in withdrawals]

@@ -217,6 +217,7 @@ class Archiver:
                 await asyncio.sleep(WRITE_EVERY_S)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
         self._ledger.reports.forget(self.stored.next_report_id - _SPARE_REPORTS)
+        self._ledger.copies.forget(self.stored.position)
         for tell in self.on_stored:
             tell()
 

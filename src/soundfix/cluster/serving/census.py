@@ -24,9 +24,10 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import MAX_ARRAYS, Report
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.ledger import Outcome
+from soundfix.store.recent import RecentCopies
 from soundfix.store.records import Put, Record
 from soundfix.store.senders import (
     RETIREMENT_PREFIX,
@@ -54,6 +55,8 @@ class Census:
         self.withdrawals: list[Withdrawn] = []
         self.on_change: list[Callable[[], None]] = []
         """Told when `withdrawals` or `absent` may have changed."""
+        self._plain: list[Withdrawn] = []
+        """The same, before anything is spared."""
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
         self._placed_names: set[str] = set()
         self._placed = np.zeros(0, np.bool_)
@@ -189,6 +192,13 @@ class Census:
             # After a restore, a withdrawal may be older than its sender's first report.
             self._read_settings()
             self._tell()
+        elif outcome.copies is not None:
+            ids = range(outcome.copies["id"].min(), outcome.copies["id"].max() + 1)
+            owners, copies = set(outcome.copies["owner"].tolist()), self._ledger.copies
+            self.withdrawals = [
+                sparing(each, ids, self._plain, copies) if each.number in owners else each
+                for each in self.withdrawals
+            ]
 
     def _tell(self) -> None:
         for tell in self.on_change:
@@ -206,7 +216,10 @@ class Census:
     def _read_settings(self) -> None:
         settings, roster = self._ledger.settings, self._ledger.roster
         stored = read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
-        self.withdrawals = [as_withdrawn(each, self._number_of(each)) for each in stored]
+        if (plain := [_as_withdrawn(each, self._number_of(each)) for each in stored]) != self._plain:
+            ids = range(self._ledger.state.next_report_id)
+            self.withdrawals = [sparing(each, ids, plain, self._ledger.copies) for each in plain]
+            self._plain = plain
         self._awaited: list[Withdrawal] = [each for each in stored if self._number_of(each) == _NOBODY]
         self._retired_s = np.full(len(roster.arrays), -np.inf)
         for retirement in read_all(settings, RETIREMENT_PREFIX, Retirement):
@@ -235,7 +248,7 @@ class Admission:
         self.num_known = num_known
 
 
-def as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
+def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
     """Return a withdrawal as the core takes it, given the number of its array or sender."""
     return Withdrawn(
         name=withdrawal.id + ("/cancelled" if withdrawal.cancelled else ""),
@@ -245,6 +258,27 @@ def as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
         until_s=math.inf if withdrawal.until is None else withdrawal.until,
         first_id=withdrawal.first_report,
         cancelled=withdrawal.cancelled,
+    )
+
+
+def sparing(withdrawn: Withdrawn, ids: range, others: list[Withdrawn], known: RecentCopies) -> Withdrawn:
+    """Return it with those of these reports spared too, of which a copy is not among the `others`."""
+    if withdrawn.column != "sender" or withdrawn.cancelled or withdrawn.number == _NOBODY:
+        return withdrawn
+    copies = known.of(withdrawn.number, max(ids.start, withdrawn.first_id), ids.stop, withdrawn.until_s)
+    if not len(copies):
+        return withdrawn
+    name, *strikers = withdrawn.name.split("+")
+    counts = np.ones(len(copies), np.bool_)
+    for other in others:
+        if other.column == "sender" and (struck := is_withdrawn(copies, [other])).any():
+            strikers.append(other.name)
+            counts &= ~struck
+    offsets = copies["id"][counts] - withdrawn.first_id
+    bits = np.frombuffer(bytearray(withdrawn.spared.ljust(offsets.max(initial=-1) // 8 + 1, b"\0")), np.uint8)
+    np.bitwise_or.at(bits, offsets // 8, (1 << offsets % 8).astype(np.uint8))
+    return msgspec.structs.replace(
+        withdrawn, name="+".join([name, *sorted(set(strikers))]), spared=bits.tobytes()
     )
 
 

@@ -25,11 +25,13 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
-from soundfix.model.report import Report
-from soundfix.site.repeats import NEW, UNSURE
+from soundfix.model.report import REPORT, Report, Roster
+from soundfix.site.repeats import NEW, REPEAT, UNSURE, among
 from soundfix.store.archive import Archive
+from soundfix.store.blocks import join
+from soundfix.store.copies import originals_of
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import GuardedReports, Reports, draft_reports, pack_reports
+from soundfix.store.records import Copy, GuardedReports, Reports, draft_reports, pack_reports
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 
 MAX_REQUEST_REPORTS = 10_000
@@ -39,6 +41,8 @@ _RECORD_REPORTS = 1000
 LIVE_S = 60.0
 # Looking up reports of so few different minutes reads little of the archive.
 _LOOK_UP_MINUTES = 4
+# Who first brought a repeat is sought among so many reports in memory, and otherwise in the archive.
+_RECENT_REPORTS = 4096
 
 
 @dataclass(frozen=True, slots=True)
@@ -287,23 +291,30 @@ class Intake:
             num_absent = 0
         numbered, verdicts = replica.ledger.recognise(draft, names)
         checked_id = replica.ledger.state.next_report_id
+        stored, may_be_copies = numbered[:0], self._may_be_copies(group)
+        if may_be_copies and (repeats := verdicts == REPEAT).any():
+            recent = replica.ledger.reports
+            stored = recent.by_id(max(recent.first_id, checked_id - _RECENT_REPORTS), checked_id)
+            verdicts[repeats & ~among(numbered, stored)] = UNSURE
         new, unsure = verdicts == NEW, np.flatnonzero(verdicts == UNSURE)
         num_settled = len(draft)
         if len(unsure) and lane is not self._live:
             await replica.archiver.flush()
             slow = lane is self._backlog
-            new[unsure] = ~await replica.archiver.read(Archive.holds, numbered[unsure], slow=slow)
+            older = await replica.archiver.read(Archive.repeated_by, numbered[unsure], slow=slow)
+            new[unsure], stored = ~among(numbered[unsure], older), join([stored, older], REPORT)
         elif len(unsure):
             owners = [(piece, report) for piece in group for report in piece.reports]
             for piece, report in (owners[row] for row in unsure):
                 piece.unsure.append(report)
             num_settled -= len(unsure)
         outcome = Outcome()
-        if new.any():
+        copies = self._copies(numbered[~new], names, stored) if may_be_copies and len(stored) else []
+        if new.any() or copies:
             record = pack_reports(draft[new], names, self._clock(), checked_id, kind)
             record.num_absent = num_absent
             if isinstance(record, GuardedReports):
-                record.room, record.num_known = admission.room, admission.num_known
+                record.room, record.num_known, record.copies = admission.room, admission.num_known, copies
             if not (outcome := await replica.commit(record)).taken:
                 # An upgrade has just ended, so it must go as a guarded record.
                 for piece in group:
@@ -313,6 +324,31 @@ class Intake:
         self._metrics.reports.labels("stored").inc(num_stored)
         self._metrics.reports.labels("repeated_or_refused").inc(num_settled - num_stored)
         return outcome
+
+    def _may_be_copies(self, group: list[_Piece]) -> bool:
+        """Whether another sender can have brought any of their reports, and the ledger would note that."""
+        ledger = self._replica.ledger
+        senders = {*ledger.roster.senders.names[:3], *(piece.sender.name for piece in group)}
+        return ledger.guarded and len(senders - {""}) > 1
+
+    def _copies(self, repeats: Table, names: Roster, stored: Table) -> list[Copy]:
+        """`repeats` have the site's numbers for their arrays, and those of `names` for the rest."""
+        roster, senders = self._replica.ledger.roster, repeats["sender"].tolist()
+        for column, own, known in (
+            ("kind", names.kinds, roster.kinds),
+            ("sender", names.senders, roster.senders),
+        ):
+            repeats[column] = np.array([known.index.get(name, -1) for name in own.names])[repeats[column]]
+        return [
+            Copy(
+                names.senders.names[senders[row]],
+                roster.arrays.names[repeats["array"][row]],
+                number,
+                owner,
+                first_s,
+            )
+            for row, number, owner, first_s in originals_of(repeats, stored)
+        ]
 
 
 def _refused_by_ledger(outcome: Outcome, sender: Sender) -> dict[str, str]:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from soundfix.cluster.serving.census import Census, as_withdrawn
+from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.settings_desk import NotFound, SettingsDesk
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
@@ -110,7 +110,8 @@ class SendersDesk(SettingsDesk):
         ledger = self._replica.ledger
         progress = Checkpoint.decode(ledger.state.checkpoint).withdrawals
         stored = sorted(read_all(ledger.settings, WITHDRAWAL_PREFIX, Withdrawal), key=lambda each: each.time)
-        return [(each, progress.get(as_withdrawn(each, 0).name) == DONE) for each in stored]
+        undone = [each.name for each in self.census.withdrawals if progress.get(each.name) != DONE]
+        return [(each, not any(each.id in name for name in undone)) for each in stored]
 
     async def retire(self, arrays: Sequence[str], caller: Caller = SERVICE_ITSELF) -> None:
         """Stop expecting these arrays, until each reports again."""

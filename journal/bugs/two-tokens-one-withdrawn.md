@@ -1,0 +1,14 @@
+# A report that two tokens brought was withdrawn with the first
+
+- **Found by** A review of the known limits (by a model).
+- **How it showed.** Two gateways heard the same arrays. Withdrawing the stolen one's token retracted real shots, whose
+  reports the honest one had also been answered 200 for.
+- **Cause.** A repeat was dropped before the log, and a stored report has one sender.
+- **Fix.** A repeat from another sender is noted as a copy, in the log and in the archive's `copies`. A withdrawal spares
+  each report that has a copy which is not withdrawn itself. A copy must say all that the stored report does, or the true
+  report would vouch for an altered one. Storing each delivery as a report lost: cancelling a withdrawal would then count a
+  report twice. Costs: such a repeat waits for the log, and every node reads a token's copies when it is withdrawn and at
+  start-up.
+- **Test.** `tests/cluster/test_copies.py`. Still open: the true report does not replace an altered one, since only one of an
+  identity is stored and finished blocks never change. `test_the_true_report_takes_the_place_of_one_that_was_altered` is
+  expected to fail.

@@ -1,0 +1,150 @@
+"""A report that several tokens brought counts until all of them are withdrawn. In virtual time."""
+
+import pytest
+
+from soundfix.store.senders import REVOKED, Sender
+from tests.cluster.simulation import Cluster
+from tests.cluster.test_guarded_writes import issue, together
+from tests.cluster.test_service import stored_reports
+from tests.cluster.test_simulated_faults import read_everything
+from tests.cluster.test_withdrawals import HONEST, ROGUE, send
+from tests.store.ledgers import START_S, report
+from tests.web.locating import calibration, heartbeats, shot, spot
+
+
+@pytest.fixture
+def cluster(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        yield cluster
+
+
+def bring(cluster, sender, reports):
+    node = cluster.nodes[0]
+    assert cluster.call(node, node.service.submit(reports, sender)) == {}
+
+
+def withdraw(cluster, sender, since_s=0.0, until_s=None):
+    node = cluster.nodes[0]
+    withdrawal = cluster.call(node, node.service.withdraw(sender.name, None, since_s, until_s, "Ada"))
+    cluster.until(lambda: all(done for _, done in cluster.call(node, node.service.withdrawals())))
+    return withdrawal
+
+
+def counted(cluster):
+    """Returns the `seq` of each report that counts, on which the nodes must agree."""
+    first, *others = (stored_reports(cluster, node) for node in cluster.nodes)
+    assert others == [first] * 2
+    return [each["seq"] for each in first if not each.get("withdrawn")]
+
+
+def restart(cluster):
+    for node in cluster.nodes:
+        node.kill()
+    cluster.run(1)
+    for node in cluster.nodes:
+        node.start()
+    cluster.until(lambda: all(node.service.ready for node in cluster.nodes))
+
+
+def numbered(count):
+    return [report(seq=seq, time=START_S + seq / 1000) for seq in range(count)]
+
+
+@pytest.mark.parametrize("count", [10, 5000])
+@pytest.mark.parametrize("second", ["at once", "after a restart", "after the withdrawal"])
+def test_only_what_no_other_token_brought_is_withdrawn(cluster, count, second):
+    reports = numbered(count)
+    bring(cluster, ROGUE, reports)
+    if second == "after a restart":
+        restart(cluster)
+    if second == "after the withdrawal":
+        withdraw(cluster, ROGUE)
+    bring(cluster, HONEST, reports[1::3])
+    withdraw(cluster, ROGUE)
+    assert counted(cluster) == list(range(1, count, 3))
+    restart(cluster)
+    assert counted(cluster) == list(range(1, count, 3))
+    assert [each.get("also") for each in stored_reports(cluster, cluster.nodes[0])[:2]] == [None, ["honest"]]
+
+
+@pytest.mark.parametrize("other_node", [0, 1])
+def test_so_it_is_if_both_bring_it_at_the_same_moment(cluster, other_node):
+    one, two = cluster.nodes[0], cluster.nodes[other_node]
+    together(
+        cluster, (one, one.service.submit(numbered(2), ROGUE)), (two, two.service.submit(numbered(2), HONEST))
+    )
+    first = Sender(stored_reports(cluster, one)[0]["token"])
+    withdraw(cluster, first)
+    assert counted(cluster) == [0, 1]
+
+
+def test_a_copy_is_withdrawn_by_its_own_time_of_receipt(cluster):
+    reports = numbered(2)
+    bring(cluster, ROGUE, reports)
+    bring(cluster, HONEST, reports[:1])
+    cluster.run(2)
+    since_s = cluster.wall_s - 1
+    bring(cluster, HONEST, reports)
+    withdraw(cluster, ROGUE)
+    withdraw(cluster, HONEST, since_s)
+    assert counted(cluster) == [0]
+
+
+def test_a_revoked_token_vouches_for_nothing(cluster):
+    node, (token, _) = cluster.nodes[0], issue(cluster, "device")
+    bring(cluster, ROGUE, numbered(1))
+    cluster.call(node, node.service.revoke_token(token.id))
+    assert cluster.call(node, node.service.submit(numbered(1), token.sender)) == {0: REVOKED}
+    withdraw(cluster, ROGUE)
+    assert counted(cluster) == []
+
+
+def altered_then_honest(cluster):
+    bring(cluster, ROGUE, [report(doa=(0.0, 1.0, 0.0))])
+    bring(cluster, HONEST, [report(doa=(1.0, 0.0, 0.0))])
+    withdraw(cluster, ROGUE)
+    return [each["doa"] for each in stored_reports(cluster, cluster.nodes[0]) if not each.get("withdrawn")]
+
+
+def test_a_report_that_was_altered_is_not_saved_by_the_true_one(cluster):
+    assert [0.0, 1.0, 0.0] not in altered_then_honest(cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="only the first of two reports with one identity is stored")
+def test_the_true_report_takes_the_place_of_one_that_was_altered(cluster):
+    assert altered_then_honest(cluster) == [[1.0, 0.0, 0.0]]
+
+
+def located(cluster):
+    node = cluster.nodes[0]
+    newest = {
+        line.location.event: line.location for line in cluster.call(node, read_everything(node.service))[1]
+    }
+    return sorted(round(e.x - spot()[0], -2) for e in newest.values() if e.status == "located")
+
+
+def test_a_shot_stands_for_as_long_as_one_of_its_tokens_does(cluster):
+    send(cluster, heartbeats(), Sender("other"))
+    cluster.run(2)
+    forged, real = (shot(*spot(east_m), cluster.wall_s - ago_s) for east_m, ago_s in ((300, 1.5), (-300, 9)))
+    for reports, sender in ((real, ROGUE), (real, HONEST), (forged, ROGUE)):
+        send(cluster, reports, sender)
+    cluster.until(lambda: located(cluster) == [-300, 300])
+    withdraw(cluster, ROGUE)
+    assert located(cluster) == [-300]
+    withdrawal = withdraw(cluster, HONEST)
+    assert located(cluster) == []
+    cluster.call(cluster.nodes[0], cluster.nodes[0].service.cancel_withdrawal(withdrawal.id))
+    cluster.until(lambda: located(cluster) == [-300])
+
+
+def test_a_shot_is_located_though_a_withdrawn_token_brings_it_first(cluster):
+    send(cluster, heartbeats(), HONEST)
+    bring(cluster, ROGUE, numbered(1))
+    withdraw(cluster, ROGUE)
+    cluster.run(30)
+    reports = shot(*spot(300), cluster.wall_s - 1.5)
+    for sender in (ROGUE, HONEST):
+        send(cluster, reports, sender)
+    cluster.until(lambda: located(cluster) == [300])
