@@ -3,7 +3,7 @@
 EarthRanger and TAK show whichever write lands last. A call that timed out, or one that a paused leader had begun, can land
 after a newer one. Webhooks have `revision`, and need none of this.
 
-**Chosen.** An incident whose last write is in doubt is sent again 15 s, 1 min and 5 min after its next delivery. In doubt are
+**Chosen.** An incident whose last write is in doubt is sent again 15 s, 1 min, 5 min, 30 min, 3 h and 24 h after its next delivery. In doubt are
 a failed call, and all that a predecessor may have had on its way: its stored debts, and the lines after its stored cursor.
 Corrections are stored before they are sent, so that they are among those. A round ends 30 s after it read its incidents, so a
 node that resumes from a long pause sends nothing.
@@ -16,7 +16,13 @@ node that resumes from a long pause sends nothing.
 | Repeat everything for five minutes after a takeover | A day's corrections would go four times. |
 | Keep repeats as debts | After an outage they would fill the 4,000 places, and hold up live alerts for five minutes. |
 
-**Cost.** Up to three more calls for each incident in doubt. For EarthRanger they are reads, unless the event is wrong.
+**The long waits.** The first version stopped at 5 min, where proxies give up. A paused machine holds a write for longer. The newest
+500 long waits are stored with the time at which they began, so that takeovers neither end them nor start them anew. By then rangers have
+worked on the event, so these repeats create nothing in EarthRanger, and leave alone an event whose title is not of our form.
 
-**Left.** A write that lands over five minutes late stands until the incident next changes. No finite schedule closes that,
-and neither tool offers a fence.
+**Cost.** Up to six more calls for each incident in doubt. For EarthRanger they are reads, unless the event is wrong. A ranger's change to
+the location alone is undone by them, as by any update. A TAK marker in doubt shows for up to 3 h longer.
+
+**Left.** A write that lands over a day late stands until the incident next changes. (With TAK's default `stale_s` it is stale by then.)
+Neither tool offers a fence, and waits without end would keep every doubt of a site's life. The test
+`test_a_write_that_lands_very_late_is_put_right` is expected to fail for two days.

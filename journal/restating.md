@@ -79,7 +79,7 @@ step would be a stored list of the epochs in which the geometry changed, which a
 ## The rangers' tools
 
 Each courier keeps the epoch by which its tool is right. When the epoch in force has other frames, or has moved some tied arrays by a quarter of
-their ellipse, the last day's incidents are owed again. Those that have not changed are dropped unsent, if this leader sent them.
+their ellipse, the last day's incidents are owed again, and [then the older ones](bugs/r8-alerts-that-never-arrive.md). Those that have not changed are dropped unsent, if this leader sent them.
 
 Two faults came out of the test, which loses the leader in mid-correction:
 

@@ -103,14 +103,14 @@ def test_a_ghost_that_was_never_sent_is_not_retracted_and_opens_if_it_revives():
     assert [alert.news for alert in run.sent] == ["opened"]
 
 
-def test_the_newest_goes_first_and_one_that_always_fails_is_given_up():
+def test_the_newest_goes_first_and_those_that_fail_stay_owed():
     run = Run()
     *_, newest = [run.publish() for _ in range(3)]
     run.wait(1, limit=1)
     assert run.sent[0].incident.incident == newest.incident
     run.now_s += GIVE_UP_S
     run.wait(1, arrives=False)
-    assert not run.outbox
+    assert len(run.outbox) == 2
 
 
 def test_a_full_outbox_fits_one_stored_value():

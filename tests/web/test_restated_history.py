@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from bench.restating import judge, retie, shifted
 from soundfix.calibrate.publishing.straying import Straying
+from soundfix.connectors.earthranger import event_id
 from soundfix.model.location import SIGMAS_95, Location
 from soundfix.simulator.truth import make_world
 from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
@@ -142,21 +143,26 @@ def test_paged_boxes_agree_with_a_scan_of_the_restated_history(node, origin):
         assert list(pages("incidents", query)) == list(dict.fromkeys(each["incident"] for each in inside))
 
 
-def test_recent_incidents_are_corrected_in_rangers_tools(site):  # noqa: F811
-    def everywhere(axes):
-        lat, _ = axes.degrees(TRUE_M)
+def test_incidents_are_corrected_in_rangers_tools(site):  # noqa: F811
+    def shows(line, lat):
         marker = site.tak.items.get(f"soundfix-{line.incident}")
-        newest = max(site.first.all, key=lambda each: int(each["data"]["revision"]))
+        told = [each["data"] for each in site.first.all if each["data"]["incident"] == line.incident]
+        newest = max(told, key=lambda each: int(each["revision"]))
+        event = site.ranger.events.get(str(event_id(line.incident)))
         return (
             marker is not None
-            and float(marker.find("point").get("lat")) == newest["data"].get("lat") == lat
-            and [event["location"]["latitude"] for event in site.ranger.all] == [lat]
+            and event is not None
+            and float(marker.find("point").get("lat")) == newest.get("lat") == lat
+            and event["location"]["latitude"] == lat
         )
+
+    def everywhere(axes):
+        return all(shows(line, axes.degrees(TRUE_M)[0]) for line in lines)
 
     with site.node() as node:
         until_placed(node)
         adopt(node, UNTIED)
-        _, line = node.publish(shot(node, UNTIED, 0j, time=time.time() - 2 * 86_400), shot(node, UNTIED))
+        lines = node.publish(shot(node, UNTIED, time=time.time() - 2 * 86_400), shot(node, UNTIED))
         wait_for(lambda: site.counts() == (2, 2, 0, 0) and count(node, "er", "untied") == 2)
         wait_for(lambda: count(node, "tak", "untied") == 2)
         adopt(node, WRONG)
@@ -169,7 +175,7 @@ def test_recent_incidents_are_corrected_in_rangers_tools(site):  # noqa: F811
         tool.answering.set()
     with site.node():
         wait_for(lambda: everywhere(RIGHT))
-    assert site.counts()[2:] == (1, 2)
+    assert site.counts()[2:] == (2, 4)
 
 
 def test_restated_ellipses_hold_the_truth_of_a_simulated_forest(node):

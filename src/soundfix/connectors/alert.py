@@ -1,7 +1,8 @@
 """An alert, and what every rangers' tool must do with one."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 from soundfix.site.incidents import Incident
@@ -21,6 +22,8 @@ class Alert:
     """The feed's end plus the epoch, when the incident was read. Of two alerts, the higher is the newer."""
     time_s: float
     """When it was read, by the service's clock. The machine's may be wrong."""
+    only_check: bool = False
+    """Whether the tool took the same long ago. What its users have made of it since is to be left alone."""
 
     @property
     def title(self) -> str:
@@ -45,6 +48,19 @@ class Undelivered(Exception):
         """How long the tool asked to be left alone."""
 
 
+async def _keep_nowhere() -> None:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class Memo:
+    """The incidents for which a tool has begun a change that takes several calls."""
+
+    names: set[str] = field(default_factory=set)
+    store: Callable[[], Awaitable[None]] = _keep_nowhere
+    """Returns once the next leader would know them, or raises `Undelivered`."""
+
+
 class Tool(Protocol):
     """Somewhere that alerts go. Sending one twice must not make two incidents there."""
 
@@ -52,8 +68,10 @@ class Tool(Protocol):
     """Whether it can only show a latitude and longitude. An alert without them takes its position back."""
     keeps_newest: bool
     """Whether it goes by `revision`. Otherwise a write that lands late replaces a newer one."""
+    shown_for_s: float
+    """How long it shows an alert."""
 
-    async def send(self, alert: Alert) -> None:
+    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Return once the tool has the alert, or raise `Undelivered`."""
 
     async def aclose(self) -> None:

@@ -2,7 +2,7 @@
 
 Nothing acknowledges a CoT event, and a dead connection swallows writes for minutes. So each alert opens
 its own, whose handshake shows that the server is there now, and ends with a ping, whose answer shows that
-the server has read the alert.
+the server has read the alert. A server that answers no pings shows it by closing its side after ours.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 
 from soundfix.cluster.files.settings import CotSettings
 from soundfix.connectors.access import client_tls
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
@@ -30,6 +30,8 @@ _RED, _FAINT_RED = "-65536", "872349696"  # ARGB, as signed integers
 _LINGER_S = 0.3
 # OpenTAKServer starts a process for each connection, and can take this long to read it. Not all answer pings.
 _PONG_WAIT_S = 2.0
+# TLS cannot close one side alone, so an answer that came after that would count as a failure.
+_TLS_PONG_WAIT_S = 5.0
 
 
 class CotTool:
@@ -41,17 +43,18 @@ class CotTool:
     def __init__(self, settings: CotSettings) -> None:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
         self._tls = client_tls(settings) if settings.tls else None
-        self._stale_s = settings.stale_s
+        self.shown_for_s = settings.stale_s
 
-    async def send(self, alert: Alert) -> None:
+    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Write the alert's events."""
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(self._host, self._port, ssl=self._tls)
                 with contextlib.closing(writer):
-                    writer.write(render(alert, self._stale_s))
+                    writer.write(render(alert, self.shown_for_s))
                     await writer.drain()
-                    await _linger(reader)
+                    if not await _hear_pong(reader, _TLS_PONG_WAIT_S if self._tls else _PONG_WAIT_S):
+                        await _hear_close(reader, writer)
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except (OSError, UnicodeError) as error:
@@ -61,15 +64,28 @@ class CotTool:
         """No connection outlives its alert."""
 
 
-async def _linger(reader: asyncio.StreamReader) -> None:
+async def _hear_pong(reader: asyncio.StreamReader, wait_s: float) -> bool:
     """Discard what the server sends. Closing with it unread would reset the connection, and lose ours."""
+    answered, piece = False, b""
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(max(_PONG_WAIT_S, _LINGER_S)) as limit:
-            answered = False
-            while piece := await reader.read(1 << 16):
+        async with asyncio.timeout(max(wait_s, _LINGER_S)) as limit:
+            while more := await reader.read(1 << 16):
+                piece = piece[-len(_PING) :] + more
                 if not answered and (answered := _PING.encode() in piece):
                     limit.reschedule(asyncio.get_running_loop().time() + _LINGER_S)
             raise Undelivered("it closed the connection: check `tls`, `certificate` and `key`")
+    return answered
+
+
+async def _hear_close(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """A server that closed with the alert unread would reset the connection, and a hung one does nothing."""
+    if writer.can_write_eof():
+        writer.write_eof()
+        while await reader.read(1 << 16):
+            pass
+    else:
+        writer.close()
+        await writer.wait_closed()
 
 
 def render(alert: Alert, stale_s: float) -> bytes:

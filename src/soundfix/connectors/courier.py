@@ -15,8 +15,8 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Tool, Undelivered
-from soundfix.connectors.outbox import Outbox, Place, read_place
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Tool, Undelivered
+from soundfix.connectors.outbox import SWEPT_AT_ONCE, Outbox, Place, read_place
 from soundfix.store.queries import Query
 
 _LOOK_EVERY_S = 0.05
@@ -27,8 +27,8 @@ _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
-# Long enough for ties that are walked the day after a night's shots. Anything older is no news to a patrol.
-_CORRECTED_FOR_S = 86_400.0
+# The incidents that a patrol may be acting on are corrected ahead of the rest.
+_RECENT_S = 86_400.0
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +55,8 @@ class Courier:
         self._metrics = metrics
         self._rest_until_s = 0.0
         self._trouble = ""
+        self._stored: Place | None = None
+        self._storing = asyncio.Lock()
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -69,9 +71,15 @@ class Courier:
             await self._tool.aclose()
 
     async def _carry(self) -> NoReturn:
-        stored = await self._load()
-        outbox = Outbox(stored, self._service.cursor, self._kinds, repeats=not self._tool.keeps_newest)
-        stored_s, has_sent, epoch = time.monotonic(), False, stored.epoch
+        self._stored, tool = await self._load(), self._tool
+        outbox = Outbox(
+            self._stored,
+            self._service.cursor,
+            self._kinds,
+            repeats=not tool.keeps_newest,
+            shown_for_s=tool.shown_for_s,
+        )
+        stored_s, has_sent, epoch = time.monotonic(), False, outbox.epoch
         while True:
             busy = await self._read(outbox)
             moved = False
@@ -80,7 +88,9 @@ class Courier:
                 moved = await self._correct(outbox)
             if outbox.take_corrections(self._service.now_s()) or moved:
                 # Were the ties undone during a takeover, a successor could not tell what is owed.
-                await self._store(stored := outbox.place())
+                await self._store(outbox)
+            if not busy and await self._sweep(outbox):
+                await self._store(outbox)
             if time.monotonic() >= self._rest_until_s and (
                 due := outbox.due(self._service.now_s(), _AT_ONCE)
             ):
@@ -88,8 +98,7 @@ class Courier:
                 busy = has_sent = True
             self._metrics.owed.labels(self._name).set(len(outbox))
             if time.monotonic() > stored_s + (_STORE_GAP_S if has_sent else _IDLE_STORE_GAP_S):
-                if (place := outbox.place()) != stored:
-                    await self._store(stored := place)
+                await self._store(outbox)
                 stored_s, has_sent = time.monotonic(), False
             await asyncio.sleep(0 if busy else _LOOK_EVERY_S)
 
@@ -98,11 +107,22 @@ class Courier:
         if value := await self._service.get_value(self._key):
             return read_place(value)
         cursor = self._service.cursor
-        await self._store(place := Place(cursor, epoch=self._service.epoch, first_cursor=cursor, blank=True))
+        place = Place(cursor, epoch=self._service.epoch, first_cursor=cursor, blank=True)
+        await self._service.put_value(self._key, msgspec.msgpack.encode(place))
         return place
 
-    async def _store(self, place: Place) -> None:
-        await self._service.put_value(self._key, msgspec.msgpack.encode(place))
+    async def _store(self, outbox: Outbox) -> None:
+        async with self._storing:
+            if (place := outbox.place()) != self._stored:
+                self._stored = None
+                await self._service.put_value(self._key, msgspec.msgpack.encode(place))
+                self._stored = place
+
+    async def _store_memo(self, outbox: Outbox) -> None:
+        try:
+            await self._store(outbox)
+        except Unavailable as error:
+            raise Undelivered(str(error)) from None
 
     async def _read(self, outbox: Outbox) -> bool:
         """Read a page of the feed, and return whether there is more."""
@@ -115,9 +135,19 @@ class Courier:
         service = self._service
         epoch, restated = await service.restated_since(outbox.epoch)
         if restated:
-            recent = Query(since_s=service.now_s() - _CORRECTED_FOR_S, kinds=tuple(self._kinds))
+            recent = Query(since_s=service.now_s() - _RECENT_S, kinds=tuple(self._kinds))
             outbox.correct(await service.incident_ids(recent, outbox.first_cursor), epoch)
         return restated
+
+    async def _sweep(self, outbox: Outbox) -> bool:
+        """Return whether more of the older incidents have become debts."""
+        service, now_s = self._service, self._service.now_s()
+        if (span := outbox.sweep_span(now_s)) is None:
+            return False
+        older = Query(until_s=now_s - _RECENT_S, kinds=tuple(self._kinds), limit=SWEPT_AT_ONCE)
+        names, rest_cursor = await service.incident_ids_between(older, *span)
+        outbox.sweep(names, rest_cursor, now_s)
+        return bool(names)
 
     async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
@@ -132,7 +162,7 @@ class Courier:
                 self._note("untied", "its map has no ties yet, so an incident has no latitude and longitude")
         if alerts and outbox.blank:
             outbox.blank = False
-            await self._store(outbox.place())
+            await self._store(outbox)
         async with asyncio.TaskGroup() as tasks:
             sendings = [tasks.create_task(self._send(outbox, alert, deadline_s)) for alert in alerts]
         if sendings and not any(sending.result() for sending in sendings):
@@ -142,7 +172,7 @@ class Courier:
         try:
             try:
                 async with asyncio.timeout_at(deadline_s):
-                    await self._tool.send(alert)
+                    await self._tool.send(alert, Memo(outbox.half_done, lambda: self._store_memo(outbox)))
             except TimeoutError:
                 raise Undelivered(TOO_SLOW) from None
         except Undelivered as error:

@@ -5,6 +5,8 @@ Its state and priority are the rangers' once it exists: only a retraction, or th
 """
 
 import hashlib
+import math
+import re
 import uuid
 from typing import Any, TypeVar
 
@@ -12,11 +14,12 @@ import msgspec
 
 from soundfix.cluster.files.settings import EarthRangerSettings
 from soundfix.connectors.access import read_secret
-from soundfix.connectors.alert import Alert, Undelivered
+from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
 
 _RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
+_OWN_TITLE = re.compile(rf"({_RETRACTED})?({_UNPLACED}.*|.*, within \d+ m( \(reported late\))?)")
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
 _NOT_FOUND = 404
 _BRIEFLY = "?include_updates=false"
@@ -54,22 +57,22 @@ class EarthRangerTool(HttpTool):
 
     needs_ties = True
     keeps_newest = False
+    shown_for_s = math.inf
 
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)
         self._root = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
         self._headers = {"Authorization": f"Bearer {read_secret(settings.token_file, 'alerts.token_file')}"}
         self._event_type = settings.event_type
-        self._were_new: set[str] = set()
-        """The events whose state is still to be put back, also if a call failed meanwhile."""
+        self._memo = Memo()
 
-    async def send(self, alert: Alert) -> None:
+    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Create the event, revise it, or resolve it as retracted."""
         own_id = event_id(alert.incident.incident)
         found = await self._ask("GET", f"event/{own_id}{_BRIEFLY}")
         if found.status != _NOT_FOUND:
-            await self._revise(f"event/{own_id}", _event_in(found), alert)
-        elif alert.incident.lat is None:
+            await self._revise(f"event/{own_id}", _event_in(found), alert, memo or self._memo)
+        elif alert.incident.lat is None or alert.only_check:
             # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
             _decode(found, _Refusal)
         else:
@@ -77,16 +80,18 @@ class EarthRangerTool(HttpTool):
             event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
             (await self._ask("POST", "events", event | _facts(alert))).check()
 
-    async def _revise(self, path: str, event: _Event, alert: Alert) -> None:
+    async def _revise(self, path: str, event: _Event, alert: Alert, were_new: Memo) -> None:
         """EarthRanger makes a new event active when it is edited, as if a ranger had taken it up."""
+        name = alert.incident.incident
         if changes := _changes(alert, event):
-            if event.state == "new":
-                self._were_new.add(path)
+            if event.state == "new" and "state" not in changes:
+                were_new.names.add(name)
+                await were_new.store()
             (await self._ask("PATCH", path, changes)).check()
-        if path in self._were_new:
+        if name in were_new.names:
             if _event_in(await self._ask("GET", path + _BRIEFLY)).state == "active":
                 (await self._ask("PATCH", path, {"state": "new"})).check()
-            self._were_new.discard(path)
+            were_new.names.discard(name)
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(
@@ -109,6 +114,8 @@ def _event_in(answer: Answer) -> _Event:
 def _changes(alert: Alert, event: _Event) -> dict[str, Any]:
     """Return what to write, which is nothing if the event already says what the alert does."""
     title = event.title or ""
+    if alert.only_check and not _OWN_TITLE.fullmatch(title):
+        return {}
     was_retracted = title.startswith(_RETRACTED)
     if alert.news == "retracted":
         return {} if was_retracted else {"state": "resolved", "title": _RETRACTED + title}

@@ -14,7 +14,7 @@ from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Undelivered
 
 _MAX_ANSWER_BYTES = 8 << 20
 _QUOTED_CHARACTERS = 200
-_MAX_RETRY_AFTER_S = 300
+MAX_REST_S = 300
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +31,7 @@ class Answer:
         if not 200 <= self.status < 300:
             # Only a complaint about the alert is quoted. Other pages may echo the address or the token.
             quoted = self.body.decode(errors="replace")[:_QUOTED_CHARACTERS] if self.status == 400 else ""
-            wait_s = min(max(self.wait_s, 0.0), _MAX_RETRY_AFTER_S)
+            wait_s = min(max(self.wait_s, 0.0), MAX_REST_S)
             raise Undelivered(f"it answered {self.status}" + (f": {quoted!r}" if quoted else ""), wait_s)
 
 

@@ -5,7 +5,9 @@ comes, so an hour of a saw, or of an outage, costs one entry. Invariant: every l
 reached the tool, been found not worth telling, or has its incident in `Place.owed`.
 
 A write that failed, or that a former leader began, may still land, and replace a newer one. So a tool that
-cannot tell which is the newer is sent such an incident again, until no older write can be on its way.
+cannot tell which is the newer is sent such an incident again: see `rechecks`.
+
+A correction takes the last day's incidents first, by name. A sweep then goes back through all older ones.
 """
 
 import dataclasses
@@ -14,11 +16,13 @@ import itertools
 import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 from cachetools import LRUCache
 
 from soundfix.connectors.alert import Alert
+from soundfix.connectors.rechecks import SOON_S, Rechecks
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.site.incidents import Incident
@@ -28,15 +32,19 @@ MAX_OWED = 4000
 """At 15 bytes each they fit one stored value. Past it the feed is not read until some are sent."""
 # Corrections are taken on a few at a time, so that there is always room for what is live.
 _CORRECTIONS_AT_ONCE = 200
+SWEPT_AT_ONCE = 100
 GIVE_UP_S = 3 * 86_400.0
+"""Only an incident that the tool refuses while it takes others is given up, and only to make room."""
+_REFUSALS, _REFUSED_GAP_S = 10, 600.0
 # The waits before an incident's first, second, third and later updates. A shot's position settles within
 # seconds, whereas a saw's hundredth rev is no news.
 _UPDATE_GAPS_S = (3.0, 15.0, 60.0, 120.0)
 # A retraction does not wait its turn, but merges retract a saw's events all the time.
 _RETRACTION_GAP_S = 1.0
 _RETRY_GAPS_S = (1.0, 2.0, 5.0, 10.0, 30.0)
-# From a write whose fate is unknown to each repeat. Proxies and web servers give up within the last.
-_REPEAT_AFTER_S = (15.0, 60.0, 300.0)
+# From a write whose fate is unknown to each repeat.
+_REPEAT_AFTER_S = (15.0, 60.0, 300.0, 1800.0, 10_800.0, 86_400.0)
+_STORED_DOUBTS, _STORED_HALF_DONE = 500, 64
 # A move or a change of size below this share of the ellipse would not change where a ranger goes.
 _TRIFLING = 0.25
 _REMEMBERED = 20_000
@@ -58,10 +66,20 @@ class Place(msgspec.Struct, frozen=True):
     """Whether the tool is known never to have been sent anything."""
     unsteady_cursor: int = 0
     """An incident that began by then may have changed, and changed back, since its opening was tried."""
+    sweep_cursor: int = 0
+    """The incidents that began before this are still to be corrected."""
+    sweep_again: bool = False
+    """Whether those that the sweep has passed have moved since."""
+    shown: dict[int, int] = {}
+    """For a tool whose alerts expire: until each time, it may show the incidents from this one on."""
+    doubted: dict[str, int] = {}
+    """Since when each incident has waited for a write that may land very late."""
+    half_done: list[str] = []
+    """The tool's `Memo`."""
 
 
 def read_place(value: bytes) -> Place:
-    """Return a stored place. After an earlier release's, the tool's recent incidents are corrected."""
+    """Return a stored place. After an earlier release's, the tool's incidents are corrected."""
     place = msgspec.msgpack.decode(value, type=Place)
     return msgspec.structs.replace(place, epoch=0) if place.version == 1 else place
 
@@ -73,11 +91,21 @@ class _Debt:
     doubtful: bool
     """Whether the tool may have had a write that was never acknowledged."""
     num_failures: int = 0
+    num_refusals: int = 0
+    """The failures before which the tool had taken another alert, since the one before."""
+    num_delivered: int = -1
+    """How many alerts the tool had taken at the last failure."""
     shrank: bool = False
     """Whether it has lost an event, and so may have to be retracted."""
     correction: bool = False
     repeat: bool = False
     """Whether to send it even if the tool has been told the same."""
+    only_check: bool = False
+    """Whether nothing but a long wait of `Rechecks` has made it due."""
+
+    @property
+    def refused(self) -> bool:
+        return self.num_refusals >= _REFUSALS
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +136,15 @@ class _Memory(LRUCache[str, _Told]):
 class Outbox:
     """One tool's debts, during one leader's term."""
 
-    def __init__(self, place: Place, feed_end: int, kinds: Collection[str], *, repeats: bool = False) -> None:
+    def __init__(
+        self,
+        place: Place,
+        feed_end: int,
+        kinds: Collection[str],
+        *,
+        repeats: bool = False,
+        shown_for_s: float = math.inf,
+    ) -> None:
         """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
         self.blank, self._unsteady_cursor = place.blank, place.unsteady_cursor
@@ -120,8 +156,12 @@ class Outbox:
         self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
         self._told = _Memory(feed_end)
-        self._repeat_after_s = _REPEAT_AFTER_S if repeats else ()
-        self._repeats_s: dict[str, list[float]] = {}
+        after_s = [after_s for after_s in _REPEAT_AFTER_S if repeats and after_s < shown_for_s + SOON_S]
+        self._rechecks = Rechecks(after_s, place.doubted)
+        self._sweep_cursor, self._sweep_again = place.sweep_cursor, place.sweep_again
+        self._shown, self._shown_for_s = place.shown, shown_for_s
+        self._num_delivered = 0
+        self.half_done = set(place.half_done)
 
     def __len__(self) -> int:
         return len(self._debts)
@@ -134,8 +174,8 @@ class Outbox:
     def place(self) -> Place:
         """Return what a successor needs."""
         owed = {name: debt.opening for name, debt in self._debts.items()}
-        repeats = (name for name in reversed(self._repeats_s) if name not in self._debts)
-        owed |= dict.fromkeys(itertools.islice(repeats, max(MAX_OWED // 2 - len(owed), 0)), False)
+        soon, later = self._rechecks.newest(max(MAX_OWED // 2 - len(owed), 0))
+        owed = dict.fromkeys(soon, False) | owed
         epoch = 0 if self._corrections else self.epoch
         return Place(
             self.cursor,
@@ -144,10 +184,21 @@ class Outbox:
             first_cursor=self.first_cursor,
             blank=self.blank,
             unsteady_cursor=self._unsteady_cursor,
+            sweep_cursor=self._sweep_cursor,
+            sweep_again=self._sweep_again,
+            shown=self._shown,
+            doubted=dict(itertools.islice(later.items(), _STORED_DOUBTS)),
+            half_done=sorted(self.half_done.intersection(self._debts))[-_STORED_HALF_DONE:],
         )
 
     def correct(self, names: list[str], epoch: int) -> None:
-        """A new epoch may have moved these incidents, or changed whether they are tied. Oldest first."""
+        """A new epoch may have moved these incidents, or changed whether they are tied. Oldest first.
+
+        It may have moved any older one too.
+        """
+        # A sweep under way goes on, or frequent corrections would never reach the oldest.
+        self._sweep_again = bool(self._sweep_cursor)
+        self._sweep_cursor = self._sweep_cursor or self.cursor + 1
         self._overtaken = self._overtaken or self._corrections
         self._corrections, self.epoch = names, epoch
         self._unsteady_cursor = max(self.cursor, self._inherited_end)
@@ -164,12 +215,31 @@ class Outbox:
             self._overtaken = []
         return True
 
+    def sweep_span(self, now_s: float) -> tuple[int, int] | None:
+        """Return the cursors between which older incidents began, if it is time to correct more of them."""
+        if self.blank:
+            self._note_shown(self.first_cursor + 1, now_s)  # It is still owed everything.
+        if not self._sweep_cursor or self._corrections or self.room < _CORRECTIONS_AT_ONCE:
+            return None
+        if sum(debt.correction and not debt.refused for debt in self._debts.values()) > SWEPT_AT_ONCE // 2:
+            return None
+        if math.isinf(self._shown_for_s):
+            return self.first_cursor, self._sweep_cursor
+        shown = (number for until_s, number in self._shown.items() if until_s > now_s)
+        return min(shown, default=self._sweep_cursor) - 1, self._sweep_cursor
+
+    def sweep(self, names: list[str], rest_cursor: int, now_s: float) -> None:
+        """Take the newest incidents of `sweep_span`. Others began before `rest_cursor`, unless that is 0."""
+        for name in names:
+            self._owe_correction(name, now_s)
+        self._sweep_cursor = rest_cursor
+        if self._sweep_again and not rest_cursor:
+            self._sweep_cursor, self._sweep_again = self.cursor + 1, False
+
     def read(self, lines: Iterable[Line], now_s: float) -> None:
         """Take the next lines of the feed."""
         for line in lines:
             self.cursor, new = line.cursor, line.location
-            if now_s - new.published > GIVE_UP_S:
-                continue
             for revision in (new, *line.earlier[-1:]):
                 if revision.incident and self._concerns(revision.incident, revision.kind):
                     left = (new.incident, new.kind) != (revision.incident, revision.kind)
@@ -204,29 +274,34 @@ class Outbox:
         name, shown = incident.incident, shown and incident.status == "located"
         debt, told = self._debts[name], self._told.get(name)
         known = None if debt.repeat or not told else told.incident
+        news: Literal["opened", "updated", "retracted"] | None = None
         if not shown and (self.blank or (debt.opening and not debt.doubtful)):
             self._told[name] = _Told(None)
         elif incident.status == "retracted":
-            if not (known and known.status == "retracted"):
-                return Alert("retracted", incident, revision, now_s)
+            news = None if known and known.status == "retracted" else "retracted"
         elif debt.opening:
-            return Alert("opened", incident, revision, now_s)
+            news = "opened"
         elif not (told and known and known.status == "located"):
-            return Alert("updated", incident, revision, now_s)
+            news = "updated"
         elif now_s < told.next_update_s:
             debt.due_s, debt.shrank = told.next_update_s, False
             return None
         elif _differs(known, incident) if shown else known.lat is not None:
-            return Alert("updated", incident, revision, now_s)
-        del self._debts[name]
-        return None
+            news = "updated"
+        if news is None:
+            del self._debts[name]
+            return None
+        if shown:
+            self._note_shown(number_of(name), now_s)
+        return Alert(news, incident, revision, now_s, debt.only_check)
 
     def delivered(self, alert: Alert, now_s: float) -> None:
         """The tool has the alert."""
         name = alert.incident.incident
         debt, told = self._debts.pop(name), self._told.get(name) or _Told(None)
-        if debt.doubtful and self._repeat_after_s:
-            self._repeats_s[name] = [now_s + after_s for after_s in self._repeat_after_s]
+        self._num_delivered += 1
+        if debt.doubtful:
+            self._rechecks.begin(name, now_s)
         restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
         revised = int(alert.incident.cursor) != number_of(name)
         changed = restated or revised or number_of(name) <= self._unsteady_cursor
@@ -242,9 +317,14 @@ class Outbox:
         name = alert.incident.incident
         self._told.pop(name, None)
         debt = self._debts[name]
-        debt.due_s = now_s + _RETRY_GAPS_S[min(debt.num_failures, len(_RETRY_GAPS_S) - 1)]
+        debt.num_refusals += 0 <= debt.num_delivered < self._num_delivered
+        gap_s = _RETRY_GAPS_S[min(debt.num_failures, len(_RETRY_GAPS_S) - 1)]
+        debt.due_s, debt.num_delivered = (
+            now_s + (_REFUSED_GAP_S if debt.refused else gap_s),
+            self._num_delivered,
+        )
         debt.doubtful, debt.num_failures = True, debt.num_failures + 1
-        if now_s - alert.incident.published > GIVE_UP_S:
+        if debt.refused and len(self) > MAX_OWED // 4 and now_s - alert.incident.published > GIVE_UP_S:
             del self._debts[name]
             self._told.forget(name)
         return name in self._debts
@@ -253,12 +333,17 @@ class Outbox:
         """An engine's incident may gain events of other kinds."""
         return kind_key(kind) in self._kinds or bool((told := self._told.get(name)) and told.incident)
 
+    def _note_shown(self, number: int, now_s: float) -> None:
+        if math.isfinite(period_s := self._shown_for_s):
+            until_s = math.ceil((now_s // period_s + 2) * period_s)
+            self._shown = {time_s: each for time_s, each in self._shown.items() if time_s > now_s}
+            self._shown[until_s] = min(number, self._shown.get(until_s, number))
+
     def _owe_repeats(self, now_s: float) -> None:
-        names = [name for name, times_s in self._repeats_s.items() if times_s[0] <= now_s]
-        for name in names[: max(MAX_OWED // 2 - len(self._debts), 0)]:
-            if later_s := [time_s for time_s in self._repeats_s.pop(name) if time_s > now_s]:
-                self._repeats_s[name] = later_s
-            self._hasten(name, now_s).repeat = True
+        for name, is_late in self._rechecks.take(now_s, max(MAX_OWED // 2 - len(self._debts), 0)).items():
+            only_check = is_late and name not in self._debts
+            debt = self._hasten(name, now_s)
+            debt.repeat, debt.only_check = True, only_check
 
     def _owe_correction(self, name: str, now_s: float) -> None:
         if number_of(name) > self.cursor:
@@ -273,6 +358,7 @@ class Outbox:
         told = self._told.get(name)
         debt = self._debts.setdefault(name, _Debt(bool(told and told.incident is None), due_s, False))
         debt.due_s = debt.due_s if debt.num_failures else min(debt.due_s, due_s)
+        debt.only_check = False
         return debt
 
     def _owe(self, name: str, cursor: int, shrank: bool, now_s: float) -> None:
@@ -283,6 +369,8 @@ class Outbox:
             opening = number_of(name) == cursor or number_of(name) > self._told.unknown_end
             self._debts[name] = _Debt(opening, due_s, False)
         debt = self._hasten(name, due_s)
+        if debt.refused:  # The tool may take what it is now.
+            debt.due_s = min(debt.due_s, now_s + _RETRY_GAPS_S[-1])
         debt.shrank |= shrank
         if shrank and debt.opening:
             self._unsteady_cursor = max(self._unsteady_cursor, number_of(name))

@@ -9,8 +9,8 @@ from standardwebhooks.webhooks import Webhook
 
 from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.connectors.access import read_secret
-from soundfix.connectors.alert import Alert, Undelivered
-from soundfix.connectors.http import HttpTool
+from soundfix.connectors.alert import Alert, Memo, Undelivered
+from soundfix.connectors.http import MAX_REST_S, HttpTool
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 
@@ -23,13 +23,14 @@ class WebhookTool(HttpTool):
 
     needs_ties = False
     keeps_newest = True
+    shown_for_s = math.inf
 
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)
         self._url = settings.url
         self._signer = Webhook(_read_key(settings))
 
-    async def send(self, alert: Alert) -> None:
+    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Post the alert, signed afresh so that a late one is not taken for a replay."""
         incident, now = alert.incident, datetime.fromtimestamp(alert.time_s, UTC)
         message_id = f"{incident.incident}-{'opened' if alert.news == 'opened' else alert.revision}"
@@ -44,7 +45,7 @@ class WebhookTool(HttpTool):
         }
         answer = await self._call("POST", self._url, headers, body)
         if answer.status == _GONE:
-            raise Undelivered("it answered 410, so it is left alone until the nodes restart", math.inf)
+            raise Undelivered(f"it answered 410, so it is tried only every {MAX_REST_S} s", MAX_REST_S)
         answer.check()
 
 
