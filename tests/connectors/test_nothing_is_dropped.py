@@ -200,3 +200,23 @@ def test_a_takeover_in_the_middle_of_an_update_leaves_the_event_new(site, monkey
     site.ranger.answering.set()
     with site.node():
         wait_for(lambda: site.event["state"] == "new")
+
+
+def test_the_retry_of_a_refused_update_leaves_the_event_with_the_ranger_who_took_it_up(site):  # noqa: F811
+    real_answer, refused = site.ranger.answer, []
+
+    def answer(request, body):
+        if request.command != "PATCH" or refused:
+            return real_answer(request, body)
+        refused.append(body)
+        site.event["state"] = "active"
+        return 503, None
+
+    site.ranger.answer = answer
+    with site.node() as node:
+        until_placed(node)
+        (first,) = node.publish(node.line())
+        wait_for(lambda: count(node, "er", "opened"))
+        (moved,) = node.publish(node.line(600, revises=first))
+        wait_for(lambda: count(node, "er", "updated"))
+    assert (site.event["state"], site.event["location"]["longitude"]) == ("active", moved.lon)

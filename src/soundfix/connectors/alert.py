@@ -54,9 +54,9 @@ async def _keep_nowhere() -> None:
 
 @dataclass(frozen=True, slots=True)
 class Memo:
-    """The incidents for which a tool has begun a change that takes several calls."""
+    """The incidents for which a tool has begun a change that takes several calls, with its note of each."""
 
-    names: set[str] = field(default_factory=set)
+    notes: dict[str, bytes] = field(default_factory=dict)
     store: Callable[[], Awaitable[None]] = _keep_nowhere
     """Returns once the next leader would know them, or raises `Undelivered`."""
 

@@ -179,6 +179,7 @@ class Courier:
             self._rest(error.wait_s)
             self._note("failed" if outbox.failed(alert, self._service.now_s()) else "given_up", str(error))
             return False
+        outbox.half_done.pop(alert.incident.incident, None)
         outbox.delivered(alert, self._service.now_s())
         self._note(alert.news)
         return True

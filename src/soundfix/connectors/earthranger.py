@@ -80,18 +80,27 @@ class EarthRangerTool(HttpTool):
             event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
             (await self._ask("POST", "events", event | _facts(alert))).check()
 
-    async def _revise(self, path: str, event: _Event, alert: Alert, were_new: Memo) -> None:
+    async def _revise(self, path: str, event: _Event, alert: Alert, memo: Memo) -> None:
         """EarthRanger makes a new event active when it is edited, as if a ranger had taken it up."""
         name = alert.incident.incident
-        if changes := _changes(alert, event):
-            if event.state == "new" and "state" not in changes:
-                were_new.names.add(name)
-                await were_new.store()
-            (await self._ask("PATCH", path, changes)).check()
-        if name in were_new.names:
-            if _event_in(await self._ask("GET", path + _BRIEFLY)).state == "active":
-                (await self._ask("PATCH", path, {"state": "new"})).check()
-            were_new.names.discard(name)
+        if note := memo.notes.get(name):
+            await self._put_state_back(path, event, note)
+            del memo.notes[name]
+        if not (changes := _changes(alert, event)):
+            return
+        if stays_new := event.state == "new" and "state" not in changes:
+            memo.notes[name] = _note(event, changes)
+            await memo.store()
+        (await self._ask("PATCH", path, changes)).check()
+        if stays_new:
+            await self._put_state_back(path, _event_in(await self._ask("GET", path + _BRIEFLY)), None)
+            del memo.notes[name]
+
+    async def _put_state_back(self, path: str, event: _Event, note: bytes | None) -> None:
+        """A `note` is of an edit that may not have landed. If it did not, a ranger made the event active."""
+        if event.state == "active" and (note is None or _has_landed(note, event)):
+            (await self._ask("PATCH", path, {"state": "new"})).check()
+            event.state = "new"
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(
@@ -109,6 +118,19 @@ def _decode(answer: Answer, envelope: type[_Envelope]) -> _Envelope:
 def _event_in(answer: Answer) -> _Event:
     answer.check()
     return _decode(answer, _Found).data
+
+
+def _note(event: _Event, changes: dict[str, Any]) -> bytes:
+    return _digest(changes["title"]) + _digest([event.title, event.location, event.event_details])
+
+
+def _has_landed(note: bytes, event: _Event) -> bool:
+    """Return whether the event has the edit's title, and is no longer as it was before the edit."""
+    return note.startswith(_digest(event.title)) and note != _note(event, {"title": event.title})
+
+
+def _digest(value: object) -> bytes:
+    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).digest()[:4]
 
 
 def _changes(alert: Alert, event: _Event) -> dict[str, Any]:

@@ -74,7 +74,7 @@ class Place(msgspec.Struct, frozen=True):
     """For a tool whose alerts expire: until each time, it may show the incidents from this one on."""
     doubted: dict[str, int] = {}
     """Since when each incident has waited for a write that may land very late."""
-    half_done: list[str] = []
+    half_done: dict[str, bytes] = {}
     """The tool's `Memo`."""
 
 
@@ -161,7 +161,7 @@ class Outbox:
         self._sweep_cursor, self._sweep_again = place.sweep_cursor, place.sweep_again
         self._shown, self._shown_for_s = place.shown, shown_for_s
         self._num_delivered = 0
-        self.half_done = set(place.half_done)
+        self.half_done = dict(place.half_done)
 
     def __len__(self) -> int:
         return len(self._debts)
@@ -188,7 +188,7 @@ class Outbox:
             sweep_again=self._sweep_again,
             shown=self._shown,
             doubted=dict(itertools.islice(later.items(), _STORED_DOUBTS)),
-            half_done=sorted(self.half_done.intersection(self._debts))[-_STORED_HALF_DONE:],
+            half_done=dict(itertools.islice(reversed(self.half_done.items()), _STORED_HALF_DONE)),
         )
 
     def correct(self, names: list[str], epoch: int) -> None:
