@@ -1,5 +1,6 @@
 """A past sound is solved from all its reports, by the clocks of its time."""
 
+import itertools
 from dataclasses import replace
 
 import numpy as np
@@ -8,6 +9,8 @@ import pytest
 from soundfix.model.calibration import CHANGE, Frame, Reason
 from soundfix.model.tables import joined
 from soundfix.site.hindsight import as_of
+from soundfix.site.second_look import look_round
+from soundfix.site.withdrawals import Withdrawn
 from tests.locate.forest import START_S, changed, drone, hear
 from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 
@@ -221,3 +224,22 @@ def test_an_event_keeps_its_reports_when_a_new_row_reads_them_as_a_minute_earlie
     stage.adopt(replace(GROVE, clocks=joined(after, past, before)))
     stage.until(800)
     assert len(stage.standing()) == 1
+
+
+@pytest.mark.parametrize("num_failures", [1, 20])
+def test_a_withdrawal_loses_no_shot_though_the_look_round_it_fails(monkeypatch, num_failures):
+    def unlucky(*arguments):
+        if next(tries) < num_failures:
+            raise OSError("the process has gone")
+        return look_round(*arguments)
+
+    tries, reports = itertools.count(), shots(10)
+    monkeypatch.setattr("soundfix.site.corrections.look_round", unlucky)
+    stage = Stage(reports)
+    stage.until(60)
+    (before,) = stage.standing()
+    stage.reports["sender"][stage.feed[-1].report_ids] = 1
+    stage.exclude([Withdrawn("gateway", "sender", 1, 0.0, np.inf, 0)])
+    stage.until(120)
+    (after,) = stage.standing()
+    assert after.heard_by == 12 - before.heard_by and (after.event == before.event) == (num_failures == 1)

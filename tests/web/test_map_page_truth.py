@@ -3,6 +3,7 @@
 import re
 import time
 
+import msgspec
 import pytest
 from playwright.sync_api import expect
 
@@ -258,6 +259,37 @@ def test_the_cause_of_a_refused_tie_is_in_view_and_cites_no_line(node, visit):
     enter_tie(page, lat="north")
     expect(page.locator("#tie-error")).to_contain_text("Not saved: `lat`")
     expect(page.locator("#tie-error")).to_be_in_viewport()
+
+
+def test_a_verdict_that_waited_does_not_overrule_one_that_another_has_since_seen(node, visit):
+    line, page = opened(node, visit)
+    calls = re.compile(r"/v1/incidents/")
+    page.route(calls, lambda route: route.abort())
+    page.click("#verdicts [value=false]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    for verdict in ("confirmed", "seen"):
+        mark(node, line, verdict, token="admin")
+    page.unroute(calls)
+    expect(page.locator("#unsent")).to_contain_text("marked it confirmed meanwhile")
+    assert words(node, line) == [("confirmed", ""), ("seen", "")]
+
+
+def test_an_open_incident_goes_though_its_retraction_was_never_on_the_page_s_feed(node, visit):
+    page = visit(node.url)
+    left = page.evaluate(
+        """async (line) => {
+          const main = document.querySelector("script[src*=main]").src;
+          const { Store } = await import(new URL("store.js", main));
+          const [earlier, store] = [new Store(), new Store()];
+          earlier.addLine(line);
+          store.carryOver(line.incident, earlier);
+          const carried = store.incidents.size;
+          store.addSummary({ incident: line.incident, status: "retracted" }, true);
+          return [carried, store.incidents.size];
+        }""",
+        msgspec.to_builtins(node.line()),
+    )
+    assert left == [1, 0]
 
 
 def test_a_verdict_that_waited_does_not_overrule_a_later_one_unasked(node, visit):

@@ -241,3 +241,19 @@ def test_sounds_stay_where_they_were_when_their_arrays_begin_anew_elsewhere(node
     node.calibrate(elsewhere)
     (event,) = get(node, "events")["events"]
     assert (event["frame"], event["lat"], event["lon"]) == ("f3", line.lat, line.lon)
+
+
+def test_a_copy_that_has_lines_made_under_ties_since_undone_is_told_to_read_again(node):
+    def set_ties(lat):
+        assert node.ask("PUT", "/v1/ties", f"array,lat,lon,accuracy_m\na1,{lat},-2,8").status == 200
+
+    beat(node)
+    adopt(node, RIGHT)
+    set_ties(54.001)
+    for _ in range(3):
+        adopt(node, slight := dataclasses.replace(RIGHT, shift_m=RIGHT.shift_m + 45))
+    node.publish(shot(node, slight))
+    set_ties(54.0)
+    for _ in range(3):
+        adopt(node, RIGHT)
+    assert [get(node, f"restated?epoch={epoch}")["restated"] for epoch in (1, 5)] == [True, False]

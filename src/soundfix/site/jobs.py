@@ -17,7 +17,7 @@ class Jobs:
     """A job is called with an opener of history and the present calibration, before its own arguments."""
 
     def __init__(self, history: History, executor: Executor, workers: Workers, epoch: Epoch) -> None:
-        self._history, self._executor = history, executor
+        self.history, self._executor = history, executor
         self.workers = workers
         """Those among which a job may share a large site's association."""
         self.epoch = epoch
@@ -28,7 +28,7 @@ class Jobs:
         while True:
             epoch = self.epoch
             try:
-                job = self._executor.submit(work, self._history.opener(), epoch.calibration, *arguments)
+                job = self._executor.submit(work, self.history.opener(), epoch.calibration, *arguments)
                 while not job.done():
                     yield False
                 if self.keeps(epoch):

@@ -15,8 +15,11 @@ from cachetools import LRUCache
 from soundfix.model.location import Location
 from soundfix.site.restating import LEAST_SHARED, Passage, Survey, has_moved
 from soundfix.store.archive import Archive
+from soundfix.store.blocks import unseal
 from soundfix.store.queries import Line
 from soundfix.store.records import decode_location
+from soundfix.store.state import Setting
+from soundfix.store.tie_sets import AUTHOR_PREFIX, TieSet
 
 _TABLES = ("placements", "regions")
 # A placement takes 52 bytes in a survey. Whatever its size, a survey costs as much again as this many.
@@ -25,6 +28,8 @@ _LEAST_KEPT = 4  # the two epochs of a passage, and room to search for a third
 _KEPT_PASSAGES = 16
 # A map that has grown this many times is taken to have moved, so that callers ask from a newer epoch.
 _MOST_JOININGS = 16
+# New ties are in force within this time, and in one of the next few epochs.
+_TYING_S, _TYING_EPOCHS = 600.0, 3
 
 _atlases: "weakref.WeakKeyDictionary[Archive, Atlas]" = weakref.WeakKeyDictionary()
 
@@ -82,8 +87,24 @@ class Atlas:
     def has_moved_since(self, epoch: int) -> bool:
         """Return whether the map has moved. A placement that came later is compared with its first self."""
         if epoch not in self._moved:
-            self._moved[epoch] = self._has_moved_since(epoch)
+            now, between = self.survey(self.epoch), self._beside_new_ties(epoch)
+            self._moved[epoch] = self._has_moved_since(epoch) or any(
+                has_moved(self.survey(each), now) for each in between
+            )
         return self._moved[epoch]
+
+    def _beside_new_ties(self, epoch: int) -> Iterator[int]:
+        """Yield the later epochs just before and after each change of ties, which may since be undone."""
+        select = self._archive.select
+        published = select("SELECT published_s FROM epochs WHERE epoch = ?", epoch)
+        since_s = (published[0][0] or 0.0) if published else 0.0
+        for (block,) in select("SELECT block FROM settings WHERE key GLOB ?", f"{AUTHOR_PREFIX}*"):
+            time_s = msgspec.msgpack.decode(unseal(block, Setting).value or b"", type=TieSet).time
+            if time_s is not None and time_s > since_s - _TYING_S:
+                for side, order, count in (("<=", "DESC", 1), (">", "ASC", _TYING_EPOCHS)):
+                    sql = f"""SELECT epoch FROM epochs WHERE epoch > ? AND published_s {side} ?
+                        ORDER BY epoch {order} LIMIT {count}"""
+                    yield from (number for (number,) in select(sql, epoch, time_s))
 
     def _has_moved_since(self, epoch: int) -> bool:
         now = self.survey(self.epoch)

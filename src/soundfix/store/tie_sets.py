@@ -14,7 +14,7 @@ from soundfix.store.settings import TIES_KEY, read_ties
 from soundfix.store.state import Setting
 
 _PREFIX = f"{TIES_KEY}/"
-_AUTHOR_PREFIX = f"{TIES_KEY}-by/"
+AUTHOR_PREFIX = f"{TIES_KEY}-by/"
 
 
 class TieSet(msgspec.Struct, frozen=True):
@@ -36,7 +36,7 @@ def tie_set_key(version: int) -> str:
 
 def author_setting(ties: TieSet) -> dict[str, bytes]:
     """Return the setting that holds all of a set but its ties, which would not fit one record twice."""
-    return {f"{_AUTHOR_PREFIX}{ties.version}": msgspec.msgpack.encode(msgspec.structs.replace(ties, ties=[]))}
+    return {f"{AUTHOR_PREFIX}{ties.version}": msgspec.msgpack.encode(msgspec.structs.replace(ties, ties=[]))}
 
 
 def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
@@ -45,7 +45,7 @@ def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
     found = _read(settings, tie_set_key(version))
     if found is None and version == in_force.version:
         found = _as_set(settings, in_force)
-    author = _read(settings, f"{_AUTHOR_PREFIX}{version}")
+    author = _read(settings, f"{AUTHOR_PREFIX}{version}")
     return msgspec.structs.replace(author, ties=found.ties) if found and author else found
 
 

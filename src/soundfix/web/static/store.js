@@ -98,7 +98,11 @@ export class Store {
     const incident = earlier.incidents.get(id);
     if (!incident || this.incidents.has(id)) return;
     this.incidents.set(id, incident);
-    for (const event of incident.events.keys()) this.#incidentOf.set(event, id);
+    for (const line of incident.events.values()) {
+      this.#incidentOf.set(line.event, id);
+      // This store's feed may begin after its next revision, so it stands only until a summary comes.
+      line.carried = true;
+    }
     for (const mark of earlier.marksOf(id)) this.addMark(mark, id);
     this.stale.add(id);
   }
@@ -113,6 +117,10 @@ export class Store {
     const leftNoEvents = summary.status === "retracted";
     if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
+    for (const line of [...incident.events.values()].filter((each) => each.carried)) {
+      incident.events.delete(line.event);
+      this.#incidentOf.delete(line.event);
+    }
     this.#settle(incident);
   }
 

@@ -27,8 +27,10 @@ export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
 async function overtaking({ incident, wish, shown, madeMs }) {
   if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
-  const { mark } = await get(`incidents/${incident}`);
-  return mark && ![wish.verdict, "seen"].includes(mark.verdict) && !shown.includes(nameOf(mark)) && mark;
+  const { marks = [] } = await get(`incidents/${incident}`);
+  // Seen gives no verdict on the sound, so it does not take back the one before it.
+  const mark = marks.findLast((each) => each.incident === incident && each.verdict !== "seen");
+  return mark && mark.verdict !== wish.verdict && !shown.includes(nameOf(mark)) && mark;
 }
 
 export class Sender {
