@@ -39,8 +39,7 @@ overrules another, or vouches for it, only as far as it is known to include it. 
 | Only a mark, left by `recover --without` | It misses a spare that was restored out of the others' reach. The mark remains for the moment before an archive is written. |
 | In doubt, go on with the old history | With a slow clock, no repeat of the command would ever catch up with it. While all wait, the restored node learns the others' last time, and the repeat needs no clock. |
 
-A restoring machine whose clock is ahead can still overrule what was served within that error, if the restore is then abandoned
-and all start together after the time that it gave.
+The time of the word is [measured by uptime](bugs/wrong-clock-orders-histories.md), so a wrong clock does not move it.
 
 A site's id in the origin would also tell a trial's disk, but existing sites have none, and keys are changed. The base of the
 archive's cursors serves instead.

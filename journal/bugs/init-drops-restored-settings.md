@@ -4,6 +4,6 @@
 - **How it showed:** By reading: the operator's folder never got them, and its copies replace each machine's settings.
 - **Cause:** `restore` named only the other machines.
 - **Fix:** In part: it now names that folder too. Nothing links the two, so an operator who skips the step still loses
-  them.
+  them. `test_the_next_init_keeps_the_broker_that_a_machine_got_from_a_backup` is expected to fail.
 - **Test:** `test_a_setting_of_the_backup_that_contradicts_the_new_sites_is_left_out` in
   `tests/cluster/test_lineage.py`.

@@ -8,6 +8,7 @@
   last archive: nothing holds them.
 - **Test:** `test_no_token_that_can_read_returns_unless_an_archive_shows_that_it_may` in
   `tests/cluster/test_restoring.py`.
-- **Still open:** The lost limit. Withholding device tokens would cut every gateway off, and radio servers do not resend.
+- **Still open:** The lost limit, if no replica's disk survives on any machine. The restore's inputs are then the same whether or not
+  the change was made, so no rule can bring it back. Withholding device tokens would cut every gateway off, and radio servers do not resend.
   Limiting each to the arrays that it had reported for is no closer to the unknown limit, and refuses arrays that were
   added since. `test_a_gateways_limit_outlasts_the_loss_of_every_archive` in `tests/cluster/test_lineage.py` is expected to fail.

@@ -5,7 +5,6 @@
 - **Cause:** Each archive at hand added a margin, which lifted the log above the level that a machine with no archive
   uses.
 - **Fix:** An archive adds nothing where the level passes all that it can have reached. A backup records when it was
-  taken, and a clock over an hour behind that is refused. A recovery, or a restore of an earlier release's backup,
-  still takes the large margin with such a clock.
+  taken, and a clock over an hour behind that is refused. [So are recoveries](wrong-clock-orders-histories.md).
 - **Test:** `test_repeats_do_not_lift_the_counters_above_a_later_restore_elsewhere` and
   `test_a_restore_is_refused_by_a_clock_that_is_hours_behind_the_backup` in `tests/cluster/test_lineage.py`.

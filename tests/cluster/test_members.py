@@ -76,6 +76,18 @@ def test_a_replica_can_restart_before_two_new_ones_have_joined(check, ports):
     check(test)
 
 
+def test_a_replica_can_move_back_to_an_address_that_it_had(check, ports):
+    async def test(cluster):
+        acknowledged, first = await write(cluster, "n1", b"before"), cluster.settings
+        for settings in (moved(first, ports, "n3"), first):
+            await cluster.kill("n3")
+            cluster.settings = settings
+            await cluster.start("n3")
+            await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
 def test_a_replaced_machine_does_not_take_the_vote_back(check, ports):
     async def test(cluster):
         acknowledged = await write(cluster, "n3", b"before")

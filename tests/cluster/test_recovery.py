@@ -24,7 +24,7 @@ from tests.store.ledgers import Store, report
 
 
 def recover(folder):
-    return begin_from_archive(Settings(nodes=[NodeSettings(name="n1", dir=folder)]), "n1")
+    return begin_from_archive(Settings(nodes=[NodeSettings(name="n1", dir=folder)]), "n1", trust_clock=True)
 
 
 def test_a_recovered_site_gives_no_cursor_epoch_or_revision_again(tmp_path):

@@ -272,7 +272,7 @@ def test_a_clock_that_is_ahead_does_not_set_the_services(one, monkeypatch, comma
 def test_a_clock_that_is_behind_does_not_rank_a_restore_below_an_earlier_one(four, monkeypatch):
     soundfix(*four.restore, "--replace", "--name", "n2")
     set_clock(monkeypatch, -DAY_S)
-    soundfix(*four.restore, "--replace", "--name", "n1")
+    soundfix(*four.restore, "--replace", "--name", "n1", "--trust-clock")
     earlier = NodeFolder(four.dir / "n2", 1)
     earlier.join(load_origin(four.dir / "n1"))
     assert earlier.archived == 0

@@ -14,7 +14,7 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin,
 from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
-from soundfix.cluster.restoring import begin_from_archive
+from soundfix.cluster.restoring import begin_from_archive, restore
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
 from soundfix.store.archive_writer import create_archive
@@ -76,6 +76,16 @@ def test_a_recovery_takes_in_what_the_archive_lacks_of_the_log(killed, tmp_path)
     moved = [replace(node, dir=tmp_path / node.name) for node in settings.nodes]
     assert begin_from_archive(replace(settings, nodes=moved), best.name) >= max(acknowledged)
     assert len(history_of(tmp_path / best.name).settings) == COUNT
+
+
+def test_an_undo_takes_in_the_furthest_log_that_was_set_aside(killed, tmp_path):
+    nodes = [replace(node, dir=tmp_path / node.name) for node in killed[1].nodes]
+    (tmp_path / SETTINGS_FILE).write_text(render_settings(nodes))
+    for node in killed[1].nodes:
+        shutil.copytree(node.dir, tmp_path / node.name / "set-aside/0001-replaced")
+    shutil.rmtree((replaced := tmp_path / "n1/set-aside/0001-replaced") / "etcd")
+    restore(replaced / ARCHIVE_FILE, tmp_path, "n1", replace=True)
+    assert len(history_of(tmp_path / "n1").settings) == COUNT
 
 
 @pytest.mark.parametrize("damage", [b"", b"\xa5" * 65_536])

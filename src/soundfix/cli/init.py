@@ -6,7 +6,7 @@ import click
 
 from soundfix.cluster.files import site_folder
 from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, NodeSettings
+from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, NodeSettings, has_nodes
 from soundfix.model.errors import InputError
 
 
@@ -30,7 +30,7 @@ def init(site_dir: Path, hosts: tuple[str, ...], replicas: int | None, listen: s
     """
     site_dir = site_dir.absolute()
     with locked(site_dir):
-        exists = (site_dir / SETTINGS_FILE).exists()
+        exists = has_nodes(site_dir)
         if exists and hosts:
             raise InputError(f"{site_dir} has a site already: edit its {SETTINGS_FILE}, and give no HOST")
         if not exists and not hosts:

@@ -27,13 +27,18 @@ from soundfix.cluster.restoring import begin_from_archive
     "For when most disks are gone: whatever that archive lacks is lost.",
 )
 @click.option("--remove", metavar="NAME", help="Take the vote of a replica that has been stopped for good.")
-def recover(path: Path, without: tuple[str, ...], from_archive: str | None, remove: str | None) -> None:
+@click.option(
+    "--trust-clock", is_flag=True, help="Go on though the history is over an hour ahead of the clock."
+)
+def recover(
+    path: Path, without: tuple[str, ...], from_archive: str | None, remove: str | None, trust_clock: bool
+) -> None:
     """Go on when a node will never return."""
     if sum(map(bool, (without, from_archive, remove))) != 1:
         raise click.UsageError("give one of --without, --from-archive and --remove")
     settings = load_settings(path)
     if from_archive:
-        position = begin_from_archive(settings, from_archive)
+        position = begin_from_archive(settings, from_archive, trust_clock)
         click.echo(f"The site will go on from position {position}. Start every node.")
     elif remove:
         asyncio.run(recovery.remove_replica(settings, remove))

@@ -8,7 +8,7 @@ from soundfix.cli.remote import print_table
 from soundfix.cli.token import id_of
 from soundfix.cluster import restoring
 from soundfix.cluster.files.carried import RESTORED_FOLDER
-from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time
 from soundfix.store.settings import Token
@@ -31,8 +31,17 @@ from soundfix.store.settings import Token
 @click.option(
     "--keep-tokens", is_flag=True, help="Keep every viewer and admin token that is not known to be revoked."
 )
+@click.option(
+    "--trust-clock", is_flag=True, help="Go on though the history is over an hour ahead of the clock."
+)
 def restore(
-    file: Path, site_dir: Path, name: str | None, replace: bool, revoke: tuple[str, ...], keep_tokens: bool
+    file: Path,
+    site_dir: Path,
+    name: str | None,
+    replace: bool,
+    revoke: tuple[str, ...],
+    keep_tokens: bool,
+    trust_clock: bool,
 ) -> None:
     """Make the backup in FILE a site's history. Stop every node first, and start them all afterwards.
 
@@ -41,7 +50,9 @@ def restore(
     Device tokens go on working. A viewer or admin token does only if an archive of the site survives on this
     machine, to show that it has not been revoked.
     """
-    restored = restoring.restore(file, site_dir, name, replace, list(map(id_of, revoke)), keep_tokens)
+    restored = restoring.restore(
+        file, site_dir, name, replace, list(map(id_of, revoke)), keep_tokens, trust_clock
+    )
     click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored)
     _tell_of_tokens(site_dir, restored)
@@ -50,7 +61,7 @@ def restore(
 
 def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
     carried, path = restored.carried, site_dir / SETTINGS_FILE
-    settings = load_settings(path) if path.exists() else None
+    settings = settings_in(site_dir)
     names = {each: carried.names(each) if carried else [] for each in ("alerts", "mqtt")}
     if carried is None:
         click.echo("This backup has no settings: releases up to 0.3.0 saved none.")
@@ -74,6 +85,11 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
     if carried and carried.https and not (settings and settings.http.certificate):
         click.echo(
             "The backup's site used HTTPS, and this one DOES NOT: set `http.certificate` and `http.key`."
+        )
+    if names["mqtt"]:
+        click.echo(
+            f"It will take the uplinks of {', '.join(names['mqtt'])}, from any site that has them now. "
+            f"For a trial, first take [[mqtt]] and [[alerts]] out of {path}."
         )
     if names["alerts"]:
         click.echo(f"The site will alert {', '.join(names['alerts'])}.")

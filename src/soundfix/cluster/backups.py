@@ -15,7 +15,7 @@ from pathlib import Path
 from soundfix.cluster.files.carried import collect
 from soundfix.cluster.files.folder import InUse, locked
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_origin, load_untried
-from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings
+from soundfix.cluster.files.settings import Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.flushing import first_to_flush
 from soundfix.cluster.quorum.rejoin import majority
@@ -23,6 +23,7 @@ from soundfix.cluster.stopped import UNREADABLE, local_folders, read_survivors, 
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.disk import exclusive
 from soundfix.store.log import Entry
 from soundfix.store.state import State
 
@@ -41,9 +42,15 @@ def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: boo
 
     With `incomplete`, it is copied even if the site may have acknowledged more.
     """
-    if destination.exists():
-        raise InputError(f"{destination} exists already: a backup never replaces a file")
-    settings = load_settings(site_dir / SETTINGS_FILE) if (site_dir / SETTINGS_FILE).exists() else None
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    with exclusive(destination.with_name(f".{destination.name}.lock")):
+        if destination.exists():
+            raise InputError(f"{destination} exists already: a backup never replaces a file")
+        return _back_up(site_dir, name, destination, incomplete)
+
+
+def _back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bool) -> State:
+    settings = settings_in(site_dir)
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
     with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
@@ -85,7 +92,6 @@ def _readable(folder: Path, spare: Path) -> Iterator[Path]:
     if os.access(folder, os.W_OK) and shutil.disk_usage(folder).free >= _ROOM_TO_READ_BYTES:
         yield folder
         return
-    spare.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
         for name in (ARCHIVE_FILE, EMBEDDED_LOG_FILE):
             for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
@@ -126,7 +132,8 @@ def _rest_of_stopped(
     # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.
     untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
     if untried is not None and untried.outranked_by is None:
-        idle = [each for each in read_survivors(replicas) if untried.foresaw(each.served_s(), time.time())]
+        word = untried.dated(now_s := time.time())
+        idle = [each for each in read_survivors(replicas) if word.foresaw(each.served_s(), now_s)]
         if len(idle) >= needed:
             return rest, None
     return rest, "the node is stopped, and the others may have gone on"

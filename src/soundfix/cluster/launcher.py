@@ -19,7 +19,14 @@ import aiohttp
 
 from soundfix.cluster import children
 from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, LogSettings, NodeSettings, Settings
+from soundfix.cluster.files.settings import (
+    LOOPBACK,
+    SETTINGS_FILE,
+    LogSettings,
+    NodeSettings,
+    Settings,
+    has_nodes,
+)
 from soundfix.cluster.files.site_folder import (
     ClusterFile,
     NodeEntry,
@@ -59,7 +66,7 @@ async def site_running(plan: Plan) -> AsyncIterator[ClusterFile]:
     """Enters once every node is ready and `cluster.json` is written."""
     site_dir = plan.site_dir.absolute()
     with locked(site_dir), Ports() as ports:
-        is_new = not (site_dir / SETTINGS_FILE).exists()
+        is_new = not has_nodes(site_dir)
         if is_new:
             nodes = _lay_out(plan, ports)
             # First, so that a refusal leaves the folder free for another number of nodes.

@@ -23,6 +23,7 @@ from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.flushing import answer_flushes
+from soundfix.cluster.heeding import FolderHistories
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start
@@ -80,10 +81,11 @@ async def run_node(
                 start_worker=start_worker,
             )
             folder = NodeFolder(node.dir)
+            folder.check_log(node.name, alone=settings.embedded)
             # A full disk must not silence the node: after a power cut the others wait for its answer.
             with contextlib.suppress(sqlite3.Error, OSError):
                 folder.inspect_archive()
-            async with open_backing(settings, node, folder) as backing:
+            async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
                 options = replace(
                     options,
                     relay=backing.relay,

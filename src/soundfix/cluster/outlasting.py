@@ -40,28 +40,8 @@ def outlast(
     keep_tokens: bool = False,
 ) -> Outlasting:
     """`revoke` has ids of tokens. `keep_tokens` is the operator's word that no others have been revoked."""
-    settings, histories = dict(source.settings), [*present, *set_aside]
-    newer = [each for each in present if each.covers(source) or each.began_after(source)]
-    new_roles = get_args(Role) if keep_tokens else ("device",)
-    for later in _last_in_service(source, present, set_aside):
-        for key, setting in later.settings.items():
-            is_limit = key.startswith(TOKEN_PREFIX) and key in settings and setting.value
-            if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
-                then = settings.get(key, Setting(key))
-                if setting.version > then.version and (then.value or not is_limit):
-                    settings[key] = _fitted(setting, source.state)
-    for later in sorted(newer, key=_recency, reverse=True):
-        for key, setting in later.settings.items():
-            if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in new_roles:
-                settings.setdefault(key, setting)
-    for other in histories:
-        for key, setting in other.settings.items():
-            is_revoked = not setting.value and WITHHELD_PREFIX + key not in other.settings
-            if key.startswith(TOKEN_PREFIX) and is_revoked:
-                settings[key] = Setting(key, max(setting.version, settings.get(key, setting).version))
-    _pass_later_ties(
-        settings, [each for each in histories if each.state.cursor_base == source.state.cursor_base]
-    )
+    settings = _with_later(source, present, set_aside, get_args(Role) if keep_tokens else ("device",))
+    histories, newer = [*present, *set_aside], _newer(source, present)
     keys = {_id_of(key): key for key in settings if key.startswith(TOKEN_PREFIX)}
     for token_id in revoke:
         if token_id not in keys:
@@ -81,6 +61,56 @@ def outlast(
     return Outlasting(settings, withheld, max(map(_known_until_s, (source, *witnesses))))
 
 
+def outlast_others(
+    source: History, last: Sequence[History], earlier: Sequence[History]
+) -> dict[str, Setting]:
+    """Return a restore's settings once it knows each replica's last history, and their earlier ones."""
+    settings = _with_later(source, last, earlier, ("device",))
+    had_admin, has_admin = (
+        any(token.role == "admin" for token in tokens_in_force(each)) for each in (source.settings, settings)
+    )
+    # There is nobody to give a new secret to, so the admins who revoked the last one stay.
+    return (
+        _with_later(source, last, earlier, ("device", "admin")) if had_admin and not has_admin else settings
+    )
+
+
+def _newer(source: History, histories: Sequence[History]) -> list[History]:
+    return [each for each in histories if each.covers(source) or _followed(each, source)]
+
+
+def _followed(history: History, source: History) -> bool:
+    return history.began_after(source) and not history.was_trial_of(source)
+
+
+def _with_later(
+    source: History, present: Sequence[History], set_aside: Sequence[History], new_roles: Collection[str]
+) -> dict[str, Setting]:
+    settings, histories = dict(source.settings), [*present, *set_aside]
+    for later in _last_in_service(source, present, set_aside):
+        for key, setting in later.settings.items():
+            is_limit = key.startswith(TOKEN_PREFIX) and key in settings and setting.value
+            if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
+                then = settings.get(key, Setting(key))
+                if setting.version > then.version and (then.value or not is_limit):
+                    settings[key] = _fitted(setting, source.state)
+    for later in sorted(_newer(source, present), key=_recency, reverse=True):
+        for key, setting in later.settings.items():
+            if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in new_roles:
+                settings.setdefault(key, setting)
+    for other in histories:
+        for key, setting in other.settings.items():
+            is_revoked = not setting.value and WITHHELD_PREFIX + key not in other.settings
+            if key.startswith(TOKEN_PREFIX) and is_revoked:
+                # Even a trial's word keeps a reader out, but it must not cut a real gateway off.
+                token = _token(settings.get(key, setting))
+                if not (token and token.role == "device" and other.was_trial_of(source)):
+                    settings[key] = Setting(key, max(setting.version, settings.get(key, setting).version))
+    own = [each for each in histories if each.state.cursor_base == source.state.cursor_base]
+    _pass_later_ties(settings, [each for each in own if not each.was_trial_of(source)])
+    return settings
+
+
 def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:
     """Return them oldest first."""
     return sorted(read_all(settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
@@ -91,7 +121,7 @@ def _last_in_service(
 ) -> list[History]:
     """Return the copies of the one log that has the last word: counts of writes mean nothing between logs."""
     for group in (present, set_aside):
-        if candidates := [each for each in group if each.shares_log(source) or each.began_after(source)]:
+        if candidates := [each for each in group if each.shares_log(source) or _followed(each, source)]:
             last = max(candidates, key=_recency)
             return [each for each in (*present, *set_aside) if each.shares_log(last)]
     return []

@@ -6,6 +6,7 @@ new archive is made and checked beside the old one. Only then does `declare_orig
 
 import asyncio
 import contextlib
+import math
 import os
 import socket
 import time
@@ -27,8 +28,9 @@ from soundfix.cluster.files.origin import (
     last_generation,
     load_origin,
     load_untried,
+    machine_uptime,
 )
-from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, load_settings
+from soundfix.cluster.files.settings import NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.outlasting import Outlasting, outlast, tokens_in_force
 from soundfix.cluster.quorum.channel import Peers
@@ -92,7 +94,7 @@ class _StoppedSite:
         others = [(each.state, each.counted_s()) for each in (*self.present, *self.set_aside)]
         heard_s = [word.heard_s or 0.0 for word in map(load_untried, self.folders) if word]
         known_s = max([0.0, *heard_s, *(each.served_s() for each in self.present)])
-        now_s = time.time()
+        now_s, uptime = time.time(), machine_uptime()
         with incoming_archive(self.target) as path:
             yield restore_archive(
                 source.path,
@@ -106,7 +108,7 @@ class _StoppedSite:
             )
             after = max(map(last_generation, self.folders))
             name = f"{source.state.cursor_base} {source.state.cursor} {source.state.position}"
-            untried = Untried(replaces, name, given_s=now_s, known_s=known_s)
+            untried = Untried(replaces, name, given_s=now_s, known_s=known_s, provisional=True, uptime=uptime)
             declare_origin(self.target, position, after=after, untried=untried)
         for folder in self.folders:
             if not folder.samefile(self.target):
@@ -120,23 +122,22 @@ def restore(
     replace: bool,
     revoke: Collection[str] = (),
     keep_tokens: bool = False,
+    trust_clock: bool = False,
 ) -> Restored:
     """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
 
     `revoke` has the ids of tokens that are not to come back. `keep_tokens` brings back all the others.
     """
-    settings = load_settings(site_dir / SETTINGS_FILE) if (site_dir / SETTINGS_FILE).exists() else None
+    settings = settings_in(site_dir)
     target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
     try:
         check_archive(backup, whole=True)
         carried, source = read_enclosure(backup, Carried), read_history(backup)
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
-    if carried and time.time() < carried.taken_s - CLOCK_ALLOWANCE_S:
-        raise InputError(
-            f"{backup} was taken at {format_time(carried.taken_s)}, but this machine's clock says "
-            f"{format_time(time.time())}. Set the clock first: the new cursors and epochs go by it"
-        )
+    if not trust_clock:
+        # One machine's clock may have been ahead, and the service's is the majority's.
+        _check_clock(backup, min(source.state.active_s, carried.taken_s if carried else math.inf))
     if backup.name == ARCHIVE_FILE:
         # A history that was set aside has the end of its log beside it.
         (source,) = read_survivors([backup.parent])
@@ -147,6 +148,12 @@ def restore(
         for folder in site.folders:
             if not replace and (folder / ARCHIVE_FILE).exists():
                 raise InputError(f"{folder} has a history already: give --replace to set it aside")
+        if any(each.path.samefile(backup) for each in site.set_aside):
+            # The other replicas here have set the same log aside, and may have had more of it.
+            fellows = [
+                each.path.parent for each in (*site.present, *site.set_aside) if each.shares_log(source)
+            ]
+            source = _furthest_from(backup.parent, fellows)
         kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
         secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace) as state:
@@ -157,7 +164,7 @@ def restore(
     return Restored(state, tokens, withheld, kept.known_until_s, secrets, are_saved, carried, put)
 
 
-def begin_from_archive(settings: Settings, name: str) -> int:
+def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False) -> int:
     """Make a stopped node's archive the start of a new log, and return its position.
 
     Clients may have seen more than the archive holds, so cursors, epochs and revisions jump as in a restore.
@@ -167,7 +174,9 @@ def begin_from_archive(settings: Settings, name: str) -> int:
         raise InputError(f"there is no archive at {path}: run this on the machine of {name}")
     with _stopped(settings, folder) as site:
         try:
-            source = _furthest_from(folder, site)
+            source = _furthest_from(folder, site.folders)
+            if not trust_clock:
+                _check_clock(path, source.state.active_s)
             if not source.state.position:
                 raise InputError(f"{path} is empty: use another node's, or a backup")
             for other in site.present:
@@ -184,9 +193,9 @@ def begin_from_archive(settings: Settings, name: str) -> int:
             raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
 
 
-def _furthest_from(folder: Path, site: _StoppedSite) -> History:
+def _furthest_from(folder: Path, folders: list[Path]) -> History:
     """Logs are what has failed, so one that cannot be read is passed over."""
-    for voters in (*([voter] for voter in voters_among(site.folders, folder)), []):
+    for voters in (*([voter] for voter in voters_among(folders, folder)), []):
         with contextlib.suppress(*UNREADABLE):
             return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, voters))
     # Only a single node's log is left, and nothing else has what it holds.
@@ -194,6 +203,15 @@ def _furthest_from(folder: Path, site: _StoppedSite) -> History:
         return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, []))
     except UNREADABLE as error:
         raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _check_clock(path: Path, served_s: float) -> None:
+    if time.time() < served_s - CLOCK_ALLOWANCE_S:
+        raise InputError(
+            f"{path} was in service at {format_time(served_s)}, but this machine's clock says "
+            f"{format_time(time.time())}. Set the clock first: the new cursors and epochs go by it. "
+            "If it is right, give --trust-clock"
+        )
 
 
 def _has_more(other: History, source: History) -> bool:

@@ -41,6 +41,8 @@ class History:
     settings: dict[str, Setting]
     rest: Sequence[Entry] = ()
     """The entries that the archive has still to take in."""
+    begun_s: float = 0.0
+    """As `Origin.begun_s`."""
 
     def shares_log(self, other: "History") -> bool:
         """Return whether one is a continuation of the other. Only then can their counters be compared."""
@@ -54,6 +56,14 @@ class History:
         """Return whether this is from a later restore or recovery of the site, which may be only a trial."""
         mine, theirs = self.state, other.state
         return mine.cursor_base == theirs.cursor_base and mine.floor_cursor > theirs.floor_cursor
+
+    def was_trial_of(self, other: "History") -> bool:
+        """Return whether this was restored while the other was in service, and so never replaced it."""
+        return self.began_after(other) and 0 < self.begun_s < other.state.active_s
+
+    def has_served(self) -> bool:
+        """Return whether the history in a node's folder has gone past its origin."""
+        return self.state.position > load_origin(self.path.parent).base
 
     def served_s(self) -> float:
         """Return the last time at which the history in a node's folder is known to have been in service."""
@@ -72,11 +82,12 @@ def local_folders(settings: Settings) -> list[Path]:
 
 def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:
     """Raises one of UNREADABLE."""
+    begun_s = load_origin(path.parent).begun_s
     with contextlib.closing(Archive(path)) as archive:
         if rest:
             ledger = ledger_after(archive, rest)
-            return History(path, ledger.state, ledger.settings, rest)
-        return History(path, archive.state(), archive.settings())
+            return History(path, ledger.state, ledger.settings, rest, begun_s)
+        return History(path, archive.state(), archive.settings(), begun_s=begun_s)
 
 
 def voters_among(folders: Sequence[Path], folder: Path) -> list[Path]:

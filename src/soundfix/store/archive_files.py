@@ -59,6 +59,7 @@ _REVISIONS_PER_S = 10
 _SHARE_IN_USE = 0.2
 CLOCK_ALLOWANCE_S = 3600.0
 """How far behind the clock of a restore may be."""
+_UNSEEN_S = 10.0  # how much of a history that has stopped may be missing from a replica's disk
 _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 
 _Value = TypeVar("_Value")
@@ -220,13 +221,34 @@ def restore_archive(
             old = archive.state()
             own = old, max(old.active_s, as_of_s)
             state = _jump(old, position, now_s, _began_s(archive, old), [own, *others])
-            changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
-            key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
-        changes.calibrations.append((state.epoch, True, key_frame))
+            changes = _jumping(archive, old, state)
         changes.settings = {setting.key: setting for setting in kept}
         _write(draft, changes)
         check_archive(draft, whole=True)
     return state
+
+
+def amend_restored(path: Path, kept: Iterable[Setting], others: Iterable[State]) -> None:
+    """Give a restored archive that has not served these settings, and counters past those of the `others`."""
+    with contextlib.closing(Archive(path)) as archive:
+        old = archive.state()
+        bounds = [own := _counters_after(old, 0.0)]
+        for each in others:
+            is_passed = all(map(operator.lt, _counters_after(each, _SHARE_IN_USE * _UNSEEN_S), own))
+            if each.cursor_base == old.cursor_base and not is_passed:
+                bounds.append(_counters_after(each, _SHARE_IN_USE * CLOCK_ALLOWANCE_S))
+        changes = _jumping(archive, old, _past(old, old.position, bounds)) if bounds[1:] else Changes(old)
+    changes.settings = {setting.key: setting for setting in kept}
+    with contextlib.closing(ArchiveWriter(path)) as writer:
+        writer.write(changes)
+        writer.sync()
+
+
+def _jumping(archive: Archive, old: State, state: State) -> Changes:
+    changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
+    key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
+    changes.calibrations.append((state.epoch, True, key_frame))
+    return changes
 
 
 @contextlib.contextmanager
@@ -291,6 +313,10 @@ def _jump(
             is_known = as_of_s and age_s > -CLOCK_ALLOWANCE_S
             span_s = max(age_s, 0.0) + CLOCK_ALLOWANCE_S if is_known else _UNKNOWN_AGE_S
             bounds.append(_counters_after(each, _SHARE_IN_USE * span_s))
+    return _past(old, position, bounds)
+
+
+def _past(old: State, position: int, bounds: Sequence[tuple[int, int, int]]) -> State:
     cursor, epoch, floor = map(max, zip(*bounds, strict=True))
     # `published_s` stays: it is the floor of the service's clock, which one machine's must not set.
     return msgspec.structs.replace(

@@ -18,12 +18,18 @@ import msgspec
 
 from soundfix.cluster.files.keys import authority_of
 from soundfix.cluster.files.origin import write_durably
-from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, load_settings, render_table
+from soundfix.cluster.files.settings import (
+    SETTINGS_FILE,
+    WAITING_FILE,
+    Settings,
+    has_nodes,
+    load_settings,
+    render_table,
+)
 from soundfix.model.errors import InputError
 
 RESTORED_FOLDER = "restored"
 """In a site's folder: the files that restored settings name."""
-_WAITING_FILE = "settings.msgpack"
 _EARLIER_FILE = SETTINGS_FILE + ".before-restore"
 _CONNECTORS = ("alerts", "mqtt")
 
@@ -109,11 +115,16 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
     keys, or `is_own` says that it has the same site's history.
     """
     path, added = site_dir / SETTINGS_FILE, []
-    if not path.exists():
+    if not has_nodes(site_dir):
         if carried:
             (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_durably(site_dir / RESTORED_FOLDER / _WAITING_FILE, msgspec.msgpack.encode(carried))
-            added = list(_add_missing({}, carried.table, lambda _: True))
+            write_durably(site_dir / WAITING_FILE, msgspec.msgpack.encode(carried))
+            table: dict[str, Any] = {}
+            added = list(_add_missing(table, carried.table, lambda _: True))
+            head = (
+                "# Written by `soundfix restore`. `up` or `init` will add the nodes to what is here then.\n"
+            )
+            write_durably(path, (head + render_table(table)).encode())
         return PutBack(added, [], [])
     if carried and not (
         is_own or (carried.authority and carried.authority == _authority(load_settings(path)))
@@ -132,9 +143,18 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
     )
 
 
+def note_edits(site_dir: Path, nodes: dict[str, Any]) -> None:
+    """Keep what the operator has made of the settings that wait, before their file is replaced."""
+    if (waiting := site_dir / WAITING_FILE).exists() and (site_dir / SETTINGS_FILE).exists():
+        carried = msgspec.msgpack.decode(waiting.read_bytes(), type=Carried)
+        carried.table = _read_table(site_dir)
+        load_settings(site_dir / SETTINGS_FILE, carried.table | nodes)  # refuses a slip
+        write_durably(waiting, msgspec.msgpack.encode(carried))
+
+
 def put_back_waiting(site_dir: Path) -> None:
     """Finish a `put_back` that came before the site had settings."""
-    if (waiting := site_dir / RESTORED_FOLDER / _WAITING_FILE).exists():
+    if (waiting := site_dir / WAITING_FILE).exists():
         _add_to_file(site_dir, msgspec.msgpack.decode(waiting.read_bytes(), type=Carried))
         waiting.unlink()
 
@@ -177,6 +197,9 @@ def _add_missing(
             for each in content:
                 if each["name"] not in known and add(section, [*table.get(section, ()), each]):
                     yield f"{section} `{each['name']}`"
+        elif not isinstance(content, dict):
+            if section not in table and add(section, content):
+                yield f"`{section}`"
         else:
             for key, value in content.items():
                 if key not in (own := table.get(section, {})) and add(section, own | {key: value}):

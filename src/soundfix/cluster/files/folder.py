@@ -14,6 +14,9 @@ from msgspec.structs import replace
 
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
+    EMBEDDED_LOG_FILE,
+    ETCD_FOLDER,
+    SITE_FILE,
     UNTRIED_FILE,
     Origin,
     adopt_origin,
@@ -23,6 +26,7 @@ from soundfix.cluster.files.origin import (
     load_untried,
     resumed_s,
     set_aside,
+    write_durably,
 )
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import OldBlockDamaged, import_archive, read_state, take_over
@@ -98,7 +102,33 @@ class NodeFolder:
         if not self._site and self.archived:
             with contextlib.suppress(ArchiveDamaged, sqlite3.Error):
                 self._site = read_state(self.archive).cursor_base
-        return self._site
+            if self._site and self._site != self._noted_site():
+                with contextlib.suppress(OSError):
+                    write_durably(self.path / SITE_FILE, b"%d" % self._site)
+        return self._site or (self._noted_site() if self.is_unread or self._has(ETCD_FOLDER) else 0)
+
+    def _noted_site(self) -> int:
+        try:
+            return int((self.path / SITE_FILE).read_bytes())
+        except (OSError, ValueError):
+            return 0
+
+    def _has(self, name: str) -> bool:
+        return (self.path / name).exists()
+
+    def check_log(self, name: str, *, alone: bool) -> None:
+        """Raises InputError if its archive has followed the other kind of log, which has other records."""
+        recover = f"stop every node, and run `soundfix recover --settings FILE --from-archive {name}`"
+        if alone and not self._has(EMBEDDED_LOG_FILE) and (self._has(ETCD_FOLDER) or self._has(SITE_FILE)):
+            raise InputError(
+                f"{self.path} is from a site of several nodes, and the others may have more. List them in "
+                f"the settings again. To go on alone and give up what only they have, {recover}"
+            )
+        if not alone and self._has(EMBEDDED_LOG_FILE) and self._has(ETCD_FOLDER):
+            raise InputError(
+                f"{self.path} has served alone since it was one of several nodes, so their histories differ. "
+                f"To keep theirs, move it away. To keep this one, {recover}"
+            )
 
     @property
     def served_s(self) -> float:
@@ -194,6 +224,13 @@ class NodeFolder:
             untried = replace(self.untried, heard_s=served_s)
             untried.save(self.path)
             self.untried = untried
+
+    def note_heeded(self) -> None:
+        """Its archive has taken in what it must of the other replicas' histories."""
+        assert self.untried is not None
+        untried = replace(self.untried, provisional=False)
+        untried.save(self.path)
+        self.untried = untried
 
     def forget_untried(self) -> None:
         """From here on the folder is like any other of its generation."""

@@ -26,6 +26,8 @@ ETCD_FOLDER = "etcd"
 EMBEDDED_LOG_FILE = "log.sqlite"
 _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"
+SITE_FILE = "site-id"
+"""Which site of several nodes the folder belongs to, for when its archive cannot say."""
 _INCOMING_FOLDER = "history.incoming"
 _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
@@ -41,6 +43,11 @@ class Origin(msgspec.Struct, frozen=True, order=True):
     generation: int = 0
     # The log's first record has position `base + 1`.
     base: int = 0
+
+    @property
+    def begun_s(self) -> float:
+        """No earlier than its command was given, nor than a history on that machine had served. Or 0."""
+        return self.generation and self.generation / _GENERATIONS_PER_S + 1
 
     def encode(self) -> bytes:
         text = b"%d %d" % (self.generation, self.base)
@@ -71,6 +78,19 @@ class Untried(msgspec.Struct, frozen=True):
     """The last time at which a history that the command knew of had served."""
     heard_s: float | None = None
     """The same of the other replicas', if they have put the command in doubt. The next one knows of it."""
+    provisional: bool = False
+    """Whether it has yet to learn what the other replicas' histories hold."""
+    uptime: tuple[str, float] | None = None
+    """As `machine_uptime`, when the command was given."""
+
+    def dated(self, now_s: float) -> Self:
+        """Returns it with `given_s` by a clock that says `now_s`, or 0 if the machine has restarted since."""
+        if self.uptime is None:
+            return self
+        (boot, then_s), (this_boot, uptime_s) = self.uptime, machine_uptime()
+        return msgspec.structs.replace(
+            self, given_s=now_s - (uptime_s - then_s) if boot == this_boot else 0.0
+        )
 
     def foresaw(self, served_s: float, now_s: float) -> bool:
         """Whether the command came after a history last served, on a machine whose clock says `now_s`."""
@@ -79,6 +99,12 @@ class Untried(msgspec.Struct, frozen=True):
 
     def save(self, folder: Path) -> None:
         write_durably(folder / UNTRIED_FILE, msgspec.json.encode(self))
+
+
+def machine_uptime() -> tuple[str, float]:
+    """Returns the name of this run of the machine, and its length, which no setting of the clock moves."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return boot, float(Path("/proc/uptime").read_text().split()[0])
 
 
 def load_untried(node_dir: Path, archived: int = 0) -> Untried | None:
@@ -137,11 +163,13 @@ def declare_origin(node_dir: Path, archived: int, *, after: int = 0, untried: Un
     `after` is the latest generation that other folders have heard of.
     """
     # The clock usually outranks generations that nothing on this machine ever heard of.
-    latest = max(last_generation(node_dir), after, int(time.time()) * _GENERATIONS_PER_S)
+    untried = untried or Untried()
+    now_s = int(max(time.time(), untried.known_s))
+    latest = max(last_generation(node_dir), after, now_s * _GENERATIONS_PER_S)
     # Two that are declared at once must differ, since their archives do.
     generation = latest + 1 + secrets.randbelow(_GENERATIONS_PER_S)
     with incoming_archive(node_dir) as archive:
-        (untried or Untried()).save(archive.parent)
+        untried.save(archive.parent)
         adopt_origin(node_dir, Origin(generation, archived))
 
 
@@ -161,8 +189,8 @@ def finish_adoption(node_dir: Path) -> None:
     incoming = node_dir / _INCOMING_FOLDER
     if (incoming / _ORIGIN_FILE).exists():
         if (outgoing := incoming / _OUTGOING_FOLDER).exists():
-            old = (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, UNTRIED_FILE, _RESUMED_FILE, _ORIGIN_FILE)
-            _move(node_dir, old, outgoing)
+            marks = (UNTRIED_FILE, SITE_FILE, _RESUMED_FILE, _ORIGIN_FILE)
+            _move(node_dir, (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, *marks), outgoing)
             if any(outgoing.iterdir()):
                 outgoing.rename(_next_aside(node_dir, _REPLACED))
                 sync_path(node_dir / _ASIDE_FOLDER)

@@ -19,6 +19,8 @@ from soundfix.site.incidents import ALERT_KINDS
 from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
+WAITING_FILE = "restored/settings.msgpack"
+"""What a restore has brought to a folder that has no nodes yet."""
 LOOPBACK = "127.0.0.1"
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
@@ -198,6 +200,22 @@ def load_settings(path: Path, table: dict[str, Any] | None = None) -> Settings:
         return msgspec.convert({"keys": "keys", **table}, Settings, dec_hook=decode_path)
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {re.sub(r'`[$][.]', '`', str(error))}") from error
+
+
+def has_nodes(site_dir: Path) -> bool:
+    """Whether a folder has settings, other than those that a restore leaves for `up` or `init` to finish."""
+    try:
+        table = tomllib.loads((site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig"))
+    except FileNotFoundError:
+        return False
+    except ValueError:
+        return True  # `load_settings` says what is wrong.
+    return "nodes" in table or not (site_dir / WAITING_FILE).exists()
+
+
+def settings_in(site_dir: Path) -> Settings | None:
+    """Returns a folder's settings, if it `has_nodes`."""
+    return load_settings(site_dir / SETTINGS_FILE) if has_nodes(site_dir) else None
 
 
 def render_settings(nodes: list[NodeSettings], listen: str = LOOPBACK) -> str:

@@ -2,12 +2,13 @@
 
 import os
 import shutil
+import tomllib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.files.carried import named_files, put_back_waiting
+from soundfix.cluster.files.carried import named_files, note_edits, put_back_waiting
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, write_durably
 from soundfix.cluster.files.settings import (
@@ -67,7 +68,9 @@ def create_settings(site_dir: Path, nodes: list[NodeSettings], listen: str) -> N
             f"{site_dir} has the data of a site of more nodes, but no {SETTINGS_FILE}. Put that file back, "
             "or ask for as many nodes as the site had: fewer would start without what only the others hold"
         )
-    write_durably(path, render_settings(nodes, listen).encode())
+    text = render_settings(nodes, listen)
+    note_edits(site_dir, {"nodes": tomllib.loads(text)["nodes"]})
+    write_durably(path, text.encode())
     try:
         load_settings(path)
     except InputError:

@@ -19,7 +19,7 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
-from soundfix.cluster.quorum.channel import Peers, Progress, answering
+from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
@@ -84,9 +84,13 @@ class Backing(Protocol):
 
 
 def open_backing(
-    settings: Settings, node: NodeSettings, folder: NodeFolder
+    settings: Settings, node: NodeSettings, folder: NodeFolder, histories: Histories | None = None
 ) -> contextlib.AbstractAsyncContextManager[Backing]:
-    return _embedded(settings.log, folder) if settings.embedded else _replicated(settings, node, folder)
+    return (
+        _embedded(settings.log, folder)
+        if settings.embedded
+        else _replicated(settings, node, folder, histories)
+    )
 
 
 class Embedded:
@@ -143,7 +147,9 @@ class Replicated:
         folder: NodeFolder,
         members: dict[str, Member],
         peers: Peers,
+        histories: Histories | None,
     ) -> None:
+        self._histories = histories
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
         self.post = Post(settings, identity_of(settings.keys, node.name))
         self.seats: Seats = lambda: None
@@ -155,7 +161,7 @@ class Replicated:
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
-        self._voter = Voter(settings, node, folder, members, peers) if node.replica else None
+        self._voter = Voter(settings, node, folder, members, peers, histories) if node.replica else None
         self._home = members.get(node.name)
         # A replica starts with its own member, and the other nodes share the members out.
         first = (
@@ -233,6 +239,9 @@ class Replicated:
         if self._voter is None:
             return Holding(self._folder.origin, self._folder.archived)
         return await self._voter.holding()
+
+    async def histories(self) -> bytes:
+        return await asyncio.to_thread(self._histories.tell) if self._histories else b""
 
     @contextlib.asynccontextmanager
     async def archive_copy(self) -> AsyncIterator[Path]:
@@ -328,10 +337,12 @@ class Replicated:
 
 
 @contextlib.asynccontextmanager
-async def _replicated(settings: Settings, node: NodeSettings, folder: NodeFolder) -> AsyncIterator[Backing]:
+async def _replicated(
+    settings: Settings, node: NodeSettings, folder: NodeFolder, histories: Histories | None
+) -> AsyncIterator[Backing]:
     identity = identity_of(settings.keys, node.name)
     async with contextlib.aclosing(Peers(identity)) as peers, connect(settings, identity) as members:
-        backing = Replicated(settings, node, folder, members, peers)
+        backing = Replicated(settings, node, folder, members, peers, histories)
         async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
             yield backing
 

@@ -17,7 +17,7 @@ import msgspec
 from aiohttp import web
 
 from soundfix.cluster.files.keys import tls_context
-from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.rejoin import Holding
@@ -31,6 +31,7 @@ _CONNECT_TIMEOUT_S = 1.0
 _PROGRESS_TIMEOUT_S = 1.0
 # Answering means reading up to 128 MB of write-ahead log.
 _HOLDING_TIMEOUT_S = 10.0
+_HISTORIES_TIMEOUT_S = 120.0  # the same, for each history that it has set aside
 # A large archive takes many minutes to copy before it can be sent. Meanwhile the sender shows that it lives.
 _COPYING, _COPIED = b".", b"\n"
 _COPYING_EVERY_S = 1.0
@@ -64,6 +65,16 @@ class _Listed(msgspec.Struct):
     urls: list[str] = msgspec.field(name="peerURLs")
 
 
+class Histories(Protocol):
+    """The histories in a node's folder. Both calls block."""
+
+    def tell(self) -> bytes:
+        """Returns what a restore on another machine must know of them."""
+
+    def heed(self, untried: Untried, answers: Sequence[bytes]) -> None:
+        """Amends the restored archive by what the other replicas tell. Raises OSError."""
+
+
 class Answers(Protocol):
     relay: Relay
     post: Post
@@ -71,6 +82,8 @@ class Answers(Protocol):
     def progress(self) -> Progress: ...
 
     async def holding(self) -> Holding: ...
+
+    async def histories(self) -> bytes: ...
 
     def archive_copy(self) -> contextlib.AbstractAsyncContextManager[Path]: ...
 
@@ -84,6 +97,9 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
 
     async def holding(_: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(await answers.holding()))
+
+    async def histories(_: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(await answers.histories()))
 
     async def archive(request: web.Request) -> web.StreamResponse:
         response = web.StreamResponse()
@@ -104,6 +120,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         [
             web.get("/v1/progress", progress),
             web.get("/v1/holding", holding),
+            web.get("/v1/histories", histories),
             web.get("/v1/archive", archive),
             web.put("/v1/without", without),
             web.get(RELAY_PATH, answers.relay.answer),
@@ -152,6 +169,9 @@ class Peers:
         if None in alive.values():
             nodes = [node for node in nodes if alive[node.name] is not None]
         return dict.fromkeys(alive) | await self._ask_all(nodes, "holding", Holding, _HOLDING_TIMEOUT_S)
+
+    async def histories(self, nodes: Sequence[NodeSettings]) -> dict[str, bytes | None]:
+        return await self._ask_all(nodes, "histories", bytes, _HISTORIES_TIMEOUT_S)
 
     async def raft_urls(self, urls: Iterable[str]) -> list[str]:
         """Returns the addresses of all members, as a running one lists them even without a majority."""

@@ -15,7 +15,7 @@ from typing import IO, Literal, NamedTuple
 
 from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import ETCD_FOLDER, Origin
+from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
 from soundfix.cluster.quorum.etcd_db import read_members
 from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end, read_requests
@@ -37,6 +37,8 @@ _VERSIONS = "etcd 3.4, 3.5.3 or a later 3.5, or 3.6"
 _MOST_CORES = 2
 # The others do without a member that stands still, so there is no hurry to replace it.
 _STILL_LOOKS = 20
+
+_ADDRESS_FILE = "address"
 
 _logger = logging.getLogger(__name__)
 
@@ -109,6 +111,15 @@ class EtcdMember:
     @property
     def has_folder(self) -> bool:
         return self._folder.exists()
+
+    @property
+    def joined_at(self) -> str | None:
+        """The Raft address of the last `note_address`."""
+        path = self._folder / _ADDRESS_FILE
+        return path.read_text(errors="replace") if path.exists() else None
+
+    def note_address(self) -> None:
+        write_durably(self._folder / _ADDRESS_FILE, raft_url(self._node).encode())
 
     async def read(self) -> Stored:
         """It is empty if the log is unreadable or has never caught up."""

@@ -9,6 +9,7 @@ the vote of a member that has everything, and Raft gives that vote only to a can
 """
 
 import enum
+import statistics
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -45,6 +46,8 @@ class Holding(msgspec.Struct, frozen=True):
     site: int = 0
     served_s: float = 0.0
     wall_s: float = 0.0
+    # It answers `Peers.histories`, as earlier releases do not.
+    tells: bool = False
 
 
 class Start(enum.Enum):
@@ -82,7 +85,7 @@ def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
         if served_since(holdings[name], holdings) is None:
             return max(origins)
         return Wait(
-            f"{name} was restored or recovered, but by the machines' clocks the other replicas have served "
+            f"{name} was restored or recovered, but for all that it can tell the other replicas have served "
             f"since. To keep their history, stop {name}, move its data folder away, and start it. "
             f"To replace their history, stop every node, and run that command on {name} again"
         )
@@ -99,8 +102,13 @@ def choose_origin(holdings: Mapping[str, Holding]) -> Origin | Wait:
 def served_since(holding: Holding, holdings: Mapping[str, Holding]) -> float | None:
     """Returns until when other histories have served, if that may be after this disk was restored."""
     others = [each for each in holdings.values() if each.origin != holding.origin and not each.untried]
-    word = holding.untried
-    if word is None or all(word.foresaw(each.served_s, each.wall_s) for each in others):
+    if (word := holding.untried) is None:
+        return None
+    # A history's times are by the middle one of the machines' clocks.
+    now_s = statistics.median_low([each.wall_s for each in holdings.values() if each.wall_s] or [0.0])
+    if holding.wall_s and word.given_s:
+        word = msgspec.structs.replace(word, given_s=word.given_s + now_s - holding.wall_s)
+    if all(word.foresaw(each.served_s, now_s) for each in others):
         return None
     return max(each.served_s for each in others)
 

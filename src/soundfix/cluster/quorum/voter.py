@@ -20,7 +20,7 @@ from aetcd import rpc
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
-from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.quorum.channel import Histories, Peers
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
 from soundfix.cluster.quorum.rejoin import (
@@ -64,6 +64,7 @@ class Voter:
         folder: NodeFolder,
         members: Mapping[str, Member],
         peers: Peers,
+        histories: Histories | None,
     ) -> None:
         self.joining = False
         # None while it votes.
@@ -74,6 +75,7 @@ class Voter:
         self._node = node
         self._folder = folder
         self._peers = peers
+        self._histories = histories
         self._member = EtcdMember(settings, node)
         self._other_nodes = [other for other in settings.replicas if other.name != node.name]
         self._urls = {each.name: raft_url(each) for each in settings.replicas}
@@ -97,6 +99,7 @@ class Voter:
     async def holding(self) -> Holding:
         failed = time.monotonic() < self._failed_until_s
         stored, folder = Stored() if failed else await self._member.read(), self._folder
+        now_s = time.time()
         return Holding(
             folder.origin,
             folder.archived,
@@ -104,12 +107,13 @@ class Voter:
             end=stored.end,
             running=self._member.running or self._interrupted,
             learner=self._member.mark is Mark.LEARNER,
-            untried=folder.untried,
+            untried=folder.untried and folder.untried.dated(now_s),
             unread=folder.is_unread,
             members=stored.members,
             site=folder.site,
             served_s=folder.served_s,
-            wall_s=time.time(),
+            wall_s=now_s,
+            tells=self._histories is not None,
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -176,7 +180,9 @@ class Voter:
     async def _check_right_to_join(self, live: Majority, places: list[Place], dismissed: set[str]) -> None:
         name, own_url = self._node.name, raft_url(self._node)
         is_dismissed = own_url in dismissed and not any(place.url == own_url for place in places)
-        if is_dismissed and self._member.has_folder:
+        # A disk that joined at the node's later address is that node's own, which has moved back.
+        later = {place.url for place in places if place.name == name}
+        if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
             raise InputError(
                 f"{name} at this address was removed from the site, or replaced by another machine. "
                 f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
@@ -207,6 +213,7 @@ class Voter:
         await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
         if shutil.disk_usage(self._node.dir).free < _MEMBER_BYTES:
             return Wait(f"the disk is full; etcd needs {_MEMBER_BYTES // 10**6} MB")
+        self._member.note_address()
         self.joining = True
         try:
             await live.add_learner(raft_url(self._node))
@@ -265,6 +272,10 @@ class Voter:
             return foreign
         if self._node.name in foreign:
             return Wait(f"{self._folder.archive} is another site's: move {self._node.dir} away")
+        if any(
+            each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
+        ):
+            return await self._heed(answers, origin)
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
@@ -283,6 +294,18 @@ class Voter:
         if is_anyone_silent and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return step
+
+    async def _heed(self, holdings: Mapping[str, Holding], origin: Origin) -> Wait:
+        """The restored node learns from the others' histories, which stay in place until it has."""
+        if self._folder.origin == origin and (untried := self._folder.untried):
+            told = await self._peers.histories(
+                [each for each in self._other_nodes if holdings[each.name].tells]
+            )
+            if len(answers := [each for each in told.values() if each is not None]) == len(told):
+                if self._histories:
+                    await asyncio.to_thread(self._histories.heed, untried, answers)
+                self._folder.note_heeded()
+        return Wait("the restored node has yet to read the other replicas' histories")
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""

@@ -1,0 +1,15 @@
+# A wrong clock let a restore overrule later history, or put cursors back
+
+- **Found by** A reading of the operator's tools (by a model).
+- **How it showed.** A restore by a fast clock that was abandoned outranked what the site served within that error. A
+  recovery by a slow clock jumped by a year's margin, which a later restore elsewhere fell short of.
+- **Cause.** The command's time, and the jump, were one machine's wall clock.
+- **Fix.** The command's age is measured by the machine's uptime, and laid against the middle of the replicas' clocks. After
+  a reboot its age is unknown, so the nodes wait for the operator unless it knew of all that they served. The jump [passes
+  every replica's counters](stale-replica-revives-token.md). `recover` and old backups refuse a clock that is provably slow.
+  Still open: if no disk of a restored history survives, a second restore of the same backup has the same inputs whether or
+  not the first took place, but for the clock. No rule can then be sure to jump further, so both clocks must be right to
+  within the time between them.
+- **Test.** `test_a_fast_clock_does_not_let_a_restore_overrule_what_was_served_after_it` and
+  `test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were` in `tests/cluster/test_other_machines.py`.
+  `test_counters_pass_those_of_a_lost_history_that_a_fast_clock_began` is expected to fail.

@@ -1,0 +1,293 @@
+"""A restore on one machine, beside the histories of other machines, of trials, and of wrong clocks."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import shutil
+import threading
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from soundfix.cluster import backups
+from soundfix.cluster.files import origin
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, Origin, Untried, load_origin
+from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.heeding import FolderHistories
+from soundfix.cluster.quorum.backing import open_backing
+from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
+from soundfix.model.errors import InputError
+from soundfix.store.disk import replacing
+from soundfix.store.records import Put
+from soundfix.store.senders import RETIREMENT_PREFIX, Retirement
+from tests.cluster.folders import (
+    add_reports,
+    history_of,
+    leave_in_log,
+    make_site,
+    refusal,
+    reports_for,
+    set_tokens,
+    soundfix,
+    works,
+    writing,
+)
+from tests.cluster.logs import within_deadline
+from tests.cluster.test_lineage import backed_up, gateways_arrays, limit_gateway
+from tests.cluster.test_members import with_new_ports
+from tests.cluster.test_restoring import DAY_S, set_clock
+
+
+@pytest.fixture
+def one(tmp_path, ports):
+    return backed_up(tmp_path, ports, 1)
+
+
+@pytest.fixture
+def apart(tmp_path, ports):
+    """Three replicas on machines of their own, which have only what the backup has."""
+    three = backed_up(tmp_path, ports, 3)
+    site = SimpleNamespace(backup=three.backup, settings=load_settings(three.dir / SETTINGS_FILE))
+    site.n1, site.n2, site.n3 = (
+        (three.dir / name).rename(three.dir / "machines" / name / name) for name in ("n1", "n2", "n3")
+    )
+    nodes = [
+        replace(with_new_ports(each, ports), dir=getattr(site, each.name)) for each in site.settings.nodes
+    ]
+    site.settings = replace(site.settings, nodes=nodes)
+    site.restore = ("restore", site.backup, "--dir", site.n1.parent, "--replace")
+    return site
+
+
+def take_up_the_restore(site):
+    """Starts the replicas, as far as where one of the others gives up its history for that of n1."""
+
+    async def start():
+        async with contextlib.AsyncExitStack() as stack:
+            for node in site.settings.nodes:
+                (folder := NodeFolder(node.dir)).inspect_archive()
+                await stack.enter_async_context(
+                    open_backing(site.settings, node, folder, FolderHistories(node.dir))
+                )
+            while load_origin(site.n1) not in (load_origin(site.n2), load_origin(site.n3)):
+                await asyncio.sleep(0.05)
+
+    asyncio.run(within_deadline(start()))
+
+
+def retire(node_dir):
+    with writing(node_dir) as store:
+        store.apply(Put(RETIREMENT_PREFIX + "1", 0, msgspec.msgpack.encode(Retirement(["a1"], time.time()))))
+
+
+@pytest.mark.parametrize("disk", ["is behind", "is lost"])
+def test_what_an_admin_took_away_outlasts_a_restore_on_a_machine_that_missed_it(apart, disk):
+    set_tokens(apart.n3, {"chief": None, "new chief": "admin", "new gateway": "device"})
+    limit_gateway(apart.n3, "oak")
+    retire(apart.n3)
+    if disk == "is lost":
+        shutil.rmtree(apart.n1)
+    soundfix(*apart.restore, "--keep-tokens")
+    take_up_the_restore(apart)
+    assert not works(apart.n1, "chief") and works(apart.n1, "new chief") and works(apart.n1, "new gateway")
+    assert gateways_arrays(apart.n1) == {"oak"}
+    assert RETIREMENT_PREFIX + "1" in history_of(apart.n1).settings
+
+
+def restore_by_a_fast_clock(site, machine, monkeypatch):
+    """Returns the state of that history, which has then served."""
+    with monkeypatch.context() as patch:
+        set_clock(patch, DAY_S)
+        soundfix("restore", site.backup, "--dir", machine, "--replace")
+    (node_dir,) = machine.glob("n?")
+    add_reports(node_dir, 1)
+    return history_of(node_dir).state
+
+
+def test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were(apart, monkeypatch):
+    seen = restore_by_a_fast_clock(apart, apart.n3.parent, monkeypatch)
+    # As when it has been outranked by that restore once, and is run again.
+    Untried(outranked_by=load_origin(apart.n3).generation).save(apart.n1)
+    soundfix(*apart.restore)
+    take_up_the_restore(apart)
+    state = history_of(apart.n1).state
+    assert state.cursor > seen.cursor and state.epoch > seen.epoch
+    assert state.revision_floor > seen.revision_floor
+
+
+@pytest.mark.xfail(strict=True, reason="with no disk of the first left, only clocks can order two restores")
+def test_counters_pass_those_of_a_lost_history_that_a_fast_clock_began(one, monkeypatch):
+    seen = restore_by_a_fast_clock(one, one.dir, monkeypatch)
+    shutil.rmtree(one.n1)
+    soundfix(*one.restore)
+    assert history_of(one.n1).state.cursor > seen.cursor
+
+
+@pytest.mark.parametrize("clock", ["stays fast", "is set right", "is set right by a reboot"])
+@pytest.mark.parametrize("served_after", [False, True])
+def test_a_fast_clock_does_not_let_a_restore_overrule_what_was_served_after_it(
+    monkeypatch, clock, served_after
+):
+    word, now_s = Untried(given_s=1000.0 + DAY_S, uptime=("first", 50.0)), 1000.0 + 2 * DAY_S
+    monkeypatch.setattr(
+        origin, "machine_uptime", lambda: ("next" if "reboot" in clock else "first", 50 + 2 * DAY_S)
+    )
+    wall_s = now_s + DAY_S * (clock == "stays fast")
+    restored = Holding(Origin(7, 1), 1, untried=word.dated(wall_s), wall_s=wall_s)
+    live = Holding(Origin(), 9, served_s=1010 if served_after else 990, wall_s=now_s)
+    chosen = choose_origin({"a": restored, "b": live, "c": live})
+    assert isinstance(chosen, Wait) if served_after or "reboot" in clock else chosen == restored.origin
+
+
+def test_a_backup_that_a_fast_clock_took_can_be_restored(one, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        set_clock(patch, 365 * DAY_S)
+        soundfix("backup", tmp_path / "ahead", "--dir", one.dir)
+        add_reports(one.n1, 1)
+        soundfix("backup", tmp_path / "served ahead", "--dir", one.dir)
+    soundfix("restore", tmp_path / "ahead", "--dir", tmp_path / "new")
+    for command in (
+        ("restore", tmp_path / "served ahead", "--dir", tmp_path / "other"),
+        (*one.recover, "n1"),
+    ):
+        assert "Set the clock" in refusal(*command)
+        soundfix(*command, "--trust-clock")
+
+
+def test_a_drill_changes_nothing_of_a_later_backup(one, tmp_path, monkeypatch):
+    set_tokens(one.n1, {"south": "device"})
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
+    limit_gateway(spare / "n1", "drill")
+    retire(spare / "n1")
+    set_tokens(spare / "n1", {"south": None, "drill": "device"})
+    set_clock(monkeypatch, DAY_S)
+    add_reports(one.n1, 1)
+    soundfix("backup", friday := tmp_path / "friday", "--dir", one.dir)
+    soundfix("restore", friday, "--dir", spare, "--replace")
+    assert gateways_arrays(spare / "n1") is None
+    assert works(spare / "n1", "south") and not works(spare / "n1", "drill")
+    assert RETIREMENT_PREFIX + "1" not in history_of(spare / "n1").settings
+
+
+def test_a_restore_by_a_slow_clock_is_not_taken_for_a_drill_when_it_is_undone(one, monkeypatch):
+    with monkeypatch.context() as patch:
+        set_clock(patch, -600)
+        soundfix(*one.restore)
+    limit_gateway(one.n1, "oak")
+    soundfix("restore", one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    assert gateways_arrays(one.n1) == {"oak"}
+
+
+BROKER = '\n[[mqtt]]\nname = "forest"\nserver = "chirpstack"\nhost = "broker.invalid"\n'
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_a_trial_can_be_kept_from_the_broker_before_it_first_starts(one, tmp_path, is_trial):
+    with (one.dir / SETTINGS_FILE).open("a") as file:
+        file.write(BROKER)
+    soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
+    new = tmp_path / "new"
+    assert "For a trial" in soundfix("restore", second, "--dir", new)
+    assert list(tomllib.loads((new / SETTINGS_FILE).read_text())) == ["mqtt"]
+    if is_trial:
+        (new / SETTINGS_FILE).write_text("")
+    soundfix("init", new, "127.0.0.1", "--data", new)
+    assert len(load_settings(new / SETTINGS_FILE).mqtt) == (not is_trial)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing links a machine's folder to the one where `init` is run")
+def test_the_next_init_keeps_the_broker_that_a_machine_got_from_a_backup(one, tmp_path, ports):
+    with (one.dir / SETTINGS_FILE).open("a") as file:
+        file.write(BROKER)
+    soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
+    make_site(new := tmp_path / "new", ports)
+    machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")
+    soundfix("restore", second, "--dir", machine)
+    soundfix("init", new)
+    shutil.copytree(new / "machines/n1", machine, dirs_exist_ok=True)
+    assert load_settings(machine / SETTINGS_FILE).mqtt
+
+
+@pytest.mark.parametrize("was", ["a replica", "no replica"])
+def test_one_of_several_nodes_goes_on_alone_only_by_a_recovery(one, was):
+    if was == "a replica":
+        (one.n1 / ETCD_FOLDER).mkdir()
+    else:
+        assert NodeFolder(one.n1, 1).site
+    with pytest.raises(InputError, match="--from-archive n1"):
+        NodeFolder(one.n1).check_log("n1", alone=True)
+    soundfix(*one.recover, "n1")
+    NodeFolder(one.n1).check_log("n1", alone=True)
+
+
+def test_a_replica_that_has_served_alone_does_not_rejoin(one):
+    (one.n1 / ETCD_FOLDER).mkdir()
+    leave_in_log(one.n1, lambda store: reports_for(store, 1))
+    NodeFolder(one.n1).check_log("n1", alone=True)
+    with pytest.raises(InputError, match="has served alone"):
+        NodeFolder(one.n1).check_log("n1", alone=False)
+
+
+def test_a_disk_knows_its_site_though_its_archive_is_unreadable(one):
+    site = NodeFolder(one.n1, 1).site
+    (one.n1 / ARCHIVE_FILE).write_bytes(b"damaged" * 1000)
+    (folder := NodeFolder(one.n1)).inspect_archive()
+    with pytest.raises(InputError, match="another site's"):
+        folder.check_site([site + 1, site + 1])
+
+
+@contextlib.contextmanager
+def overlapping(monkeypatch, second):
+    """Yields a call that starts `second` in a thread, and returns once that has ended or waits for a lock."""
+    reached, flock, futures = threading.Event(), fcntl.flock, []
+
+    def watched(file, operation):
+        try:
+            flock(file, operation | fcntl.LOCK_NB)
+        except BlockingIOError:
+            reached.set()
+            flock(file, operation)
+
+    def begin():
+        if not futures:
+            futures.append(None)
+            futures[0] = pool.submit(second)
+            futures[0].add_done_callback(lambda _: reached.set())
+            reached.wait()
+        return futures[0]
+
+    monkeypatch.setattr(fcntl, "flock", watched)
+    with ThreadPoolExecutor(1) as pool:
+        yield begin
+
+
+def test_two_exports_to_one_file_are_each_whole(tmp_path, monkeypatch):
+    def second():
+        with replacing(tmp_path / "out") as file:
+            file.write(b"second")
+
+    (tmp_path / ".out.partial").write_bytes(b"left by a kill")
+    with overlapping(monkeypatch, second) as begin, replacing(tmp_path / "out") as file:
+        file.write(b"first")
+        other = begin()
+    other.result()
+    assert (os.listdir(tmp_path), (tmp_path / "out").read_bytes()) == (["out"], b"second")
+
+
+def test_of_two_backups_to_one_file_the_second_is_refused(one, tmp_path, monkeypatch):
+    def back_up():
+        return backups.back_up(one.dir, None, tmp_path / "second")
+
+    collect = backups.collect
+    with overlapping(monkeypatch, back_up) as begin:
+        monkeypatch.setattr(backups, "collect", lambda folder: (begin(), collect(folder))[1])
+        assert back_up().next_report_id == 3
+        with pytest.raises(InputError, match="exists already"):
+            begin().result()
