@@ -13,7 +13,7 @@ The old forms of the first four were run on the new code.
 | `site/test_wrong_map.py` | The last state is judged at the recording's end, and for every region. | As strict. The old form passes too, but judged one region at whatever time the replay stopped. |
 | `calibrate/test_clock_steps.py`, a backlog that spans a step | The reports are read with the ids that the calibrator was given. | Follows from clocks' runs being told apart by id. With the stale ids the step of -3,600 s reads 53%. The limits are the same. |
 | `cluster/test_withdrawals.py`, no sender beside an old node | The old node beats from the start. | Intended. The old form fails: an old node that first appears on an upgraded site is now [locked out](guarded-records.md). The assertion is the same. |
-| `cluster/test_service.py`, a flooding array | The second 10,000 reports are new, not repeats. | Intended, as repeats are free. But it takes 20,000 through a burst of 10,000, and the limit had been reworded to allow that. The limit is back, with [a test that is expected to fail](bugs/burst-is-larger-than-stated.md). |
+| `cluster/test_service.py`, a flooding array | The second 10,000 reports are new, not repeats. | Intended, as repeats are free. But it takes 20,000 through a burst of 10,000, and the limit had been reworded to allow that. The limit is back, and [now holds](bugs/burst-is-larger-than-stated.md). |
 | `cluster/test_recovery.py`, a revoked token after a restore | Deleted. | Covered through the commands, in `test_restoring.py` and `test_backups.py`. |
 | `web/test_map_page_edges.py`, a note | The note's own mark is `seen`. | [Intended](bugs/note-files-a-verdict.md). It now also asserts that the verdict stays `confirmed`. |
 | `web/test_feed_filters.py`, `test_feed_stream.py` | A `delayed` line brings its region's box. | Intended. Both outcomes are still asserted. |

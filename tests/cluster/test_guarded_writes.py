@@ -350,7 +350,16 @@ def test_two_admins_who_revoke_each_other_during_an_upgrade_leave_one(unstarted)
     assert len(cluster.call(one, one.service.tokens())) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger counts only names that are new to the site")
+def test_a_retired_name_that_returns_to_every_node_at_once_takes_one_place_in_a_quota(cluster):
+    one, sender = cluster.nodes[0], Sender("gateway", max_unplaced=2)
+    cluster.call(one, one.service.submit([report(array="oak")]))
+    cluster.call(one, one.service.retire(["oak"]))
+    cluster.run(0.1)
+    returns = [(node, node.service.submit([report(array="oak", seq=99)], sender)) for node in cluster.nodes]
+    assert together(cluster, *returns) == [{}] * 3
+    assert one.service._replica.ledger.regained("gateway").num_before == 1
+
+
 def test_retired_names_that_return_to_every_node_at_once_do_not_pass_a_quota(cluster):
     names, one = [f"a{number}" for number in range(3)], cluster.nodes[0]
     cluster.call(one, one.service.submit([report(array=name) for name in names]))

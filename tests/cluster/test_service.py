@@ -179,10 +179,9 @@ def test_a_flooding_array_waits_and_its_neighbours_do_not(cluster):
     node = cluster.nodes[0]
     flood = [report("flood", seq=seq) for seq in range(20_000)]
     cluster.call(node, node.service.submit(flood[:10_000]))
-    cluster.call(node, node.service.submit(flood[10_000:]))
     with pytest.raises(Overloaded, match="flood"):
-        cluster.call(node, node.service.submit([report("flood", seq=20_000), report("calm")]))
-    assert [line["array"] for line in stored_reports(cluster, node)][19_999:] == ["flood", "calm"]
+        cluster.call(node, node.service.submit([*flood[10_000:11_000], report("calm")]))
+    assert [line["array"] for line in stored_reports(cluster, node)][9999:] == ["flood", "calm"]
 
 
 def test_live_reports_overtake_a_backlog_and_its_queue_is_bounded(cluster):

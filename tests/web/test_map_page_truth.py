@@ -339,3 +339,18 @@ def test_a_summary_that_was_on_its_way_does_not_bring_back_a_retracted_shot(node
     node.publish(node.line(100, 100, kind="chainsaw"))
     expect(rows(page).first).to_contain_text("Chainsaw")
     expect(rows(page)).to_have_count(1)
+
+
+def test_an_older_page_that_was_on_its_way_does_not_bring_back_a_retracted_shot(node, visit):
+    lines = [node.line(time=time.time() - 300 + number) for number in range(202)]
+    oldest, _, *_, newest = node.publish(*lines, regions=[region()])
+    page, held = visit(node.url), []
+    expect(page.locator("#link")).to_have_text("Live")
+    page.route(re.compile(r"/v1/incidents\?.*page="), lambda route: held.append((route, route.fetch())))
+    for _ in range(4):
+        page.click("#more")
+    until(page, lambda: held)
+    node.publish(*(node.line(revises=line, status="retracted") for line in (oldest, newest)))
+    expect(page.locator("#count")).to_have_text("The newest 199 incidents")
+    held[0][0].fulfill(response=held[0][1])
+    expect(page.locator("#count")).to_have_text("200 incidents")

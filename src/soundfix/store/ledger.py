@@ -38,6 +38,7 @@ from soundfix.store.records import (
     GuardedReports,
     Put,
     Record,
+    Regained,
     Reports,
     Resign,
     SeatName,
@@ -49,6 +50,7 @@ from soundfix.store.records import (
 )
 from soundfix.store.senders import (
     NOT_ITS_ARRAY,
+    REGAINED_PREFIX,
     RETIREMENT_PREFIX,
     RETURN_PREFIX,
     REVOKED,
@@ -178,6 +180,12 @@ class Ledger:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
 
+    def regained(self, sender: str) -> Regained:
+        """Return a sender's count as it stands, with no names yet."""
+        value = self.setting(REGAINED_PREFIX + sender).value
+        count = 0 if value is None else msgspec.msgpack.decode(value, type=int)
+        return Regained(count, self.state.received_s, [])
+
     def as_it_stands(self, sender: Sender) -> Sender:
         """Return a sender with the present limits of its token, if it has one in force."""
         token = decode_token(self.setting(self._token_keys.get(sender.name, "")).value)
@@ -258,13 +266,33 @@ class Ledger:
             barred = self.barred(sender, arrays)
             outcome.barred |= {(sender, array): cause for array, cause in barred.items()}
             if sender in record.room:
-                new = [name for name in arrays if name not in self.roster.arrays.index and name not in barred]
-                since = self.last_heard["sender"][record.num_known :]
-                room = record.room[sender] - int(np.count_nonzero(since == senders.index[sender]))
-                outcome.over_quota.update((sender, array) for array in new[max(room, 0) :])
+                over = self._past_quota(record, sender, [name for name in arrays if name not in barred])
+                outcome.over_quota.update((sender, array) for array in over)
         if not (refused := outcome.over_quota.union(outcome.barred)):
             return table
         return table[[(senders.names[number], record.arrays[array]) not in refused for number, array in rows]]
+
+    def _past_quota(self, record: GuardedReports, sender: str, arrays: list[str]) -> list[str]:
+        """Return the names that a sender's quota has no room for, and count those that it regains."""
+        now, index, number = (
+            self.regained(sender),
+            self.roster.arrays.index,
+            self.roster.senders.index[sender],
+        )
+        count, then, heard = now.num_before, record.regained.get(sender, now), self.last_heard
+        num_since = (
+            int(np.count_nonzero(heard["sender"][record.num_known :] == number)) + count - then.num_before
+        )
+        room, rows = max(record.room[sender] - num_since, 0), heard[[index[name] for name in then.arrays]]
+        counted = (rows["sender"] == number) & (rows["received_s"] > then.received_s)
+        known = set(itertools.compress(then.arrays, ~counted))
+        entering = [name for name in arrays if name not in index or name in known]
+        if num_taken := len(known.intersection(entering[:room])):
+            key = REGAINED_PREFIX + sender
+            self._store(
+                Setting(key, self.setting(key).version + 1, msgspec.msgpack.encode(count + num_taken))
+            )
+        return entering[room:]
 
     def _numbers_of(self, arrays: list[str]) -> list[int]:
         return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))

@@ -112,6 +112,16 @@ class Copy(msgspec.Struct, array_like=True, frozen=True, gc=False):
     first_s: float
 
 
+class Regained(msgspec.Struct, array_like=True, frozen=True):
+    """Names of the roster that were not in a sender's quota, and that a record would put in it."""
+
+    num_before: int
+    """The ledger's count of such names of that sender's, when its room was reckoned."""
+    received_s: float
+    """That of the site's last report then. A name that the sender has brought since is counted already."""
+    arrays: list[str]
+
+
 class GuardedReports(Reports, tag=9, kw_only=True):
     """The ledger leaves out the rows that their sender's token, as it then stands, may not bring."""
 
@@ -120,6 +130,7 @@ class GuardedReports(Reports, tag=9, kw_only=True):
     num_known: int = 0
     copies: list[Copy] = []
     """Of reports below `checked_id`. The ledger finds those of later ones among the rows."""
+    regained: dict[str, Regained] = {}
 
 
 class Claim(_Record, tag=3):

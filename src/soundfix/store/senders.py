@@ -20,6 +20,8 @@ WITHDRAWAL_PREFIX = "withdrawal/"
 RETIREMENT_PREFIX = "retirement/"
 RETURN_PREFIX = "return/"
 """The ledger itself writes these, by array: when it first reported again after a retirement."""
+REGAINED_PREFIX = "regained/"
+"""The ledger itself writes these, by sender: how often a name of the roster has entered its quota."""
 BROKER_PREFIX = "mqtt/"
 
 MAX_UNPLACED = 25_000

@@ -28,7 +28,7 @@ from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.ledger import Outcome
 from soundfix.store.recent import RecentCopies
-from soundfix.store.records import Put, Record
+from soundfix.store.records import Put, Record, Regained
 from soundfix.store.senders import (
     RETIREMENT_PREFIX,
     RETURN_PREFIX,
@@ -133,7 +133,10 @@ class Census:
                     number = self._ledger.roster.senders.index.get(sender.name)
                     room = sender.max_unplaced - int(np.count_nonzero(charged == number))
                     admission.room[sender.name] = room
-                    held.append((sender.name, self._make_room(sender, room, new, absent, charged, refused)))
+                    admitted = self._make_room(sender, room, new, absent, charged, refused)
+                    held.append((sender.name, admitted))
+                    regained = admission.regained.setdefault(sender.name, self._ledger.regained(sender.name))
+                    regained.arrays.extend(filter(self._ledger.roster.arrays.index.__contains__, admitted))
         try:
             yield admission
         finally:
@@ -246,6 +249,7 @@ class Admission:
         self.room: dict[str, int] = {}
         """What was left of the quota of each sender of new names, when the roster had `num_known` arrays."""
         self.num_known = num_known
+        self.regained: dict[str, Regained] = {}
 
 
 def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:

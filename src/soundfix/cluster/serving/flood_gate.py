@@ -1,7 +1,8 @@
 """How fast one array may add reports to the site.
 
 An array is charged only for reports that were stored, and meanwhile for those that are on their way. So
-sending a request again, whole, never keeps any of its arrays over the limit.
+sending a request again, whole, never keeps any of its arrays over the limit. A request that the
+burst has no room for stores the new reports that fit, and is refused, so each resend gets further.
 """
 
 import contextlib
@@ -14,6 +15,8 @@ from soundfix.cluster.errors import Overloaded
 REPORTS_PER_S = 100.0
 BURST_REPORTS = 10_000
 _LEAST_SWEEP = 1024
+# With less room a large request is refused unread, or a flood would be looked up as often as it is sent.
+_LEAST_STEP = 1000
 
 
 class Flooding(Overloaded):
@@ -24,6 +27,26 @@ class Flooding(Overloaded):
         self.arrays, self.refused = arrays, refused
 
 
+class Ration:
+    """What one request may store of each array."""
+
+    def __init__(self, counts: Mapping[str, int], room: Mapping[str, int]) -> None:
+        self.waiting = frozenset(name for name in counts if room[name] < min(counts[name], _LEAST_STEP))
+        """The arrays whose reports are not looked at."""
+        self.left = {name: room[name] for name in counts if _LEAST_STEP <= room[name] < counts[name]}
+        """For those that may not all fit. Which of their reports are repeats is not yet known."""
+        self.cut = set[str]()
+
+    def take(self, array: str) -> bool:
+        """Return whether one more new report fits."""
+        if array not in self.left:
+            return True
+        self.left[array] -= 1
+        if self.left[array] < 0:
+            self.cut.add(array)
+        return array not in self.cut
+
+
 class FloodGate:
     """A leaky bucket for each array. An array that has been quiet takes no memory."""
 
@@ -32,10 +55,10 @@ class FloodGate:
         self._coming = Counter[str]()
         self._sweep_size = _LEAST_SWEEP
 
-    def is_over(self, array: str, now_s: float) -> bool:
-        """Return whether an array's reports must wait."""
+    def room(self, array: str, now_s: float) -> int:
+        """Return how many more reports an array may add now."""
         stored = max(0.0, self._empty_at_s.get(array, now_s) - now_s) * REPORTS_PER_S
-        return stored + self._coming.get(array, 0) > BURST_REPORTS
+        return BURST_REPORTS - round(stored) - self._coming.get(array, 0)
 
     @contextlib.contextmanager
     def passing(self, counts: Mapping[str, int]) -> Iterator[None]:

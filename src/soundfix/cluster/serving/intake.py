@@ -9,6 +9,7 @@ report of a clock that was set back is such a one, so those have a lane of their
 """
 
 import asyncio
+import itertools
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Sequence
@@ -19,7 +20,7 @@ import numpy as np
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import SITE_IS_FULL, Admission, Census
-from soundfix.cluster.serving.flood_gate import FloodGate, Flooding
+from soundfix.cluster.serving.flood_gate import FloodGate, Flooding, Ration
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
@@ -68,6 +69,7 @@ class _Piece:
     """At most _RECORD_REPORTS of one request."""
 
     sender: Sender
+    ration: Ration
     reports: Sequence[Report]
     queued_s: float
     done: asyncio.Future[dict[str, str]]
@@ -90,10 +92,16 @@ class _Lane:
         self._pieces: deque[_Piece] = deque()
         self._filled = asyncio.Event()
 
-    def put(self, sender: Sender, reports: Sequence[Report]) -> list[_Piece]:
+    def put(self, sender: Sender, ration: Ration, reports: Sequence[Report]) -> list[_Piece]:
         loop = asyncio.get_running_loop()
         pieces = [
-            _Piece(sender, reports[start : start + _RECORD_REPORTS], time.monotonic(), loop.create_future())
+            _Piece(
+                sender,
+                ration,
+                reports[start : start + _RECORD_REPORTS],
+                time.monotonic(),
+                loop.create_future(),
+            )
             for start in range(0, len(reports), _RECORD_REPORTS)
         ]
         self._pieces += pieces
@@ -185,15 +193,16 @@ class Intake:
         old = {report.array for report in own if abs(report.time - clock_s) > LIVE_S}
         counts = Counter([report.array for report in own])
         gates = {array: gate if array in old else self._recent_gate for array in counts}
-        flooding = frozenset(array for array in counts if gates[array].is_over(array, now_s))
+        ration = Ration(counts, {array: gates[array].room(array, now_s) for array in counts})
+        flooding = ration.waiting
         # The others' reports are stored even so, lest one array behind a gateway make them all late.
         if calm := _without(own, flooding):
             with (
                 gate.passing({array: counts[array] for array in old - flooding}),
                 self._recent_gate.passing({array: counts[array] for array in counts.keys() - old - flooding}),
             ):
-                refused |= await self._store(sender, calm)
-        return refused, flooding
+                refused |= await self._store(sender, ration, calm)
+        return refused, flooding | ration.cut
 
     def _is_live(self, reports: Sequence[Report]) -> bool:
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
@@ -201,26 +210,28 @@ class Intake:
             return True
         return len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < LIVE_S
 
-    async def _store(self, sender: Sender, reports: Sequence[Report]) -> dict[str, str]:
+    async def _store(self, sender: Sender, ration: Ration, reports: Sequence[Report]) -> dict[str, str]:
         refused: dict[str, str] = {}
         lane = self._backlog
         if self._is_live(reports):
-            (piece,) = self._enqueue(self._live, sender, reports)
+            (piece,) = self._enqueue(self._live, sender, ration, reports)
             refused, reports = await piece.done, piece.unsure
             if len({report.time // 60 for report in reports}) <= _LOOK_UP_MINUTES:
                 lane = self._look_up
         if reports:
-            pieces = self._enqueue(lane, sender, reports)
+            pieces = self._enqueue(lane, sender, ration, reports)
             for causes in await asyncio.gather(*(piece.done for piece in pieces)):
                 refused |= causes
         return refused
 
-    def _enqueue(self, lane: _Lane, sender: Sender, reports: Sequence[Report]) -> list[_Piece]:
+    def _enqueue(
+        self, lane: _Lane, sender: Sender, ration: Ration, reports: Sequence[Report]
+    ) -> list[_Piece]:
         if lane.num_waiting + len(reports) > lane.pace.max_waiting:
             self._refuse(lane.name, f"this node's {lane.name} queue is full")
         if self._core_lag() > lane.pace.max_core_lag:
             self._refuse("core", "locating has fallen behind")
-        return lane.put(sender, reports)
+        return lane.put(sender, ration, reports)
 
     def _refuse(self, cause: str, message: str) -> NoReturn:
         self._metrics.refusals.labels(cause).inc()
@@ -310,11 +321,16 @@ class Intake:
             num_settled -= len(unsure)
         outcome = Outcome()
         copies = self._copies(numbered[~new], names, stored) if may_be_copies and len(stored) else []
+        if any(piece.ration.left for piece in group):
+            owners = [(piece, report) for piece in group for report in piece.reports]
+            fit = [piece.ration.take(report.array) for piece, report in itertools.compress(owners, new)]
+            new[new.copy()], num_settled = fit, num_settled - fit.count(False)
         if new.any() or copies:
             record = pack_reports(draft[new], names, self._clock(), checked_id, kind)
             record.num_absent = num_absent
             if isinstance(record, GuardedReports):
                 record.room, record.num_known, record.copies = admission.room, admission.num_known, copies
+                record.regained = admission.regained
             if not (outcome := await replica.commit(record)).taken:
                 # An upgrade has just ended, so it must go as a guarded record.
                 for piece in group:

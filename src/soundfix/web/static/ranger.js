@@ -38,6 +38,8 @@ export class Ranger {
   #rows = ROWS;
   #listed = [];
   #marksSinceS = 0;
+  /** For each older page that is on its way, the lines that have come since it was asked for. */
+  #overtaking = new Set();
   marking;
   #page;
 
@@ -78,8 +80,9 @@ export class Ranger {
   }
 
   take(line) {
-    if (this.live || (this.#span.since <= line.time && line.time < this.#span.until))
-      this.store.addLine(line);
+    if (!this.live && !(this.#span.since <= line.time && line.time < this.#span.until)) return;
+    this.store.addLine(line);
+    for (const lines of this.#overtaking) lines.push(line);
   }
 
   /** Fetch other rangers' marks, and the summaries that are in doubt or on show. */
@@ -193,8 +196,11 @@ export class Ranger {
     const [query, { store }] = [this.#next, this];
     this.#rows += ROWS;
     if (query && this.shown.length < this.#rows) {
-      const page = await get("incidents", query);
+      const lines = [];
+      this.#overtaking.add(lines);
+      const page = await get("incidents", query).finally(() => this.#overtaking.delete(lines));
       for (const summary of page.incidents) store.addSummary(summary);
+      for (const line of lines) store.addLine(line);
       if (store === this.store) this.#next = page.next && { ...query, page: page.next };
     }
     this.#listed = [];
