@@ -30,8 +30,8 @@ INNER_LAYERS = {
     ],
     "store": [
         "archive",
-        "mirrors",
         "late_index",
+        "mirrors",
         "copies",
         "epochs",
         "state",

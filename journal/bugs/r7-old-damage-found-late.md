@@ -5,6 +5,6 @@
 - **Cause.** Nothing read old history unless a user did.
 - **Fix.** Each node checks its whole archive ten minutes after it starts and then daily, in a process of low priority, and
   replaces a damaged one from another node. The indexes now have [copies](key-frame-bit-unseen.md) to be checked against.
-- **Limits.** A search cannot notice a row that damage has hidden from it, so it may lack an event for up to a day. A single
+- **Limits.** A single
   node has no copy: it stops if it reads a damaged block, and needs a backup.
 - **Test.** `test_the_daily_check_notes_a_damaged_old_block_and_stops_at_other_damage`.

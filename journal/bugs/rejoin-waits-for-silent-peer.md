@@ -9,3 +9,4 @@
   still takes those 10 to 20 s. etcd refuses a list of members that leaves the silent one out, and removing that member would
   cost the site a voter that may be back in a moment.
 - **Test.** `test_a_replica_with_no_vote_serves_and_is_shown_as_failing`.
+  `test_a_replica_regains_its_vote_without_waiting_for_a_silent_one` is expected to fail.

@@ -13,8 +13,9 @@ from soundfix.cluster import scrubbing
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
 from soundfix.cluster.tasks import running
+from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
-from tests.cluster.folders import add_reports
+from tests.cluster.folders import add_reports, refusal, soundfix
 from tests.cluster.logs import within_deadline
 from tests.cluster.sites import eventually
 
@@ -77,6 +78,26 @@ def test_the_daily_check_notes_a_damaged_old_block_and_stops_at_other_damage(tmp
     change("DELETE FROM reports WHERE first = 0")
     with pytest.raises(ArchiveDamaged, match="some reports are missing"):
         asyncio.run(within_deadline(scrub_until(lambda: False)))
+
+
+def back_up_with_a_damaged_old_block(folder):
+    add_reports(folder / "n1", 9000)
+    with contextlib.closing(sqlite3.connect(folder / "n1" / ARCHIVE_FILE, isolation_level=None)) as db:
+        db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    command = ("backup", folder / "backup", "--dir", folder)
+    assert "--incomplete" in refusal(*command)
+    soundfix(*command, "--incomplete")
+    return folder / "backup"
+
+
+def test_an_archive_with_a_damaged_old_block_can_be_copied_as_it_is(tmp_path):
+    with contextlib.closing(Archive(back_up_with_a_damaged_old_block(tmp_path))) as archive:
+        assert archive.reports_by_id(4096, 9000)["seq"].tolist() == list(range(4096, 9000))
+
+
+@pytest.mark.xfail(strict=True, reason="an archive has no way to say that a block is lost")
+def test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored(tmp_path):
+    soundfix("restore", back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
 
 
 def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):

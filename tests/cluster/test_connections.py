@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
 
 import pytest
@@ -103,3 +104,22 @@ def test_little_waits_for_a_slow_client_over_https(tmp_path):
                 return int(await answer.text())
 
     assert uvloop.run(main()) <= 128 << 10
+
+
+@pytest.mark.parametrize("num_turns", range(1, 6))
+def test_a_request_that_comes_as_the_application_changes_leaves_no_traceback(caplog, num_turns):
+    async def answer(_):
+        return web.Response()
+
+    async def main():
+        app = web.Application()
+        app.router.add_get("/", answer)
+        with listen("127.0.0.1", 0) as listener, contextlib.ExitStack() as clients:
+            async with Port(listener, None).serving(app):
+                for _ in range(num_turns):
+                    client = clients.enter_context(socket.create_connection(listener.getsockname()))
+                    client.sendall(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+                    await asyncio.sleep(0)
+
+    uvloop.run(main())
+    assert not caplog.records

@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import signal
+import socket
 import sys
 
 import pytest
@@ -56,6 +57,32 @@ def test_a_removed_replica_stays_out_and_the_rest_can_restart_meanwhile(check):
         await cluster.start("n1")
         await assert_kept(cluster, acknowledged, ["n1", "n2", "n3"])
         assert await member_urls(cluster.settings) == set(map(raft_url, cluster.settings.nodes[:3]))
+
+    check(test, 5)
+
+
+def test_voters_that_the_settings_no_longer_list_are_named(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        await cluster.kill("n5", "n1")
+        cluster.settings = replace(cluster.settings, nodes=cluster.settings.nodes[:3])
+        await cluster.start("n1")
+        while cluster.backings["n1"].unlisted_voters() != ["n4", "n5"]:
+            await asyncio.sleep(0.05)
+        assert cluster.backings["n2"].unlisted_voters() == []
+
+    check(test, 5)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a new etcd member waits 10 s for each other one")
+def test_a_replica_regains_its_vote_without_waiting_for_a_silent_one(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        await cluster.kill("n5", "n1")
+        silent = cluster.settings.node("n5")
+        with socket.create_server((silent.host, silent.etcd_peer_port)):
+            await cluster.start("n1")
+            await asyncio.wait_for(cluster.voting("n1"), 8)
 
     check(test, 5)
 

@@ -288,10 +288,10 @@ def change_unseen(path, change):
         ("UPDATE epochs SET published_s = published_s + 64", lambda archive: archive.epoch(1)),
         ("UPDATE marks SET stop_id = stop_id - 1", Ledger),
         ("UPDATE lines SET first = first + 1", lambda archive: archive.entries([BASE + 2])),
-        ("UPDATE events SET retracted = 1", None),
-        ("UPDATE events SET x = 5.5", None),
-        ("UPDATE events SET revisions = '0 0 '", None),
-        ("UPDATE report_times SET chunk = 1", None),
+        ("UPDATE events SET retracted = 1", lambda archive: find_events(archive, Query(), [])),
+        ("UPDATE events SET x = 5.5", lambda archive: find_events(archive, Query(), [])),
+        ("UPDATE events SET revisions = '0 0 '", lambda archive: lines_between(archive, BASE, BASE + 2)),
+        ("UPDATE report_times SET chunk = 1", lambda archive: archive.chunks_around(0, START_S)),
     ],
 )
 def test_damage_outside_the_blocks_is_found(tmp_path, monkeypatch, change, read):
@@ -300,9 +300,41 @@ def test_damage_outside_the_blocks_is_found(tmp_path, monkeypatch, change, read)
     change_unseen(path, change)
     with pytest.raises(ArchiveDamaged):
         check_archive(path)
-    if read:
-        with contextlib.closing(Archive(path)) as archive, pytest.raises(ArchiveDamaged):
-            read(archive)
+    with contextlib.closing(Archive(path)) as archive, pytest.raises(ArchiveDamaged):
+        read(archive)
+
+
+def search_everything(path):
+    with contextlib.closing(Archive(path)) as archive:
+        queries = Query(), Query(kinds=frozenset({"gunshot"})), Query(bbox=(4, -1, 5, 1), frame="f1")
+        return [
+            *(find(archive, query, []) for find in (find_events, find_incidents) for query in queries),
+            revisions_between(archive, START_S - 1, START_S + 1),
+            lines_between(archive, BASE, BASE + 2),
+            archive.chunks_around(0, 20),
+            archive.holds(archive.reports_by_id(0, 2)).tolist(),
+        ]
+
+
+@pytest.mark.parametrize("name", ["events", "events_by_time", "events_by_incident", "report_times"])
+def test_no_flipped_bit_of_an_index_changes_what_a_search_finds(tmp_path, name):
+    path = write_small_site(tmp_path / "archive.sqlite")
+    sound, expected, num_found = path.read_bytes(), search_everything(path), 0
+    with contextlib.closing(sqlite3.connect(path)) as db:
+        ((page, size),) = db.execute(
+            "SELECT rootpage, page_size FROM sqlite_master, pragma_page_size WHERE name = ?", [name]
+        )
+    start = (page - 1) * size
+    first_cell = start + int.from_bytes(sound[start + 5 : start + 7])
+    for offset in [*range(start, start + 12), *range(first_cell, start + size)]:
+        data = bytearray(sound)
+        data[offset] ^= 1
+        path.write_bytes(data)
+        try:
+            assert search_everything(path) == expected, offset - start
+        except (ArchiveDamaged, sqlite3.OperationalError):  # After either, a node checks its archive.
+            num_found += 1
+    assert num_found > 5
 
 
 def test_a_lack_of_descriptors_fails_no_sync_and_is_no_damage(store):

@@ -21,7 +21,7 @@ from soundfix.cluster.flushing import first_to_flush
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.cluster.stopped import UNREADABLE, local_folders, read_survivors, rest_of_log, voters_among
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import export_archive, read_state
+from soundfix.store.archive_files import OldBlockDamaged, export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import exclusive
 from soundfix.store.log import Entry
@@ -80,9 +80,19 @@ def _back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bo
             )
         carried = collect(site_dir) if settings else None
         try:
-            export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+            export_archive(
+                readable / ARCHIVE_FILE,
+                destination,
+                whole=True,
+                may_lack_old_blocks=incomplete,
+                enclosure=carried,
+                rest=rest,
+            )
         except ArchiveDamaged as error:
-            raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
+            way_out = ", or give --incomplete to copy it as it is" * isinstance(error, OldBlockDamaged)
+            raise InputError(
+                f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node{way_out}"
+            ) from error
     return read_state(destination)
 
 

@@ -57,7 +57,8 @@ class Port:
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
         await runner.setup()
         assert runner.server is not None
-        loop, tasks = asyncio.get_running_loop(), {asyncio.create_task(self._keep_sweeping())}
+        loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+        sweeping = asyncio.create_task(self._keep_sweeping())
         try:
             with self._listener.dup() as listener:
                 listener.setblocking(False)
@@ -66,9 +67,11 @@ class Port:
                     yield
                 finally:
                     loop.remove_reader(listener.fileno())
-                    await asyncio.sleep(0)  # Each new task takes its socket over, and so will close it.
+                    if tasks:
+                        # One that is cancelled closes its connection under a request that may have come.
+                        await asyncio.wait(tasks, timeout=_SHUTDOWN_S)
         finally:
-            for task in tasks:
+            for task in (sweeping, *tasks):
                 task.cancel()
             await runner.cleanup()
 

@@ -91,6 +91,7 @@ async def run_node(
                     relay=backing.relay,
                     post=backing.post,
                     vote_fault=backing.vote_fault,
+                    unlisted_voters=backing.unlisted_voters,
                     damage=lambda: folder.damage,
                     ask_clocks=backing.ask_clocks,
                 )

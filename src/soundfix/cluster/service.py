@@ -80,6 +80,7 @@ class ServiceOptions:
     start_worker: StartWorker = start_process
     vote_fault: Callable[[], str | None] = lambda: None
     """Why this node does not count toward the majority, while it should."""
+    unlisted_voters: Callable[[], list[str]] = list
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
 
@@ -163,7 +164,10 @@ class Service(SendersDesk):
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
         damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
         parts = (damage, self._archiver.failure, self._core.fault(), self._calibrator.fault())
-        return list(filter(None, (self.vote_fault, namesake, *parts)))
+        unlisted = [
+            f"{name} has a vote, but is not in its settings" for name in self._options.unlisted_voters()
+        ]
+        return list(filter(None, (self.vote_fault, namesake, *unlisted, *parts)))
 
     @property
     def seats(self) -> list[SeatName]:

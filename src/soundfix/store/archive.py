@@ -8,6 +8,7 @@ neither opening the file nor reading last night. An `Archive` belongs to one thr
 import bisect
 import contextlib
 import sqlite3
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,7 +27,7 @@ from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
-from soundfix.store.mirrors import check_mirror
+from soundfix.store.mirrors import by_key, check_mirror, has_mirrors, mirrored
 from soundfix.store.records import Entry, NewerFormat
 from soundfix.store.state import STORED_MARK, Setting, State
 
@@ -130,9 +131,15 @@ class Archive:
         self._db.close()
 
     def select(self, sql: str, *values: object) -> list[Any]:
-        """Return the rows of one statement."""
+        """Return the rows of one statement. One that names an index is checked against that index's copy."""
         with naming_damage():
-            return self._db.execute(sql, values).fetchall()
+            if (twin := mirrored(sql)) is None or not has_mirrors(self.select, twin):
+                return self._db.execute(sql, values).fetchall()
+            with contextlib.nullcontext() if self._db.in_transaction else self.snapshot():
+                rows, again = (self._db.execute(each, values).fetchall() for each in (sql, twin))
+        if rows != again and Counter(rows) != Counter(again):
+            raise ArchiveDamaged("an index differs from its copy")
+        return rows
 
     def scan(self, sql: str) -> Iterator[Any]:
         """Yield the rows of one statement, however many."""
@@ -214,7 +221,8 @@ class Archive:
 
     def chunks_around(self, since_s: float, until_s: float) -> list[int]:
         """Return, in order, every chunk that may have a `received_s` or `array_time_s` in the range."""
-        sql = "SELECT DISTINCT chunk FROM report_times WHERE bucket > ? AND bucket <= ? ORDER BY chunk"
+        sql = f"""SELECT DISTINCT chunk FROM {by_key("report_times")}
+            WHERE bucket > ? AND bucket <= ? ORDER BY chunk"""
         return [chunk for (chunk,) in self.select(sql, since_s / BUCKET_S - 1, until_s / BUCKET_S)]
 
     def holds(self, reports: Table) -> Mask:

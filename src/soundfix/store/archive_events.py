@@ -23,6 +23,7 @@ from soundfix.store.records import Entry, decode_outline, decode_report_ids
 # Stands for no limit: beyond any report's time, yet its microseconds fit SQLite's integers.
 FAR_S = 1e11
 INDEX_COLUMNS = ("time_us", "retracted", "kind", "incident", "frame", "region", "x", "y", "lat", "lon")
+BY_INCIDENT = "events INDEXED BY events_by_incident"
 _founders: "weakref.WeakKeyDictionary[Archive, dict[int, int]]" = weakref.WeakKeyDictionary()
 
 
@@ -49,7 +50,7 @@ def as_revision(entry: Entry) -> Revision:
 
 def revisions_of(archive: Archive, events: Iterable[str]) -> dict[str, list[Line]]:
     """Return every stored revision of each of these events that exists, oldest first."""
-    sql = "SELECT id, revisions FROM events WHERE id IN (SELECT value FROM json_each(?))"
+    sql = "SELECT id, revisions FROM events NOT INDEXED WHERE id IN (SELECT value FROM json_each(?))"
     rows = archive.select(sql, as_json([number_of(event) for event in events]))
     cursors = [event + int(offset) for event, offsets in rows for offset in offsets.split()]
     found: dict[str, list[Line]] = {}
@@ -74,7 +75,7 @@ def _before(revisions: list[Line], cursor: int) -> tuple[Location, ...]:
 
 def revisions_between(archive: Archive, since_s: float, until_s: float) -> list[Revision]:
     """Return the newest revision of each event in the range, retracted too, in the feed's order."""
-    sql = "SELECT id, revisions FROM events WHERE time_us >= ? AND time_us < ?"
+    sql = "SELECT id, revisions FROM events INDEXED BY events_by_time WHERE time_us >= ? AND time_us < ?"
     rows = archive.select(sql, to_microseconds(since_s), to_microseconds(until_s))
     return [as_revision(entry) for entry in archive.entries(newest_cursors(rows)).values()]
 
@@ -86,7 +87,7 @@ def restate(archive: Archive, line: Line) -> Line:
 
 def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident as it stands, or None if no line has named it."""
-    sql = "SELECT id, revisions FROM events WHERE incident = ? ORDER BY time_us, id"
+    sql = f"SELECT id, revisions FROM {BY_INCIDENT} WHERE incident = ? ORDER BY time_us, id"
     if not (lines := _lines(archive, newest_cursors(archive.select(sql, incident)))):
         return _deserted(archive, incident)
     atlas, published = atlas_of(archive), [line.location for line in lines]
@@ -111,7 +112,7 @@ def read_incidents_of_kinds(
         incident = read_incident(archive, number_of(name)) or Incident(
             incident=name, status="retracted", events=0, published=0.0, cursor=str(state.cursor)
         )
-        sql = "SELECT DISTINCT kind FROM events WHERE incident = ? AND NOT retracted"
+        sql = f"SELECT DISTINCT kind FROM {BY_INCIDENT} WHERE incident = ? AND NOT retracted"
         own = {kind_key(kind) for (kind,) in archive.select(sql, number_of(name))}
         incidents.append(incident if own & wanted or not own else as_retracted(incident))
     return state.cursor + state.epoch, incidents

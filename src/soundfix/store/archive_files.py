@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import logging
 import math
 import operator
 import os
@@ -63,6 +64,7 @@ _UNSEEN_S = 10.0  # how much of a history that has stopped may be missing from a
 _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 
 _Value = TypeVar("_Value")
+_logger = logging.getLogger(__name__)
 
 
 class OldBlockDamaged(ArchiveDamaged):
@@ -155,6 +157,7 @@ def export_archive(
     copy_path: Path,
     *,
     whole: bool = False,
+    may_lack_old_blocks: bool = False,
     enclosure: object = None,
     rest: Sequence[Entry] = (),
 ) -> int:
@@ -167,7 +170,13 @@ def export_archive(
         if enclosure is not None:
             with contextlib.closing(connect(draft)) as db:
                 db.execute("CREATE TABLE enclosure AS SELECT ? AS block", [seal(enclosure)])
-        return check_archive(draft, whole=whole)
+        try:
+            return check_archive(draft, whole=whole)
+        except OldBlockDamaged as damage:
+            if not may_lack_old_blocks:
+                raise
+            _logger.warning("the copy is damaged, like its archive: %s", damage)
+            return read_state(draft).position
 
 
 def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
+from soundfix.store.mirrors import by_key
 
 # Both are part of the format.
 _LATE_S = 3600
@@ -26,19 +27,22 @@ _TABLES = (
     "PRIMARY KEY (array, boot, period))",
     "late_chunks (begun_s REAL, chunk INTEGER, PRIMARY KEY (begun_s, chunk))",
 )
-_LAST_CHUNK = "coalesce((SELECT chunk FROM late_chunks {} ORDER BY begun_s DESC, chunk DESC LIMIT 1), -1)"
+_LAST_CHUNK = f"""coalesce(
+    (SELECT chunk FROM {by_key("late_chunks")} {{}} ORDER BY begun_s DESC, chunk DESC LIMIT 1), -1)"""
 _ARRAY, _BOOT, _PERIOD, _BUCKET = (f"json_extract(value, '$[{column}]')" for column in range(4))
 _ADD = f"""
 INSERT INTO late_reports SELECT {_ARRAY}, {_BOOT}, {_PERIOD}, ?1, ?1 FROM json_each(?2) WHERE true
 ON CONFLICT (array, boot, period) DO UPDATE SET last_chunk = ?1
 """
-_IN_BUCKETS = "SELECT DISTINCT chunk FROM json_each(?1) CROSS JOIN report_times ON bucket = value"
+_IN_BUCKETS = (
+    f"SELECT DISTINCT chunk FROM json_each(?1) CROSS JOIN {by_key('report_times')} ON bucket = value"
+)
 _FIND = f"""
 {_IN_BUCKETS} AND chunk > {_LAST_CHUNK.format("")}
 UNION {_IN_BUCKETS} AND chunk <= {_LAST_CHUNK.format(f"WHERE begun_s <= (value + 1) * ?2 + {_LATE_S}")}
 UNION SELECT chunk FROM json_each(?3)
-CROSS JOIN late_reports ON array = {_ARRAY} AND boot = {_BOOT} AND period = {_PERIOD}
-CROSS JOIN report_times ON bucket = {_BUCKET} AND chunk BETWEEN first_chunk AND last_chunk
+CROSS JOIN {by_key("late_reports")} ON array = {_ARRAY} AND boot = {_BOOT} AND period = {_PERIOD}
+CROSS JOIN {by_key("report_times")} ON bucket = {_BUCKET} AND chunk BETWEEN first_chunk AND last_chunk
 """
 
 

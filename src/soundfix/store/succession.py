@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from soundfix.model.ids import make_id, number_of
 from soundfix.site.incidents import Incident
 from soundfix.store.archive import Archive, as_json
-from soundfix.store.archive_events import founder_of, revisions_between, revisions_of
+from soundfix.store.archive_events import BY_INCIDENT, founder_of, revisions_between, revisions_of
 from soundfix.store.records import decode_report_ids
 
 _SAME_SOUND_S = 2.0  # two solutions from the same reports differ by less
@@ -22,12 +22,13 @@ def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident])
 
     Only what can lead to the incidents that are `shown` is followed.
     """
-    sql = """SELECT value FROM json_each(?)
-        WHERE NOT EXISTS (SELECT 1 FROM events WHERE incident = value AND NOT retracted)"""
+    sql = f"""SELECT value FROM json_each(?)
+        WHERE NOT EXISTS (SELECT 1 FROM {BY_INCIDENT} WHERE incident = value AND NOT retracted)"""
     ended = archive.select(sql, as_json([number_of(name) for name in marked]))
     times_s = [time_s or 0.0 for each in shown for time_s in (each.first_time, each.last_time)]
     span_us = 1e6 * (min(times_s) - _MISDATED_S), 1e6 * (max(times_s) + _MISDATED_S)
-    sql = "SELECT id FROM events WHERE (incident = ? OR id = ?) AND +time_us BETWEEN ? AND ?"
+    sql = f"""SELECT id FROM {BY_INCIDENT} WHERE incident = ?1 AND time_us BETWEEN ?3 AND ?4
+        UNION SELECT id FROM events NOT INDEXED WHERE id = ?2 AND time_us BETWEEN ?3 AND ?4"""
     heirs = {
         make_id("i", incident): {
             heir
@@ -37,7 +38,8 @@ def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident])
         for (incident,) in ended
     }
     # The index has only an event's newest incident, so one that has left is found from where it is now.
-    sql = "SELECT id FROM events WHERE incident IN (SELECT value FROM json_each(?)) AND revisions != '0 '"
+    sql = f"""SELECT id FROM {BY_INCIDENT}
+        WHERE incident IN (SELECT value FROM json_each(?)) AND revisions != '0 '"""
     revised = archive.select(sql, as_json([number_of(each.incident) for each in shown if heirs]))
     for *earlier, newest in revisions_of(archive, [make_id("e", event) for (event,) in revised]).values():
         for former in {line.location.incident or "" for line in earlier}.intersection(heirs):

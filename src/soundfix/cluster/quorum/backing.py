@@ -70,6 +70,9 @@ class Backing(Protocol):
     def vote_fault(self) -> str | None:
         """Returns why this node does not count toward the majority, if it is meant to."""
 
+    def unlisted_voters(self) -> list[str]:
+        """Returns the replicas that count toward the majority, though the settings lack them."""
+
     async def ask_clocks(self) -> dict[str, float]:
         """See `AskClocks`."""
 
@@ -104,6 +107,9 @@ class Embedded:
 
     def vote_fault(self) -> str | None:
         return None
+
+    def unlisted_voters(self) -> list[str]:
+        return []
 
     async def ask_clocks(self) -> dict[str, float]:
         return {}
@@ -187,6 +193,9 @@ class Replicated:
 
     def vote_fault(self) -> str | None:
         return None if self._voter is None else self._voter.waiting_for
+
+    def unlisted_voters(self) -> list[str]:
+        return [] if self._voter is None else self._voter.unlisted
 
     async def ask_clocks(self) -> dict[str, float]:
         async def ask(node: NodeSettings) -> float | None:

@@ -67,6 +67,8 @@ class Voter:
         histories: Histories | None,
     ) -> None:
         self.joining = False
+        # The voters that the settings do not list as replicas, as last seen.
+        self.unlisted: list[str] = []
         # None while it votes.
         self.waiting_for: str | None = "starting"
         self._waiting_since_s = time.monotonic()
@@ -314,10 +316,13 @@ class Voter:
             voted_s = time.monotonic()
             self._note_wait(None)
             await asyncio.sleep(_CHECK_EVERY_S)
-            while await find_majority([self._own], self._settings.log.election_timeout_s) is None:
+            while (live := await find_majority([self._own], self._settings.log.election_timeout_s)) is None:
                 if time.monotonic() - voted_s > _QUIET_WAIT_S:
                     self._note_wait("its etcd member is paused, or cut off from a majority")
                 await asyncio.sleep(_CHECK_EVERY_S)
+            with contextlib.suppress(rpc.AioRpcError):
+                voters = {place.name for place in await live.places() if place.name and not place.learner}
+                self.unlisted = sorted(voters - self._urls.keys())
 
     async def _until_voting(self) -> None:
         explained_s = time.monotonic()
