@@ -257,11 +257,11 @@ def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_c
     export_archive(store.path, backup := tmp_path / "backup")
     store.close()
     with pytest.raises(InputError, match="--replace"):
-        restoring.restore(backup, tmp_path / "old", None, replace=False)
+        restoring.restore(backup, tmp_path / "old", None, replace=False, trust_clock=True)
     with pytest.raises(InputError, match="not a sound backup"):
         restoring.restore(Path(__file__), tmp_path, None, replace=False)
     assert not (tmp_path / "n1").exists()
-    jumped = restoring.restore(backup, tmp_path, None, replace=False).state
+    jumped = restoring.restore(backup, tmp_path, None, replace=False, trust_clock=True).state
     with new_cluster(num_nodes=1, base=RESTORED_POSITION) as cluster:
         cluster.start()
         (node,) = cluster.nodes

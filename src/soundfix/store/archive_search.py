@@ -36,7 +36,9 @@ _CHUNKS_KEPT = 4
 _EVENTS_A_STEP = 10_000
 _LIST = "(SELECT value FROM json_each(?))"
 # Nearly every event has one of the service's own words, which spares it a call into Python.
-_KIND_KEY = "CASE WHEN kind IN ('gunshot', 'chainsaw', 'other') THEN kind ELSE kind_key(kind) END"
+_KIND_KEY = (
+    "CASE WHEN kind ISNULL OR kind IN ('gunshot', 'chainsaw', 'other') THEN kind ELSE kind_key(kind) END"
+)
 
 # The rows of the events that have been revised since the first page, as they were then.
 _PINNED = f"""WITH pinned (id, revisions, {", ".join(INDEX_COLUMNS)}) AS (
