@@ -1,5 +1,6 @@
 """The ways in which hot loops are compiled."""
 
+import contextlib
 from collections.abc import Callable
 from typing import TypeVar, cast
 
@@ -11,7 +12,11 @@ _Function = TypeVar("_Function", bound=Callable[..., object])
 
 def compiled(function: _Function) -> _Function:
     """Compile on first use and cache on disk. Division by zero gives inf or NaN, as in NumPy."""
-    return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    dispatcher = numba.njit(nogil=True, error_model="numpy")(function)
+    # A user with no home, as the service's is, may have nowhere to write. Each run then compiles afresh.
+    with contextlib.suppress(RuntimeError):
+        dispatcher.enable_caching()
+    return cast(_Function, dispatcher)
 
 
 def inlined(function: _Function) -> _Function:
