@@ -126,6 +126,8 @@ class FaultyPost(Post):
 
 
 class CoreWorker:
+    is_still = False
+
     def __init__(self):
         self.ending = None
         self._inbox, self._outbox, self._host = [], deque([Warm()]), None

@@ -1,11 +1,13 @@
 """A child process that stands still is noticed, and one that is only busy is left alone."""
 
 import asyncio
+import contextlib
 import fcntl
 import os
 import resource
 import signal
 import socket
+import subprocess
 import sys
 
 import pytest
@@ -13,7 +15,7 @@ import pytest
 from soundfix.cluster import children
 from soundfix.cluster.roles.history import BackfillProcess
 from soundfix.cluster.roles.messages import Warm, frame
-from soundfix.cluster.roles.worker import CALIBRATOR, Parent, WorkerEnded, start_process
+from soundfix.cluster.roles.worker import CALIBRATOR, Parent, WorkerEnded, _Process, start_process
 from soundfix.cluster.vitals import Vitals
 from soundfix.store.blocks import ArchiveDamaged, verify
 from tests.cluster.logs import within_deadline
@@ -31,6 +33,28 @@ def test_a_child_that_waits_for_ever_has_stalled_and_a_busy_one_has_not(code, st
                 eventually(vitals.has_stalled)
             else:
                 assert not any(vitals.has_stalled() for _ in range(100))
+        finally:
+            child.kill()
+
+
+@pytest.mark.parametrize("spins", [False, True])
+def test_a_silent_child_is_still_unless_one_of_its_threads_is_busy(spins):
+    work = "while 1: pass" if spins else "signal.pause()"
+    code = f"import signal, threading as t; t.Thread(target=lambda: exec({work!r})).start(); print()"
+
+    async def watch(child):
+        ours, theirs = socket.socketpair()
+        with theirs:
+            reader, writer = await asyncio.open_unix_connection(sock=ours)
+            worker = _Process(child, reader, writer)
+            with contextlib.closing(writer), pytest.raises(WorkerEnded):
+                await worker.receive(1.0 if spins else None)
+        return worker.is_still
+
+    with subprocess.Popen([sys.executable, "-uc", code], stdout=subprocess.PIPE) as child:
+        try:
+            child.stdout.readline()
+            assert asyncio.run(within_deadline(watch(child))) != spins
         finally:
             child.kill()
 

@@ -78,6 +78,8 @@ class Author:
 
 
 class _Child:
+    is_still = False
+
     def __init__(self, idle_message):
         self.term = None
         self.outbox = asyncio.Queue()

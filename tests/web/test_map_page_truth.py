@@ -354,3 +354,17 @@ def test_an_older_page_that_was_on_its_way_does_not_bring_back_a_retracted_shot(
     expect(page.locator("#count")).to_have_text("The newest 199 incidents")
     held[0][0].fulfill(response=held[0][1])
     expect(page.locator("#count")).to_have_text("200 incidents")
+
+
+def test_a_discarded_verdict_whose_first_try_lands_late_overrules_nobody(node, visit):
+    line, page = opened(node, visit)
+    tries = []
+    page.route(MARK, lambda route: (tries.append(route.request), route.abort()))
+    page.click("#verdicts [value=false]")
+    until(page, lambda: tries)
+    mark(node, line, "confirmed", token="admin")
+    page.click("#unsent button:text('Discard')")
+    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
+    path = f"/v1/incidents/{line.incident}/mark"
+    late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
+    assert (late.status, words(node, line)) == (409, [("confirmed", "")])

@@ -27,13 +27,11 @@ class Vitals:
         try:
             # This is the id that `clock_getcpuclockid` gives.
             cpu_ns = time.clock_gettime_ns(~self._pid << 3 | _PROCESS_CPU_CLOCK)
-            state = Path(f"/proc/{self._pid}/stat").read_bytes().rpartition(b")")[2].split()[0]
+            stats = Path(f"/proc/{self._pid}/task").glob("*/stat")
+            states = {stat.read_bytes().rpartition(b")")[2].split()[0] for stat in stats}
         except OSError:
             return False
-        is_still = cpu_ns == self._cpu_ns and state not in b"RD"
-        self._cpu_ns, self._num_still, self.is_paused = (
-            cpu_ns,
-            (self._num_still + 1) * is_still,
-            state in b"Tt",
-        )
+        is_still = cpu_ns == self._cpu_ns and states.isdisjoint((b"R", b"D"))
+        self._cpu_ns, self._num_still = cpu_ns, (self._num_still + 1) * is_still
+        self.is_paused = not states.isdisjoint((b"T", b"t"))
         return self._num_still >= self._still_looks

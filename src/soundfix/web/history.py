@@ -125,7 +125,7 @@ async def put_mark(request: web.Request) -> web.Response:
     incident, by = await _incident(request), request[TOKEN].label
     cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
     mark = Mark(incident.incident, wish.verdict, wish.note, by, round(service.now_s(), 3), str(cursor))
-    return reply(await service.marks.add(mark, request[CALLER]))
+    return reply(await service.marks.add(mark, request[CALLER], _marked_at(request)))
 
 
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})
@@ -147,6 +147,13 @@ async def get_regions(request: web.Request) -> web.Response:
     service = request.app[SERVICE]
     await service.barrier()
     return reply(Regions(service.regions))
+
+
+def _marked_at(request: web.Request) -> float | None:
+    try:
+        return float(request.headers["Marked-At"]) if "Marked-At" in request.headers else None
+    except ValueError:
+        raise InputError("`Marked-At` must be a time in seconds since 1970") from None
 
 
 async def _incident(request: web.Request) -> StoredIncident:

@@ -32,7 +32,7 @@ from soundfix.cluster.tasks import running
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Record
 
-# A core that is silent this long may be passed over as leader; after the longer time it is replaced.
+# A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
 _STUCK_S = 60.0
 # Longer than a restart takes.
@@ -90,7 +90,8 @@ class CoreRole:
 
     def able(self) -> bool:
         """Return whether this node could lead now."""
-        return time.monotonic() - self._pulsed_s < _SLOW_S and not self._replica.archiver.failure
+        works = time.monotonic() - self._pulsed_s < _SLOW_S and not (self._worker and self._worker.is_still)
+        return works and not self._replica.archiver.failure
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""

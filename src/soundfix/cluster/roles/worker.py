@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import logging
 import math
 import select
@@ -26,6 +27,8 @@ _READ_BYTES = 1 << 20
 # A child that has left this much unread is stuck.
 _MAX_UNSENT_BYTES = 64 * 2**20
 _EXIT_WAIT_S = 2.0
+# Two of these are longer than the rests of a core that has nothing to do.
+_GLANCE_EVERY_S = 0.2
 _EXIT_DAMAGED = 3
 _CRASH_MEMORY_S = 600.0
 _LONGEST_BACKOFF_S = 10.0
@@ -43,6 +46,9 @@ class WorkerEnded(Exception):
 
 class Worker(Protocol):
     """A running child, from the node's end."""
+
+    is_still: bool
+    """Whether it is silent, and no thread of it has lately run, or waited for a core or a disk."""
 
     def send(self, message: Message) -> None:
         """Queue a message. It never waits and never raises."""
@@ -114,6 +120,7 @@ class _Process:
     def __init__(
         self, child: subprocess.Popen[bytes], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        self.is_still = False
         self._child = child
         self._reader = reader
         self._writer = writer
@@ -134,18 +141,20 @@ class _Process:
     async def _read(self, timeout_s: float | None) -> bytes:
         # The wait is in short turns, so that one pause of the whole node is not taken for the child's.
         vitals, left_s = Vitals(self._child.pid), timeout_s or math.inf
-        while left_s > 0:
+        glances = Vitals(self._child.pid, 1)
+        for turn in itertools.takewhile(lambda turn: turn * _GLANCE_EVERY_S <= left_s, itertools.count(1)):
             try:
-                async with asyncio.timeout(LOOK_EVERY_S):
+                async with asyncio.timeout(_GLANCE_EVERY_S):
                     data = await self._reader.read(_READ_BYTES)
             except TimeoutError:
-                if vitals.has_stalled():
+                self.is_still = glances.has_stalled() or glances.is_paused
+                if turn % round(LOOK_EVERY_S / _GLANCE_EVERY_S) == 0 and vitals.has_stalled():
                     raise WorkerEnded("it has stopped running", crashed=not vitals.is_paused) from None
-                left_s -= LOOK_EVERY_S
                 continue
             except ConnectionError:
                 data = b""
             if data:
+                self.is_still = False
                 return data
             raise await self._ending()
         raise WorkerEnded(f"it said nothing for {timeout_s} s", crashed=True)

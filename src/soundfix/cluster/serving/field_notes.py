@@ -32,6 +32,7 @@ from soundfix.store.settings import TIES_KEY
 from soundfix.store.succession import heirs_of
 from soundfix.store.tie_sets import TieSet, author_setting, tie_set, tie_set_key, tie_sets, ties_in_force
 
+_PROMPT_MARK_S = 3.0
 _MAX_TIES_BYTES = 900_000  # they must fit one record
 
 _encode = msgspec.msgpack.encode
@@ -61,14 +62,21 @@ class Marks:
         await self._replica.barrier()
         return marks_since(self._settings, since_s)
 
-    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF) -> Mark:
-        """Return the mark as it is stored. One that only repeats the last adds none."""
+    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF, made_s: float | None = None) -> Mark:
+        """Return the mark as it is stored. One that only repeats the last adds none.
+
+        One that was made at `made_s`, and held up, raises `Conflict` if it would overrule a later verdict.
+        """
 
         def decide() -> Change | str:
             marks = keyed_marks(self._settings, mark.incident)
             for key, last in marks[-1:]:
                 if msgspec.structs.replace(last, time=mark.time) == mark:
                     return key
+            rival = next((each for _, each in reversed(marks) if each.verdict != "seen"), None)
+            is_late = made_s is not None and self._presence.now_s() > made_s + _PROMPT_MARK_S
+            if is_late and rival and rival.verdict != mark.verdict and rival.time > (made_s or 0.0):
+                raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
             key = next_mark_key(self._settings, mark.incident, self._presence.beside_release_040)

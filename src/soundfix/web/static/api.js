@@ -90,7 +90,7 @@ export async function call(path, query = {}, options = {}, connection = new Abor
 
 /** A change with a `key` takes effect once, however often it is sent. */
 async function exchange(path, query, { key, timeoutMs = CALL_TIMEOUT_MS, ...options } = {}) {
-  if (key) options.headers = { "Idempotency-Key": key };
+  if (key) options.headers = { ...options.headers, "Idempotency-Key": key };
   const connection = new AbortController();
   const timeout = setTimeout(() => connection.abort(), timeoutMs);
   try {

@@ -1,7 +1,7 @@
 // Marks that the service has not confirmed. Each is in the browser's storage before it is sent, so it outlives
 // a lost link, the page and a signing out. Each has a key, so sending it again adds nothing.
 
-import { get, put, randomKey, signInId, sleep } from "./api.js";
+import { get, nowS, put, randomKey, signInId, sleep } from "./api.js";
 import { isNote } from "./store.js";
 
 const PREFIX = "soundfix-mark/";
@@ -48,7 +48,8 @@ export class Sender {
   add(incident, about, wish, verdicts) {
     const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
     const shown = isNote(wish) ? undefined : verdicts.map(nameOf);
-    keep({ key: randomKey(), number, madeMs: Date.now(), incident, about, wish, shown, signIn: signInId() });
+    const made = { madeMs: Date.now(), madeS: nowS() };
+    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, signIn: signInId() });
     this.send();
   }
 
@@ -66,6 +67,9 @@ export class Sender {
   async #sendAll() {
     for (let unsent; (unsent = unsentMarks().find((each) => !each.held)); ) {
       const options = { key: unsent.key, keepalive: true, timeoutMs: TIMEOUT_MS };
+      // A try may wait in a paused node, and land after the ranger has discarded the mark.
+      if (unsent.shown)
+        options.headers = { "Marked-At": Math.max(unsent.madeS ?? 0, ...unsent.shown.map(parseFloat)) };
       try {
         const rival = await overtaking(unsent);
         if (rival) {
