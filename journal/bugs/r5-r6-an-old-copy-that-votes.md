@@ -13,7 +13,5 @@
 
 ## Also open
 
-- After a power cut, a member resumes from etcd's database, whose revision count and applied index have no checksum. Damage to
-  just those would shift that member's positions. It could be caught by comparing revisions between members before any node reads
-  from them; that was not built.
+- Some damage to [etcd's applied index](wrong-count-in-etcd.md) is not caught.
 - The order of syncs has not been tested on a disk that drops writes, and etcd 3.6 has not been run.

@@ -4,6 +4,7 @@ A member answers nobody without a majority, which a backup of a stopped site and
 file is bbolt's: a B+ tree of pages, whose root holds buckets that are trees themselves.
 """
 
+import collections
 import contextlib
 import json
 import mmap
@@ -20,7 +21,7 @@ _LEAF = struct.Struct("<IIII")  # flags, offset, key size, value size
 _BUCKET = struct.Struct("<QQ")  # root, sequence
 _IS_BRANCH = 1
 _REVISION_BYTES = 8
-_STORED_VALUE = 5
+_STORED_REVISION, _STORED_VALUE = 3, 5
 
 _ReadBucket = Callable[[bytes], Iterator[tuple[bytes, bytes]]]
 
@@ -36,6 +37,16 @@ def read_database(path: Path, after: int) -> tuple[int, int, dict[int, bytes]]:
             if (revision := int.from_bytes(key[:_REVISION_BYTES])) > after:
                 values[revision] = fields_of(stored)[_STORED_VALUE]
         return _applied(read), revision, values
+
+
+def read_last(path: Path) -> tuple[int, bool, bytes]:
+    """Returns the last Raft index applied, whether the last revision agrees with its copy, and its value."""
+    with _opened(path) as read:
+        for key, stored in collections.deque(read(b"key"), maxlen=1):
+            fields = fields_of(stored)
+            agrees = int.from_bytes(key[:_REVISION_BYTES]) == fields[_STORED_REVISION]
+            return _applied(read), agrees, fields[_STORED_VALUE]
+        return _applied(read), True, b""
 
 
 def read_members(path: Path) -> tuple[int, list[str]]:

@@ -13,12 +13,14 @@ import threading
 from collections.abc import Iterator, Mapping
 from typing import IO, Literal, NamedTuple
 
+from google.protobuf.message import DecodeError
+
 from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_members
-from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end, read_requests
+from soundfix.cluster.quorum.etcd_db import read_last, read_members
+from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end, read_puts, read_requests
 from soundfix.cluster.tasks import running
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
@@ -39,6 +41,8 @@ _MOST_CORES = 2
 _STILL_LOOKS = 20
 
 _ADDRESS_FILE = "address"
+# etcd may apply entries just before it has logged them, but never so many.
+_MOST_UNLOGGED = 10_000
 
 _logger = logging.getLogger(__name__)
 
@@ -136,11 +140,27 @@ class EtcdMember:
 
     def _read(self) -> Stored:
         if (end := read_end(self._wal_dir)) is not None:
+            if not self.running and self._is_miscounted(end):
+                return Stored()
             with contextlib.suppress(OSError, ValueError):
                 index, members = read_members(self._wal_dir.parent / "snap" / "db")
                 if all(request is not None for request, _ in read_requests(self._wal_dir, index)):
                     return Stored(end, members)
         return Stored(end)
+
+    def _is_miscounted(self, end: RaftEnd) -> bool:
+        """Whether its database would give records other positions than the other members' do.
+
+        Its revision and applied index have no checksum. So the first is compared with its copy, and its last
+        value with what the write-ahead log has by the second.
+        """
+        with contextlib.suppress(OSError, ValueError, KeyError, DecodeError):
+            applied, agrees, value = read_last(self._wal_dir.parent / "snap" / "db")
+            commit, puts = read_puts(self._wal_dir)
+            last = max((index for index in puts if index <= applied), default=None)
+            is_another = last is not None and applied <= commit and puts[last] != value
+            return not agrees or applied > end.index_ + _MOST_UNLOGGED or is_another
+        return False
 
     async def reaches(self, index: int) -> bool:
         """Whether its log has this entry. After a snapshot, etcd itself answers nobody for five seconds."""

@@ -7,13 +7,20 @@ from google.protobuf.message import DecodeError
 from soundfix.cluster.files.origin import ETCD_FOLDER, load_origin
 from soundfix.cluster.quorum.etcd_db import read_database
 from soundfix.cluster.quorum.etcd_member import Mark
-from soundfix.cluster.quorum.etcd_wal import RaftEnd, fields_of, read_end, read_requests
+from soundfix.cluster.quorum.etcd_wal import (
+    PUT,
+    PUT_VALUE,
+    RaftEnd,
+    fields_of,
+    kinds_of,
+    read_end,
+    read_requests,
+)
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, verified
 from soundfix.store.log import Entry, Trimmed
 from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record
 
-_PUT, _PUT_VALUE = 4, 2
 _TRANSACTION = 6
 
 
@@ -30,11 +37,11 @@ def read_remains(node_dir: Path, after: int) -> list[Entry]:
         index, revision, values = read_database(member / "snap/db", after - shift)
         committed = revision
         for request, is_committed in read_requests(member / "wal", index):
-            kinds = fields_of(request or b"")
+            kinds = kinds_of(request or b"")
             # The only transaction that writes is the first, of the origin.
-            if _PUT in kinds or (_TRANSACTION in kinds and revision < ORIGIN_REVISION):
+            if PUT in kinds or (_TRANSACTION in kinds and revision < ORIGIN_REVISION):
                 revision += 1
-                values[revision] = fields_of(kinds[_PUT])[_PUT_VALUE] if _PUT in kinds else b""
+                values[revision] = fields_of(kinds[PUT])[PUT_VALUE] if PUT in kinds else b""
                 committed += is_committed
     except (OSError, ValueError, KeyError, DecodeError) as error:
         raise ArchiveDamaged(f"cannot read the log in {member}: {error}") from error

@@ -25,6 +25,8 @@ _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
 _ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _STATE_COMMIT = 3
+_REQUEST_HEADER = 100
+PUT, PUT_VALUE = 4, 2
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 # A power cut tears only the last write, which is far shorter. etcd itself refuses damage further back.
 _CHECKED_RECORDS = 10_000
@@ -74,6 +76,30 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     if not all(index in requests for index in range(after + 1, end + 1)):
         raise ValueError(f"entries after {after} are missing")
     return [(requests[index], index <= commit) for index in range(after + 1, end + 1)]
+
+
+def read_puts(wal_dir: Path) -> tuple[int, dict[int, bytes]]:
+    """Returns the last index that is known to be committed, and by index the last puts' values up to it."""
+    requests: dict[int, bytes] = {}
+    commit = snapshot = 0
+    with contextlib.suppress(DecodeError, KeyError, TypeError):
+        for kind, data in _intact_records(_last_frames(wal_dir)):
+            if kind == _ENTRY:
+                entry = fields_of(data)
+                requests[entry[_ENTRY_INDEX]] = b"" if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
+            elif kind == _STATE:
+                commit = fields_of(data)[_STATE_COMMIT]
+            elif kind == _SNAPSHOT:
+                # One that came from the leader may stand for other entries than those before it.
+                snapshot = fields_of(data)[_SNAPSHOT_INDEX]
+    kinds = {index: kinds_of(request) for index, request in requests.items() if snapshot < index <= commit}
+    return commit, {index: fields_of(each[PUT])[PUT_VALUE] for index, each in kinds.items() if PUT in each}
+
+
+def kinds_of(request: bytes) -> dict[int, Any]:
+    """Returns a request's fields. A member announces itself in an older form, which is passed over."""
+    fields = fields_of(request)
+    return fields if _REQUEST_HEADER in fields else {}
 
 
 def _last_frames(wal_dir: Path) -> collections.deque[bytes]:

@@ -1,0 +1,85 @@
+"""A replica whose etcd database has a wrong count does not resume from it after a power cut."""
+
+import re
+
+import pytest
+
+from soundfix.cluster.quorum.etcd_db import read_database
+from soundfix.cluster.quorum.etcd_member import EtcdMember
+from soundfix.cluster.quorum.etcd_remains import read_remains
+from tests.cluster.logs import assert_kept, write
+
+
+async def damage(cluster, change):
+    acknowledged = await write(cluster, "n1", b"before")
+    path = cluster.folder("n1") / "etcd/member/snap/db"
+    await cluster.kill(*cluster.names)
+    # A member stores what it has applied only now and then.
+    while True:
+        await cluster.start(*cluster.names)
+        acknowledged |= await write(cluster, "n1", b"again %d" % len(acknowledged))
+        await cluster.kill(*cluster.names)
+        index, revision, _ = read_database(path, 0)
+        if revision > 10:
+            break
+    old, new = change(index, revision)
+    data, count = re.subn(re.escape(old), lambda _: new, path.read_bytes())
+    assert count
+    path.write_bytes(data)
+    return acknowledged
+
+
+async def restart_with(cluster, change):
+    acknowledged = await damage(cluster, change)
+    await cluster.start(*cluster.names)
+    await assert_kept(cluster, acknowledged, ["n2", "n3", "n1"])
+
+
+def index_by(step):
+    return lambda index, _: tuple(b"consistent_index" + (index + by).to_bytes(8) for by in (0, step))
+
+
+def revision_by(step):
+    return lambda _, revision: tuple((revision + by).to_bytes(8) + b"_" + bytes(8) for by in (0, step))
+
+
+@pytest.mark.parametrize(
+    "change", [index_by(-4), index_by(2**20), revision_by(4)], ids=["index low", "index high", "revision"]
+)
+def test_a_wrong_count_in_one_database_moves_no_record(check, change):
+    check(lambda cluster: restart_with(cluster, change))
+
+
+def test_a_log_in_which_members_have_announced_themselves_since_its_last_record_is_read(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        for _ in range(2):
+            await cluster.kill(*cluster.names)
+            await cluster.start(*cluster.names)
+            await cluster.voting(*cluster.names)
+        await cluster.kill(*cluster.names)
+        assert [read_remains(cluster.folder(name), 0) for name in cluster.names] == [[]] * 3
+
+    check(test)
+
+
+def test_no_sound_database_is_taken_for_one_with_a_wrong_count(check):
+    async def test(cluster):
+        for number in range(4):
+            await write(cluster, "n1", b"%d" % number, 300)
+            await cluster.kill(*cluster.names)
+            for node in cluster.settings.nodes:
+                member = EtcdMember(cluster.settings, node)
+                assert member.mark or not member.has_data or (await member.read()).end
+            await cluster.start(*cluster.names)
+
+    check(test)
+
+
+@pytest.mark.xfail(strict=True, reason="etcd may apply entries before its log shows them to be committed")
+def test_an_index_that_is_a_little_too_high_is_noticed(check):
+    async def test(cluster):
+        await damage(cluster, index_by(1024))
+        assert (await EtcdMember(cluster.settings, cluster.settings.node("n1")).read()).end is None
+
+    check(test)
