@@ -185,6 +185,14 @@ def test_a_restore_by_a_slow_clock_is_not_taken_for_a_drill_when_it_is_undone(on
     assert gateways_arrays(one.n1) == {"oak"}
 
 
+@pytest.mark.xfail(strict=True, reason="a drill cannot be told from a real restore of the same backup")
+def test_a_drill_changes_nothing_of_the_backup_that_it_used(one, tmp_path):
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
+    limit_gateway(spare / "n1", "drill")
+    soundfix("restore", one.backup, "--dir", spare, "--replace")
+    assert gateways_arrays(spare / "n1") is None
+
+
 BROKER = '\n[[mqtt]]\nname = "forest"\nserver = "chirpstack"\nhost = "broker.invalid"\n'
 
 
@@ -200,6 +208,8 @@ def test_a_trial_can_be_kept_from_the_broker_before_it_first_starts(one, tmp_pat
         (new / SETTINGS_FILE).write_text("")
     soundfix("init", new, "127.0.0.1", "--data", new)
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == (not is_trial)
+    soundfix("restore", second, "--dir", new, "--replace")
+    assert len(load_settings(new / SETTINGS_FILE).mqtt) == 1, "a real restore kept a trial's settings"
 
 
 @pytest.mark.xfail(strict=True, reason="nothing links a machine's folder to the one where `init` is run")

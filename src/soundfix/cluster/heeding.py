@@ -5,7 +5,6 @@ told what it holds, and the others wait for that. No clock is needed to pass wha
 """
 
 import logging
-import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,7 +12,7 @@ import msgspec
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
 from soundfix.cluster.outlasting import outlast_others
-from soundfix.cluster.stopped import History, read_history, read_set_aside, read_survivors
+from soundfix.cluster.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
 from soundfix.store.archive_files import amend_restored
 from soundfix.store.state import Setting, State
 
@@ -51,8 +50,8 @@ class FolderHistories:
             settings = outlast_others(_before_restore(restored, untried), last, earlier)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
             amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
-        except sqlite3.Error as error:
-            raise OSError(f"cannot write {self._folder / ARCHIVE_FILE}: {error}") from error
+        except UNREADABLE as error:
+            raise OSError(f"cannot amend {self._folder / ARCHIVE_FILE}: {error}") from error
         if changed:
             _logger.warning("keeping %d later settings from the other replicas' histories", len(changed))
 

@@ -157,7 +157,7 @@ def restore(
         kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
         secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace) as state:
-            is_own = any(each.state.cursor_base == source.state.cursor_base for each in site.present)
+            is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())

@@ -112,7 +112,7 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
 
     A folder that has no settings yet gets them when they are made. The folder that they came from has later
     ones, in which a tool may have been removed on purpose, so those stay as they are. It is known by its
-    keys, or `is_own` says that it has the same site's history.
+    keys, or `is_own` says that it has had the backup's own log, as a trial has not.
     """
     path, added = site_dir / SETTINGS_FILE, []
     if not has_nodes(site_dir):
