@@ -56,6 +56,18 @@ def test_arrays_that_are_all_hung_back_facing_any_way_keep_their_frame():
     assert len(missed := plain.misses(drive, *shots)) > 15 and missed.mean() < 0.2
 
 
+def test_the_map_of_rehung_arrays_does_not_swing_about_one_that_was_hardly_turned():
+    plain = calibrated_plain()
+    turns = plain.rng.uniform(0.4, np.pi, len(ARRAYS)) * plain.rng.choice([-1, 1], len(ARRAYS))
+    headings = turns + list(plain.headings.values())
+    headings[0] = plain.headings[0] + np.radians(4)
+    plain.put(ARRAYS, list(plain.places.values()), headings)
+    plain.sounds(LATER_S, LATER_S + 400, 1.5)
+    placements = plain.drive(LATER_S + 400).last.placements
+    apart_m = [np.ptp(placements["position_m"][placements["array"] == each, :2], axis=0) for each in ARRAYS]
+    assert len(placements) > 1.8 * len(ARRAYS) and np.linalg.norm(apart_m, axis=1).max() < 15
+
+
 def test_an_array_that_is_taken_to_a_new_district_does_not_keep_it_from_calibrating():
     plain, district = calibrated_plain(), [12, *NEW_ARRAYS[:-1]]
     plain.put(district, plain.grid(middle=5000))

@@ -146,6 +146,23 @@ def test_a_survey_comes_back_for_arrays_that_are_switched_on_later():
     assert site.state == (["s1"], 12)
 
 
+def test_a_survey_that_comes_back_keeps_the_arrays_that_only_sounds_have_placed():
+    ties = SURVEY[:6] + SURVEY[9:]
+    site = Surveyed(ties, from_sounds(ALL[:9], ties), ALL[:9])
+    assert site.state == (["f1"], 9)
+    site.beat(ALL)
+    site.run()
+    for each in (site, Surveyed(ties, site.last)):
+        each.run()
+        assert (
+            each.state == (["s1"], 12)
+            and errors_m(each.last, each.last.arrays["placement"], PLACES_M).max() < 1
+        )
+    moved = [tie(array, PLACES_M[array] + 300) for array in (*ALL[:6], *ALL[9:])]
+    site.run(moved)
+    assert site.state[1] == 9, "what was borrowed rested on ties that are gone"
+
+
 def test_a_survey_does_not_come_back_with_ties_that_sounds_refute():
     swapped = [changed(each, lat=each.lon, lon=each.lat) for each in SURVEY]
     site = Surveyed(swapped, from_sounds(ALL))

@@ -32,6 +32,7 @@ _SLICE_S, _SLICE_SOUNDS, _MIN_SLICES, _MAX_AIRS = 90.0, 12, 4, 120
 _STEADY_AIR_S = 2400.0
 # An inherited prior goes when this many times its evidence is in hand, or as much and a full reservoir.
 _OUTGROWN, _AMPLE_OBSERVATIONS = 3, 180
+_SAME_SPOT_M = 10.0  # a move that is shorter passes for a turn
 _ANCHORING_SHARE = 0.5  # priors on fewer placements would pin the map to their errors, and hide its bending
 
 
@@ -127,6 +128,7 @@ def _poses(placements: Table) -> Table:
     poses["region"] = np.unique(placements["region"], return_inverse=True)[1]
     # A frame that has just been taken in may lie far from its place, and would lend the whole a false size.
     poses["gauge_weight"] = placements["shown"] & ~placements["withheld"]
+    poses["spot"] = _spots(placements)
     for name in SIGMAS:
         poses[name] = np.where(placements["inherited"], placements[name], np.inf)
     if (tied := placements["tie_sigma_m"] > 0).any():
@@ -134,6 +136,15 @@ def _poses(placements: Table) -> Table:
         poses["tie_m"][tied] = np.column_stack(projection((lat[0], lon[0]))(lon, lat))
         poses["tie_sigma_m"][tied] = placements["tie_sigma_m"][tied]
     return poses
+
+
+def _spots(placements: Table) -> Ints:
+    """Return a number from 1 for each, which an array keeps from one to the next unless it has moved."""
+    order = np.argsort(placements["array"], kind="stable")
+    moved = np.linalg.norm(np.diff(placements["position_m"][order, :2], axis=0), axis=1) > _SAME_SPOT_M
+    spots = np.zeros(len(order), np.int64)
+    spots[order] = np.cumsum([True, *(moved | (np.diff(placements["array"][order]) > 0))])
+    return spots
 
 
 def _timebases(pose: Ints, site_time_s: Floats, fresh: Mask) -> Table:

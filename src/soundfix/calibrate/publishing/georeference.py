@@ -20,7 +20,7 @@ from soundfix.model.tie import Tie
 
 _Points = NDArray[np.complex128]
 
-_SIGMAS_68 = 1.51  # a 2-D Gaussian lies within this many sigmas 68% of the time
+SIGMAS_68 = 1.51  # a 2-D Gaussian lies within this many sigmas 68% of the time
 _FINEST_M = 0.01  # no receiver does better, whatever it claims
 _DISAGREES = 16.0  # a squared distance in sigmas, which a sound tie exceeds once in 3,000 times
 # Phones under trees flatter themselves. If most ties disagree, all are doubted by these factors in turn.
@@ -159,7 +159,7 @@ def georeference(
 
 def sigmas_m(ties: Sequence[Tie]) -> Floats:
     """Return the error that each tie claims, along each axis."""
-    return np.array([max(tie.accuracy_m, _FINEST_M) / _SIGMAS_68 for tie in ties])
+    return np.array([max(tie.accuracy_m, _FINEST_M) / SIGMAS_68 for tie in ties])
 
 
 @dataclass(frozen=True, slots=True, eq=False)

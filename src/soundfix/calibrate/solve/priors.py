@@ -28,6 +28,7 @@ _LEAN_SIGMA_RAD = 0.3
 _MIN_UPRIGHT = 0.7  # the cosine of 45 degrees: beyond it an array has fallen, and says nothing of up
 _LOCAL_SPEED_SIGMA_MPS = 0.1  # a sixth of a degree between one area and the next
 _LOCAL_SPEED_DOF = 3.0
+_REHUNG_SIGMA_M, _REHUNG_DOF = 1.5, 3.0  # between two hangings on one tree
 _LATENESS_SIGMA_S = 0.01  # for each term, at a sound's reach; measured ones are 1 to 5 ms
 
 
@@ -59,9 +60,26 @@ def priors(start: Problem, now: Problem) -> tuple[sparse.csr_array, Floats]:
     gradient = information * error
     _add_nature(now, information, gradient)
     links = _speed_links(start, air[:, 0])
-    ties, missed = tie_rows(now)
-    rows = [sparse.diags_array(np.sqrt(information + damping**-2.0)), links, ties, _brakes(start)]
-    return sparse.vstack(rows, format="csr"), gradient + (links @ error) @ links + missed @ ties
+    (ties, missed), (spots, apart) = tie_rows(now), _spot_links(now)
+    rows = [sparse.diags_array(np.sqrt(information + damping**-2.0)), links, ties, spots, _brakes(start)]
+    gradient += (links @ error) @ links + missed @ ties + apart @ spots
+    return sparse.vstack(rows, format="csr"), gradient
+
+
+def _spot_links(now: Problem) -> tuple[sparse.csr_array, Floats]:
+    """Return weighted rows that hold the poses of one spot together, and their errors.
+
+    Such poses share no sound. Without these rows, a site whose arrays were all rehung is two maps that swing.
+    """
+    spot, size = now.poses["spot"], count_unknowns(now)
+    order = np.argsort(spot, kind="stable")
+    same = (spot[order[1:]] == spot[order[:-1]]) & (spot[order[1:]] > 0)
+    one, other = order[1:][same], order[:-1][same]
+    apart_m = now.poses["position_m"][one] - now.poses["position_m"][other]
+    root = np.repeat((_REHUNG_SIGMA_M**2 + np.square(apart_m).sum(axis=1) / _REHUNG_DOF) ** -0.5, 3)
+    columns, rows = split(now, np.arange(size))[0][:, :3], np.arange(len(root))
+    ends = (sparse.csr_array((root, (rows, columns[end].ravel())), (len(root), size)) for end in (one, other))
+    return next(ends) - next(ends), root * apart_m.ravel()
 
 
 def _brakes(start: Problem) -> sparse.csr_array:

@@ -3,6 +3,7 @@
 The site calibrates itself as any other does, and one of two maps is published. The map from sounds takes over
 once it is tied and has nearly all the survey's arrays that have reported. The survey's comes back, as a new
 frame, whenever it has many that sounds have never placed. Arrays that report no directions never are.
+It then borrows the places of those that have no ties.
 """
 
 import math
@@ -73,6 +74,7 @@ class SurveyedCalibrator:
         calibration = done.calibration
         if self._surveying and self._from_sounds.frames and self._covers(_timed(self._from_sounds)):
             self._surveying, calibration = False, self._from_sounds
+            self._survey.end()
         elif not self._surveying and not self._covers(self._ever_known()):
             self._return_to_survey()
         if self._surveying:
@@ -87,8 +89,8 @@ class SurveyedCalibrator:
         return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S), steps)
 
     def _covers(self, arrays: Ints | list[int]) -> bool:
-        surveyed = self._survey.arrays
-        return bool(np.isin(surveyed, arrays).sum() >= _TAKEOVER_SHARE * len(surveyed))
+        wanted = self._survey.arrays, self._survey.tied_arrays
+        return all(np.isin(each, arrays).sum() >= _TAKEOVER_SHARE * len(each) for each in wanted)
 
     def _ever_known(self) -> list[int]:
         found = self._from_sounds

@@ -24,7 +24,7 @@ _REPLACED = "a later line puts this array somewhere else at the same time"
 _REACH_M = 300e3  # from a site's middle; the projection is a thousandth too large there
 _SAME_SIGMAS = 3.0
 _HEIGHT_PER_HORIZONTAL = 2.0  # satellites are only ever overhead, so a fix is worse in height
-_SHARED_SHARE = 0.5  # of a fix's error, since fixes of one day have one sky
+SHARED_SHARE = 0.5  # of a fix's error, since fixes of one day have one sky
 # With no altitude an array may be this far above or below its neighbours, which lengthens its paths too.
 _UNKNOWN_HEIGHT_M, _UNKNOWN_SLANT_M = 30.0, 2.0
 # A compass among trees, and an array that hangs up to 30° askew.
@@ -105,7 +105,7 @@ def lay_out(stays: Sequence[Stay], origin: tuple[float, float]) -> Table:
         rows["position_m"][:, 2] = alt_m[measured][KDTree(xy_m[measured]).query(xy_m)[1]]
     rows["position_sigma_m"] = np.hypot(sigma_m, ~measured * _UNKNOWN_SLANT_M)
     rows["height_sigma_m"] = np.where(measured, _HEIGHT_PER_HORIZONTAL * sigma_m, _UNKNOWN_HEIGHT_M)
-    rows["shared_covariance_m2"] = np.square(_SHARED_SHARE * sigma_m)[:, None, None] * np.eye(2)
+    rows["shared_covariance_m2"] = np.square(SHARED_SHARE * sigma_m)[:, None, None] * np.eye(2)
     north_deg = [earth.true_north_deg(origin, tie.lat, tie.lon) for tie in ties]
     turn_deg = np.nan_to_num(90.0 - heading_deg - north_deg)
     rows["frame_from_array"] = Rotation.from_euler("z", turn_deg[:, None], degrees=True).as_matrix()

@@ -18,6 +18,7 @@ from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.surveyed.chance import without_chance_bangs
 from soundfix.calibrate.surveyed.checks import Checks
 from soundfix.calibrate.surveyed.layout import FEWEST_ARRAYS, Stay, lay_out, origin_of, read_survey
+from soundfix.calibrate.surveyed.loans import Loans
 from soundfix.calibrate.surveyed.past import Boots, split_past, true_clocks, with_past
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
@@ -85,21 +86,33 @@ class SurveyMap:
         self._boots = Boots(previous)
         self._arrays: list[int] | None = None
         self._unsettled, self._temperatures_c = np.zeros(0, REPORT), dict[int, float]()
-        self.begin(previous, np.flatnonzero(previous.arrays["state"] == State.SUSPECT).tolist())
+        refuted = [array for array, cause in previous.rejected_ties if cause == _REFUTED]
+        self.begin(previous if is_surveyed(previous) else _blank(previous), refuted)
 
-    def begin(self, previous: Calibration, suspects: Iterable[int]) -> None:
-        """Carry on from a survey's map, or follow any other with a new one."""
+    def begin(self, previous: Calibration, refuted: Iterable[int]) -> None:
+        """Carry on from a survey's map, or follow any other with a new one.
+
+        The `refuted` arrays are not where their ties say. They are set aside, unless `previous` places them.
+        """
+        self._refuted = set(refuted)
+        self._loans = Loans(previous, self._roster, self._refuted)
+        suspects = np.flatnonzero(previous.arrays["state"] == State.SUSPECT).tolist()
+        self._suspects = set(suspects if is_surveyed(previous) else ())
         if not is_surveyed(previous):
-            previous = Calibration(last_numbers=last_numbers(previous))
+            previous = _blank(previous)
         self._last, self._past = split_past(previous)
-        self._straying, self._suspects = Straying(previous), set(suspects)
+        self._straying = Straying(previous)
         self._checks, self._spots_m = Checks(), np.zeros((0, 3))
         self._given = self._last.placements
         """The placements as the survey gives them."""
         self._air: Table | None = None
         self._news, self._learned = bool(self._ties), False
         self._lesson_s = self._published_s = -np.inf
-        self._arrays = None
+        self._read_ties()
+
+    def end(self) -> None:
+        """Forget the map, so that whether the ties are a survey is judged afresh."""
+        self.begin(_blank(self._last), ())
 
     @property
     def arrays(self) -> list[int]:
@@ -112,12 +125,27 @@ class SurveyMap:
             self._arrays = placed if enough or self._last.frames else []
         return self._arrays
 
+    @property
+    def tied_arrays(self) -> list[int]:
+        """Those of `arrays` that have ties of their own."""
+        names, tied = self._roster.arrays.names, {tie.array for tie in self._ties}
+        return [array for array in self.arrays if names[array] in tied]
+
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the survey. Arrays that were set aside get another chance."""
         if self._ties:
-            self._checks, self._suspects = Checks(), set()
-        self._ties, self._news, self._arrays = list(ties), True, None
-        self.stays, self._causes = read_survey(ties)
+            self._checks, self._suspects, self._refuted = Checks(), set(), set()
+        self._ties, self._news = list(ties), True
+        self._read_ties()
+
+    def _read_ties(self) -> None:
+        stays, self._causes = read_survey(self._ties)
+        lent = self._loans.granted(self._ties)
+        borrowers, index = {stay.tie.array for stay in lent}, self._roster.arrays.index
+        self.stays, self._arrays = [stay for stay in stays if stay.tie.array not in borrowers] + lent, None
+        self._causes |= {tie: _REFUTED for tie in self._ties if tie.array in borrowers}
+        if self._ties:
+            self._suspects |= self._refuted - {index[name] for name in borrowers}
 
     def observe(self, reports: Table) -> None:
         if self._boots.observe(reports):
@@ -242,6 +270,10 @@ class SurveyMap:
         new[KDTree(positions_m).query_pairs(_SPOT_M, output_type="ndarray")[:, 1]] = False
         self._spots_m = np.concatenate([self._spots_m, positions_m[new]])[-_SPOT_MEMORY:]
         return np.asarray(new)
+
+
+def _blank(previous: Calibration) -> Calibration:
+    return Calibration(last_numbers=last_numbers(previous))
 
 
 def _first_noise(roster: Roster) -> Noise:

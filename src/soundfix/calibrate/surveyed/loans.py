@@ -1,0 +1,60 @@
+"""The places that a survey's map borrows from the map before it, for arrays that have no sound tie.
+
+A survey that comes back must not cost the arrays that only sounds have placed.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from soundfix.calibrate.publishing.georeference import SIGMAS_68
+from soundfix.calibrate.surveyed.layout import SHARED_SHARE, Stay
+from soundfix.model import earth
+from soundfix.model.calibration import NO_ROW, Calibration, has_heading, position_covariance_m2
+from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
+
+
+class Loans:
+    """They rest on the ties of the map that lent them, and last while all of those stand."""
+
+    def __init__(self, lender: Calibration, roster: Roster, refuted: set[int]) -> None:
+        used = lender.ties[lender.ties["rejection"] == NO_ROW]
+        self._ground = set(used[["lat", "lon"]].tolist())
+        self._known = set(lender.ties[["lat", "lon"]].tolist())
+        timed = np.flatnonzero(lender.arrays["clock"] != NO_ROW)
+        wanting = np.setdiff1d(timed, list(set(used["array"].tolist()) - refuted))
+        rows = np.flatnonzero(np.isin(lender.placements["array"], wanting) & bool(self._ground))
+        self._stays = [stay for row in rows.tolist() if (stay := _stay_of(lender, row, roster))]
+        self._refuted = {roster.arrays.names[array] for array in refuted}
+
+    def granted(self, ties: Sequence[Tie]) -> list[Stay]:
+        """Return the borrowed places. An array's own ties go first, unless sounds have refuted them all."""
+        if not self._ground <= {(tie.lat, tie.lon) for tie in ties}:
+            return []
+        own = {
+            tie.array
+            for tie in ties
+            if tie.array not in self._refuted or (tie.lat, tie.lon) not in self._known
+        }
+        present = {stay.tie.array for stay in self._stays if stay.until_s == math.inf}
+        return [stay for stay in self._stays if stay.tie.array in present - own]
+
+
+def _stay_of(lender: Calibration, row: int, roster: Roster) -> Stay | None:
+    """Return a placement as the fix that would give it, if it is on the Earth."""
+    placement = lender.placements[row]
+    frame = lender.frames[lender.regions["frame"][placement["region"]]]
+    if (origin := frame.origin_lat_lon) is None:
+        return None
+    x_m, y_m, _ = placement["position_m"].tolist()
+    lon, lat = earth.projection(origin)(x_m, y_m, inverse=True)
+    own_m2 = float(placement["position_sigma_m"]) ** 2
+    shared_m2 = np.linalg.eigvalsh(position_covariance_m2(lender, lender.placements[[row]])[0])[-1] - own_m2
+    sigma_m = math.sqrt(max(own_m2, shared_m2 / SHARED_SHARE**2))
+    east, north, _ = placement["frame_from_array"][:, 0]
+    heading_deg = (math.degrees(math.atan2(east, north)) - earth.true_north_deg(origin, lat, lon)) % 360
+    name, aimed = roster.arrays.names[placement["array"]], has_heading(placement) and not frame.mirrored
+    tie = Tie(name, lat, lon, SIGMAS_68 * sigma_m, heading_deg=heading_deg if aimed else None)
+    return Stay(tie, float(placement["from_s"]), float(placement["until_s"]))
