@@ -142,6 +142,15 @@ def test_a_tie_taken_since_a_reboot_waits_for_a_sound_or_for_two_other_ties():
         assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
 
 
+def test_ties_taken_before_moved_arrays_first_report_do_not_untie_their_old_map():
+    site, there_m = Site(), 3000 + np.random.default_rng(0).permutation(PLACES_M) * 1.1
+    for array in ALL:
+        site.reboot(array, IN_GAP_S + 600)
+    ties = [tie(array, PLACES_M[array]) for array in ALL]
+    found = site.publish(ties + [tie(array, there_m[array], IN_GAP_S) for array in ALL])
+    assert causes(found) == [UNCONFIRMED] * len(ALL) and errors_m(found, ALL, PLACES_M).max() < 1
+
+
 @pytest.mark.parametrize("times_s", [(START_S, IN_GAP_S), (None, None)], ids=["dated", "undated"])
 def test_a_site_that_is_put_down_elsewhere_keeps_its_old_map_with_its_ties(times_s):
     site, rng = Site(), np.random.default_rng(0)

@@ -163,6 +163,15 @@ def test_a_survey_that_comes_back_keeps_the_arrays_that_only_sounds_have_placed(
     assert site.state[1] == 9, "what was borrowed rested on ties that are gone"
 
 
+@pytest.mark.parametrize("boot", [0, 1], ids=["switched on", "rebooted"])
+def test_a_survey_comes_back_for_a_site_that_it_says_was_moved(boot):
+    site, there_m = Surveyed(SURVEY, from_sounds(ALL)), 3000 + np.roll(PLACES_M, 5) * 1.1
+    site.now_s = MOVED_S + 10
+    site.beat(ALL, boot)
+    found = site.run(SURVEY + [tie(array, there_m[array], MOVED_S) for array in ALL])
+    assert site.state == (["s1"], 12) and errors_m(found, found.arrays["placement"], there_m).max() < 1
+
+
 def test_a_survey_does_not_come_back_with_ties_that_sounds_refute():
     swapped = [changed(each, lat=each.lon, lon=each.lat) for each in SURVEY]
     site = Surveyed(swapped, from_sounds(ALL))

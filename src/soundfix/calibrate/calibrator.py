@@ -35,7 +35,7 @@ from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.workers import InProcess, Workers
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -114,6 +114,11 @@ class Calibrator:
         self._publisher.set_ties(ties)
         self._tied = {tie.array for tie in ties}
         self._due_s = -math.inf
+
+    @property
+    def heard_s(self) -> Floats:
+        """By array: the site time of the last sound that bore its placement out."""
+        return self._chart.gaps.heard_s
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""

@@ -5,7 +5,7 @@ other ties do. They also overrule a time that they plainly refute. A tie that ne
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -67,6 +67,14 @@ class _Pairing:
 
     def choose(self, index: int) -> int | str:
         """Return a tie's row, or why it has none."""
+        row = self._likeliest(index)
+        # A reboot shows only with the array's next report, which may come long after it was hung and tied.
+        if isinstance(row, int) and self._is_unheard(self._arrays[index], self._ties[index].time):
+            jurors = {array for array, _, _ in self._jury(index, row)}
+            return row if 2 * len(self._agreeing(index, row)) >= len(jurors) else UNCONFIRMED
+        return row
+
+    def _likeliest(self, index: int) -> int | str:
         rows, (possible, likeliest) = self._rows[self._arrays[index]], self._by_time(index)
         if rows == possible == [likeliest]:
             return rows[0]
@@ -105,18 +113,24 @@ class _Pairing:
         rows = [row for row in rows if time_s < placements["until_s"][row]][:1]
         return rows, rows[0] if rows and not self._may_have_left(array, time_s) else None
 
+    def _is_unheard(self, array: int, time_s: float | None) -> bool:
+        """Whether an array has rebooted or begun to miss sounds, and has heard none since this time."""
+        watched = self._chart.arrays[array]
+        lost = watched["clock"] == NO_ROW and watched["reason"] != Reason.CLOCK_STEPPED
+        return bool(lost and time_s is not None and time_s > self._chart.gaps.heard_s[array])
+
     def _may_have_left(self, array: int, time_s: float) -> bool:
         """Whether an array had rebooted or begun to miss sounds by this time, and has heard none since."""
         watched, heard_s = self._chart.arrays[array], self._chart.gaps.heard_s[array]
-        if watched["clock"] != NO_ROW or time_s <= heard_s or watched["reason"] == Reason.CLOCK_STEPPED:
+        if not self._is_unheard(array, time_s):
             return False
         changes = self._chart.changes.table
         times_s = changes["time_s"][(changes["array"] == array) & (changes["what"] == Reason.REBOOTED)]
         return watched["reason"] != Reason.REBOOTED or bool(((heard_s < times_s) & (times_s <= time_s)).any())
 
-    def _agreeing(self, index: int, row: int) -> dict[int, int]:
-        """Return the arrays whose ties are as far from this tie as they stand from this row, and where."""
-        frame, agreeing = self._frames[row], {}
+    def _jury(self, index: int, row: int) -> Iterator[tuple[int, int, bool]]:
+        """Yield the nearest ties' arrays with each of their rows in this frame, and whether they agree."""
+        frame = self._frames[row]
         apart_m, nearest = self._nearby.query(self._points_m[index], range(1, _JURY + 2))
         for distance_m, rank in zip(apart_m[apart_m < np.inf], nearest, strict=False):
             if (array := self._arrays[peer := self.placed[rank]]) == self._arrays[index]:
@@ -126,9 +140,12 @@ class _Pairing:
                 variance_m2 = np.square([*self._sigmas_m[[index, peer]], *both["position_sigma_m"]]).sum()
                 variance_m2 += np.trace(both["bending_covariance_m2"].sum(axis=0)) / 2
                 variance_m2 += (self._scale_sigmas[frame] * distance_m) ** 2
-                if (self._distance_m(row, other) - distance_m) ** 2 < _AGREES_SIGMAS**2 * variance_m2:
-                    agreeing[array] = other
-        return agreeing
+                miss_m = self._distance_m(row, other) - distance_m
+                yield array, other, bool(miss_m**2 < _AGREES_SIGMAS**2 * variance_m2)
+
+    def _agreeing(self, index: int, row: int) -> dict[int, int]:
+        """Return the arrays whose ties are as far from this tie as they stand from this row, and where."""
+        return {array: other for array, other, agrees in self._jury(index, row) if agrees}
 
     def _are_apart(self, index: int, row: int, other: int) -> bool:
         if self._frames[row] != self._frames[other]:

@@ -2,8 +2,8 @@
 
 The site calibrates itself as any other does, and one of two maps is published. The map from sounds takes over
 once it is tied and has nearly all the survey's arrays that have reported. The survey's comes back, as a new
-frame, whenever it has many that sounds have never placed. Arrays that report no directions never are.
-It then borrows the places of those that have no ties.
+frame, whenever it has many that sounds have never placed, or not since it says that they were moved.
+Arrays that report no directions never are. It then borrows the places of those that have no ties.
 """
 
 import math
@@ -89,8 +89,17 @@ class SurveyedCalibrator:
         return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S), steps)
 
     def _covers(self, arrays: Ints | list[int]) -> bool:
+        arrays = np.setdiff1d(arrays, list(self._moved_unheard()))
         wanted = self._survey.arrays, self._survey.tied_arrays
         return all(np.isin(each, arrays).sum() >= _TAKEOVER_SHARE * len(each) for each in wanted)
+
+    def _moved_unheard(self) -> set[int]:
+        """Return the arrays that the survey has moved, where no sound or later place bears that out."""
+        index, heard_s, ties = self._roster.arrays.index, self._calibrator.heard_s, self._from_sounds.ties
+        used = set(ties[ties["rejection"] == NO_ROW][["lat", "lon"]].tolist())
+        stays = (stay for stay in self._survey.stays if (stay.tie.lat, stay.tie.lon) not in used)
+        moves = ((index.get(stay.tie.array, len(heard_s)), stay.from_s) for stay in stays)
+        return {array for array, moved_s in moves if array < len(heard_s) and heard_s[array] < moved_s}
 
     def _ever_known(self) -> list[int]:
         found = self._from_sounds
@@ -116,7 +125,7 @@ class SurveyedCalibrator:
         }
 
     def _return_to_survey(self) -> None:
-        self._survey.begin(self._published, self._refuted())
+        self._survey.begin(self._published, self._refuted() - self._moved_unheard())
         self._calibrator.rename_frames()
         self._surveying, self._from_sounds, self._known = True, Calibration(), set()
 
