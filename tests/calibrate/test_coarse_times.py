@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
 
-from soundfix.model.calibration import Reason, Refusal
+from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
+from soundfix.model.calibration import Calibration, Reason, Refusal
+from soundfix.store.epochs import for_release_040
 from tests.calibrate.driving import Drive, calibrated, errors_m, grove
 
 
@@ -19,6 +21,19 @@ def test_arrays_that_cut_their_times_to_whole_seconds_get_no_place_and_the_other
     assert len(calibrated(last)) >= 36 and np.abs(errors_m(grove(), last)).max() < 25
 
 
-@pytest.mark.xfail(strict=True, reason="a node of 0.4.0 fails on a reason or refusal that it does not know")
 def test_the_operator_is_told_why_they_get_none(last):
-    assert (Reason.UNLINKED, Refusal.NONE) not in last.arrays[["reason", "refusal"]][::3].tolist()
+    assert set(last.arrays[["reason", "refusal"]][::3].tolist()) == {(Reason.UNLINKED, Refusal.WHOLE_SECONDS)}
+    assert np.count_nonzero(last.arrays["refusal"] == Refusal.WHOLE_SECONDS) == len(last.arrays[::3])
+
+
+def test_release_040_is_not_given_a_refusal_that_it_would_fail_on(last):
+    assert for_release_040(last).arrays["refusal"].max() <= Refusal.UNCHECKED
+
+
+def test_they_are_named_though_there_is_no_map_at_all():
+    reports = grove().reports[:3000].copy()
+    reports["array_time_s"] = np.floor(reports["array_time_s"])
+    calibrator = Calibrator(grove().roster, Calibration(), CalibratorOptions())
+    calibrator.observe(reports)
+    outcome = calibrator.run(float(reports["received_s"][-1]))
+    assert outcome.calibration is None and len(outcome.coarse) > 40

@@ -238,8 +238,36 @@ def test_a_withdrawal_loses_no_shot_though_the_look_round_it_fails(monkeypatch, 
     stage = Stage(reports)
     stage.until(60)
     (before,) = stage.standing()
-    stage.reports["sender"][stage.feed[-1].report_ids] = 1
-    stage.exclude([Withdrawn("gateway", "sender", 1, 0.0, np.inf, 0)])
-    stage.until(120)
+    withdraw_listed(stage)
     (after,) = stage.standing()
     assert after.heard_by == 12 - before.heard_by and (after.event == before.event) == (num_failures == 1)
+
+
+def withdraw_listed(stage):
+    stage.reports["sender"][stage.feed[-1].report_ids] = 1
+    stage.exclude([Withdrawn("gateway", "sender", 1, 0.0, np.inf, 0)])
+    stage.until(stage.now_s + 60)
+
+
+def test_a_withdrawal_keeps_a_shot_whose_other_reports_came_late_from_clocks_at_1970():
+    unset_s = -START_S + np.random.default_rng(3).uniform(1e3, 1e5, 49)
+    reports = shots(10, count=14)
+    reports["array_time_s"] += unset_s[reports["array"]]
+    held_until(reports[8:], 100)
+    stage = Stage(reports, calibration=out_by(unset_s, reference_array_time_s=START_S + unset_s))
+    stage.until(200)
+    (before,) = stage.standing()
+    withdraw_listed(stage)
+    assert [line.event for line in stage.standing()] == [before.event]
+
+
+@pytest.mark.parametrize("frame", ["f1", "f2"])
+def test_a_withdrawal_keeps_a_shot_that_ties_have_moved_since(frame):
+    stage = Stage(shots(10))
+    stage.until(60)
+    (before,) = stage.standing()
+    moved = changed(GROVE, "placements", position_m=GROVE.placements["position_m"] + (900.0, 0.0, 0.0))
+    stage.adopt(replace(moved, frames=(Frame(frame, (54.0, -2.0)),)))
+    stage.until(200)
+    withdraw_listed(stage)
+    assert [(line.event, round(line.x - before.x, -1)) for line in stage.standing()] == [(before.event, 900)]

@@ -5,6 +5,7 @@ import json
 import random
 import socket
 import time
+from dataclasses import replace
 
 import pytest
 
@@ -14,10 +15,13 @@ from soundfix.model.ids import make_id
 from soundfix.site.history import Batch, Revision
 from soundfix.site.incidents import summarise
 from soundfix.store import pinning
+from soundfix.store.archive import Archive
+from soundfix.store.archive_search import find_incidents
+from soundfix.store.queries import Query
 from soundfix.store.records import encode_steps
 from soundfix.web import downloads
 from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, Node, region, wait_for
+from tests.web.scripted import ARCHIVE_FILE, Author, Node, region, wait_for
 from tests.web.test_feed_stream import BULK
 from tests.web.test_marks_ties_and_kinds import exported, incident, mark
 
@@ -250,3 +254,20 @@ def test_an_incident_s_cursor_does_not_fall_when_its_newest_sound_leaves(node):
     _, second = node.publish(first, node.line(incident=first.incident))
     node.publish(moved_on(node, second, kind="other"))
     assert int(incident(node, first)["cursor"]) >= int(second.cursor)
+
+
+@pytest.mark.parametrize("bbox", [None, (-180, -90, 180, 90)])
+def test_the_work_of_a_next_page_grows_only_in_step_with_the_revisions_since_the_first(node, tmp_path, bbox):
+    def work_after(count):
+        lines = node.publish(*(node.line() for _ in range(count)))
+        node.ask("GET", "/v1/incidents?limit=1")
+        query, steps = Query(since_s=lines[0].time, bbox=bbox, limit=1), []
+        page = find_incidents(archive, query, []).next
+        node.publish(*(node.line(revises=line) for line in lines))
+        node.ask("GET", "/v1/incidents?limit=1")
+        archive._db.set_progress_handler(lambda: steps.append(1), 100)
+        assert len(find_incidents(archive, replace(query, page=page, limit=1000), []).items) == count - 1
+        return len(steps)
+
+    with contextlib.closing(Archive(tmp_path / ARCHIVE_FILE)) as archive:
+        assert work_after(100) * 6 > work_after(400)

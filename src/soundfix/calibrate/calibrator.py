@@ -61,6 +61,8 @@ class Round:
     """How long to wait, after that, before the next run."""
     steps: tuple[Step, ...] = ()
     """Of a cold start: each step's name, the arrays that it placed and their positions (n, 3)."""
+    coarse: tuple[str, ...] = ()
+    """The arrays that get no place, since their times are whole seconds."""
 
 
 class Calibrator:
@@ -144,8 +146,9 @@ class Calibrator:
         self._filter(now_s, effort)
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         doubt_headings(self._chart)
+        coarse = tuple(self._roster.arrays.names[each] for each in self._coarse.explain(self._chart.arrays))
         calibration = self._publisher.publish(now_s, hidden)
-        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps))
+        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), coarse)
 
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + _PAUSE_S

@@ -70,6 +70,8 @@ class Refusal(IntEnum):
     """The map itself may be bent where it stands."""
     UNCHECKED = 7
     """It was matched with a part of the map that was still rough, and waits for the next solve."""
+    WHOLE_SECONDS = 8
+    """Its times are cut to whole seconds. Releases up to 0.4.0 fail on this one."""
 
 
 # One row for each array of the roster that the calibrator has seen, by the roster's index.

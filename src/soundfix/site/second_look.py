@@ -31,6 +31,7 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.hindsight import as_of, postdated, read_past, shown_at
 from soundfix.site.history import History, Revision, first_id_since
 from soundfix.site.refit import read_reports
+from soundfix.site.restating import LEAST_SHARED, Passage, Survey
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
 BEFORE_S, AFTER_S = 6.0, 4.0
@@ -133,10 +134,15 @@ def look_round(
     """Return an event's sound, located from some of its own reports and all the free ones round it."""
     history, line, own_ids = opener(), event.location, np.array(event.report_ids)
     assert line.time is not None and line.ellipse is not None
-    window = Window(own_ids[:0], own_ids, line.time - BEFORE_S, line.time + BEFORE_S + AFTER_S)
+    # A backlog with more of its reports may have come at any time since.
+    known_ids = np.union1d(own_ids, [history.head().next_report_id - 1])
+    window = Window(own_ids[:0], known_ids, line.time - BEFORE_S, line.time + BEFORE_S + AFTER_S)
     past = _Past(history, calibration, window, np.zeros(1, bool), workers)
     ids, arrays = past.reports["id"], read_reports(event.report_ids, history)["array"]
     chosen = np.where(np.isin(ids, own_ids), np.isin(ids, good_ids), ~past.held()) & past.near_arrays(arrays)
+    for _, then in history.calibrations(line.solved_epoch or 0, (line.solved_epoch or 0) + 1):
+        if len(passage := Passage(Survey(then), line.frame or "", Survey(calibration))) >= LEAST_SHARED:
+            line = passage.restate(line, arrays.tolist())
 
     def likeness(sound: Proposal) -> tuple[int, float]:
         """Return how many reports it shares, and by how much it is nearer than it need be."""

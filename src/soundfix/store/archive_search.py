@@ -41,9 +41,14 @@ _KIND_KEY = (
 )
 
 # The rows of the events that have been revised since the first page, as they were then.
-_PINNED = f"""WITH pinned (id, revisions, {", ".join(INDEX_COLUMNS)}) AS (
+_PINNED = (
+    f"CREATE TEMP TABLE IF NOT EXISTS pinned (id INTEGER PRIMARY KEY, revisions, {', '.join(INDEX_COLUMNS)})",
+    "CREATE INDEX IF NOT EXISTS temp.pinned_incidents ON pinned (incident, time_us)",
+    "DELETE FROM pinned",
+)
+_PIN = f"""INSERT INTO pinned
     SELECT {", ".join(f"json_extract(value, '$[{column}]')" for column in range(2 + len(INDEX_COLUMNS)))}
-    FROM json_each(?))"""
+    FROM json_each(?)"""
 
 _Item = TypeVar("_Item")
 _Key = tuple[int, int]
@@ -118,13 +123,22 @@ class _Search:
         self._near = as_json([region.region for region in regions if query.overlaps(region)])
         self._chunks: LRUCache[int, dict[int, Entry]] = LRUCache(_CHUNKS_KEPT)
         self.revised = revised_since(archive, cursor)
-        self._unchanged: _Sql = f"+id <= ? AND +id NOT IN {_LIST}", [cursor, as_json(list(self.revised))]
+        self._unchanged: _Sql = "+id <= ?", [cursor]
+        if self.revised:
+            self._pin(cursor)
+            self._unchanged = "+id <= ? AND +id NOT IN (SELECT id FROM pinned)", [cursor]
+
+    def _pin(self, cursor: int) -> None:
         pinned = []
-        for event, lines in revisions_of(archive, [make_id("e", each) for each in self.revised]).items():
+        for event, lines in revisions_of(
+            self._archive, [make_id("e", each) for each in self.revised]
+        ).items():
             then = [line for line in lines if line.cursor <= cursor][-1]
             number = number_of(event)
             pinned.append((number, str(then.cursor - number), *index_values(then.location)))
-        self._pinned = as_json(pinned)
+        for sql in _PINNED:
+            self._archive.select(sql)
+        self._archive.select(_PIN, as_json(pinned))
 
     def rows(self, after: _Key | None, also: _Sql = _ALL, index: str | None = "time") -> Iterator[_Row]:
         """Yield in order at least the events that match, and without a box no others."""
@@ -139,9 +153,9 @@ class _Search:
         while True:
             start: _Sql = _ALL if after is None else (f"(time_us, id) {later} (?, ?)", [*after])
             where, values = _all_of(start, _matching(self._query), self._in_box(), also)
-            sql = f"""{_PINNED} SELECT {", ".join(_Row._fields)} FROM {table}
+            sql = f"""SELECT {", ".join(_Row._fields)} FROM {table}
                 WHERE {where} ORDER BY time_us {order}, id {order} LIMIT {self._query.limit + 1}"""
-            rows = [_Row(*row) for row in self._archive.select(sql, self._pinned, *values)]
+            rows = [_Row(*row) for row in self._archive.select(sql, *values)]
             if self._learn_frames(rows):
                 continue
             yield from rows
@@ -158,7 +172,8 @@ class _Search:
                 list[object](),
             )
             first: list[_Sql] = [("incident NOT NULL", [])]
-            for table, kept in (("events INDEXED BY events_by_incident", self._unchanged), ("pinned", _ALL)):
+            tables = [("events INDEXED BY events_by_incident", self._unchanged), ("pinned", _ALL)]
+            for table, kept in tables[: 1 + bool(self.revised)]:
                 where, values = _all_of(before, _matching(self._query), kept)
                 first.append((f"NOT EXISTS (SELECT 1 FROM {table} WHERE {where})", values))
             yield from self.rows(after, _all_of(*first))

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import Calibration, Refusal
 from soundfix.model.tables import recast
 from soundfix.store.blocks import pack_table, seal, unpack_run, unseal
 
@@ -52,6 +52,13 @@ def pack_calibration(calibration: Calibration, base: Calibration | None, widened
     # Once stored, a calibration that cannot be read back would keep every node from starting.
     _decode_rest(encoded)
     return seal(_Stored(tables, encoded, widened))
+
+
+def for_release_040(calibration: Calibration) -> Calibration:
+    """Return a calibration without the refusal that nodes of that release would fail on."""
+    arrays = calibration.arrays.copy()
+    arrays["refusal"][arrays["refusal"] == Refusal.WHOLE_SECONDS] = Refusal.NONE
+    return dataclasses.replace(calibration, arrays=arrays)
 
 
 def is_widened(block: bytes) -> bool:

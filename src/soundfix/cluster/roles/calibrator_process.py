@@ -1,6 +1,7 @@
 """The child process that runs the calibrator. It reads reports from the node's archive, at low priority."""
 
 import dataclasses
+import logging
 import math
 import os
 from dataclasses import dataclass
@@ -21,7 +22,7 @@ from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
 from soundfix.site.withdrawals import without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
-from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
+from soundfix.store.epochs import KEY_FRAME_EVERY, for_release_040, pack_calibration
 from soundfix.store.settings import read_ties
 
 _NICENESS = 15
@@ -32,6 +33,8 @@ _GROWING_S, _GROWTH = 120.0, 1.01
 _WORTH_SAVING_S = 0.1  # of work, by the calibrator's own count
 _MOST_REREAD = 3_000_000  # reports; the calibrator holds no more
 _SLICE_REPORTS = 32 * CHUNK_REPORTS
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -72,6 +75,7 @@ class CalibratorHost:
         else:
             self._work, self._unsent = self._begin(stored), False
         self._base: Calibration | None = None
+        self._coarse = set[str]()
         self._num_packed, self._unsaved_s = 0, 0.0
 
     def _begin(self, stored: Calibration) -> _Work:
@@ -107,6 +111,8 @@ class CalibratorHost:
         self._unsent = False
         if not is_new:
             return Calibrated(None, False, pause_s)
+        if not request.widened:
+            work.newest = for_release_040(work.newest)
         base = self._base if self._num_packed % KEY_FRAME_EVERY else None
         self._base, self._num_packed = work.newest, self._num_packed + 1
         return Calibrated(pack_calibration(work.newest, base, request.widened), base is None, pause_s)
@@ -121,6 +127,12 @@ class CalibratorHost:
             work.calibrator.set_ties(ties)
         self._read_news()
         outcome = work.calibrator.run(request.now_s)
+        if news := set(outcome.coarse) - self._coarse:
+            # A site whose arrays all do so has no epoch to say it in.
+            _logger.warning(
+                "times in whole seconds are too coarse to place %d arrays, such as %r", len(news), min(news)
+            )
+            self._coarse |= news
         if outcome.calibration is not None:
             work.newest = work.shortlist.for_site(outcome.calibration)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):

@@ -159,7 +159,8 @@ export class Operator {
     fill(byId("trouble"), rows);
   }
 
-  #whyOf({ array, state, reason }) {
+  #whyOf({ array, state, reason, refusal }) {
+    if (refusal === "whole_seconds") return "Its times are whole seconds, which cannot place it. Have it send milliseconds.";
     const { silent, all_quiet: allQuiet } = this.#condition;
     if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
     const advice = allQuiet
