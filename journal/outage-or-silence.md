@@ -62,4 +62,4 @@ standing were unchanged at 0.00 to 0.02%. In so small an outage two faint sounds
 New seeds (101 to 103) gave 99.9 to 100% on the first generator, but 98.7%, 98.5% and 100% on the second, whose outage holds
 only 150 to 200 such sounds. Of four failures that were listed, three came in the outage's first 2 s, before any array could
 be known to be unreachable. The fourth came after 14 s. An allowance of 1 s changed nothing, so it stays at 0.7.
-The next thing to try is an allowance for any event that its nearest arrays did not report, which needs no verdict on them.
+An allowance for any event that its nearest arrays did not report [was tried, and lost](bugs/r64-whole-site-outage-unmarked.md).

@@ -1,7 +1,12 @@
-# Open: a leader whose core alone hangs holds the feed for 2.4 s
+# A leader whose core alone hung held the feed for 2.4 s
 
 - **Found by** the fault check ([fault-check.md](../fault-check.md)).
 - **How it showed.** Stalls of 2.3 to 2.4 s, against a bound of 1 s. Nothing is lost.
-- **Cause.** A node claims its seat until its core has been silent for 2 s.
-- **Fix.** None. A busy core is silent for a while too, so a shorter wait would change leaders under load.
-- **Test.** `tests/cluster/test_stalls.py`, expected to fail for the bound of 1 s.
+- **Cause.** A node claimed its seat until its core had been silent for 2 s. A busy core is silent for a while too, so a shorter
+  wait would change leaders under load.
+- **Fix.** The kernel can tell the two apart. While the core is silent the node looks at its threads every 0.2 s, and stops claiming
+  the seat if they are paused, or if none has run or waited for a processor or a disk since the last look. In four pauses of the
+  leader's core (`python -m bench.promises.local RECORD grove --faults pause-core:leader`), another node led after 0.45 to 0.53 s.
+- **Still open.** A core that loops without end looks busy, and holds the feed for 2.4 s.
+- **Test.** `tests/cluster/test_stalls.py`, whose case of a busy core is expected to fail for the bound of 1 s.
+  `tests/cluster/test_children.py`: `test_a_silent_child_is_still_unless_one_of_its_threads_is_busy`.

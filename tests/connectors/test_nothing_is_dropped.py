@@ -220,3 +220,25 @@ def test_the_retry_of_a_refused_update_leaves_the_event_with_the_ranger_who_took
         (moved,) = node.publish(node.line(600, revises=first))
         wait_for(lambda: count(node, "er", "updated"))
     assert (site.event["state"], site.event["location"]["longitude"]) == ("active", moved.lon)
+
+
+def test_a_new_shot_at_the_spot_of_a_retracted_incident_is_sent_at_once():
+    run = Run()
+    ghost = run.publish()
+    for x in (600, 700, 800):
+        run.wait(20)
+        ghost = run.publish(x, revises=ghost)
+    run.publish(revises=ghost, status="retracted")
+    run.wait(3)
+    run.publish(incident=ghost.incident)
+    run.wait(1)
+    assert [alert.news for alert in run.sent[-2:]] == ["retracted", "updated"]
+
+
+def test_a_shot_whose_time_is_corrected_is_sent_again():
+    run = Run()
+    misdated = run.publish()
+    run.wait(5)
+    run.publish(revises=misdated, time=misdated.time - 600)
+    run.wait(1)
+    assert run.sent[-1].incident.first_time == misdated.time - 600

@@ -195,6 +195,15 @@ def test_what_a_part_with_no_crew_misses_is_backfilled(world, whole):
     assert len(wanted - found) <= 0.002 * len(wanted)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r53-r60-sites-past-their-size.md")
+def test_a_crew_that_only_the_leader_cannot_reach_is_replaced_within_seconds(world):
+    run = Nodes(world, "abcde")
+    run.until(15)
+    run.paused.update(run.parts["a"].crews[0])
+    run.until(20)
+    assert not run.paused.issuperset(run.parts["a"].crews[0])
+
+
 def test_the_leader_takes_the_parts_back_when_too_few_nodes_are_left(world, whole):
     run = Nodes(world, "abc")
     run.until(20)

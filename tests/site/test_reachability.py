@@ -12,7 +12,7 @@ from soundfix.site.reachability import Reachability
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from tests.locate.forest import START_S, changed, hear, numbered
-from tests.site.stage import GROVE, Stage, heartbeats, shots
+from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.store.ledgers import Store
 
 
@@ -71,6 +71,20 @@ def test_the_outage_of_a_whole_site_without_heartbeats_is_marked():
     stage = Stage(reports, calibration=changed(GROVE, "placements", clutter_hz=0.1))
     stage.until(90)
     assert [state for _, state in stage.states] == ["healthy", "degraded"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r64-whole-site-outage-unmarked.md"
+)
+def test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked():
+    """The nearest arrays are cut off, and the rest notice its onset 0.5 s late."""
+    reports = hear(GROVE, *SPOTS_M[3], 10.5, count=10)[4:]
+    stage = Stage(held_until(reports, 12.2))
+    stage.until(13, step_s=0.05)
+    first = stage.feed[0].location
+    if not 2 < first.published - (START_S + 10) < 2.4:
+        raise RuntimeError("it was not located just too late")
+    assert first.delayed
 
 
 def test_a_degraded_region_stays_so_when_a_standby_that_began_in_the_outage_takes_over():

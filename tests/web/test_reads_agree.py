@@ -248,7 +248,37 @@ def test_marks_follow_a_sound_that_was_not_the_incident_s_first(node):
     assert [each["note"] for each in incident(node, moved)["marks"]] == ["carcass"]
 
 
-@pytest.mark.xfail(strict=True, reason="the archive has no index of the events that have left an incident")
+def test_marks_follow_a_sound_that_left_and_was_then_merged_into_another(node):
+    first = node.line()
+    _, second, other = node.publish(first, node.line(incident=first.incident), node.line(900, 900))
+    mark(node, first, "confirmed", "carcass")
+    moved = moved_on(node, second, kind="other")
+    ends = [(moved, {"merged_into": other.event}), (first, {})]
+    node.publish(moved, *(node.line(revises=line, status="retracted", **more) for line, more in ends))
+    assert [each["note"] for each in incident(node, other)["marks"]] == ["carcass"]
+
+
+def test_marks_follow_a_sound_that_is_located_anew_from_other_reports(node):
+    publish_with_reports(node, (first := node.line(), [1, 2, 3]))
+    mark(node, first, "confirmed", "carcass")
+    gone = node.line(revises=first, status="retracted")
+    again, apart = node.line(510, time=first.time + 0.1), node.line(700, time=first.time)
+    publish_with_reports(node, (gone, []), (again, [4, 5, 6]), (apart, [7, 8, 9]))
+    assert [len(incident(node, line)["marks"]) for line in (again, apart)] == [1, 0]
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+def test_an_incident_s_cursor_is_that_of_the_line_by_which_a_sound_left(node, at_once):
+    first = node.line()
+    lines = [first, second := node.line(incident=first.incident)]
+    if not at_once:
+        node.publish(*lines)
+        incident(node, first)
+    left = moved_on(node, second, kind="other")
+    node.publish(*lines[: 2 * at_once], left, node.line(revises=left))
+    assert incident(node, first)["cursor"] == left.cursor
+
+
 def test_an_incident_s_cursor_does_not_fall_when_its_newest_sound_leaves(node):
     first = node.line()
     _, second = node.publish(first, node.line(incident=first.incident))

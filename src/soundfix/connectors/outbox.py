@@ -47,6 +47,7 @@ _REPEAT_AFTER_S = (15.0, 60.0, 300.0, 1800.0, 10_800.0, 86_400.0)
 _STORED_DOUBTS, _STORED_HALF_DONE = 500, 64
 # A move or a change of size below this share of the ellipse would not change where a ranger goes.
 _TRIFLING = 0.25
+_TRIFLING_S = 2.0
 _REMEMBERED = 20_000
 
 
@@ -308,6 +309,8 @@ class Outbox:
         if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
             self._debts[name] = _Debt(False, now_s, False)
+        elif alert.news == "retracted":
+            self._told[name] = _Told(alert.incident)  # Its return is as urgent as an opening.
         else:
             gap_s = _UPDATE_GAPS_S[min(told.num_alerts, len(_UPDATE_GAPS_S) - 1)]
             self._told[name] = _Told(alert.incident, now_s + gap_s, told.num_alerts + 1)
@@ -383,4 +386,5 @@ def _differs(told: Incident, now: Incident) -> bool:
     moved_m = math.hypot(now.x - told.x, now.y - told.y)
     resized_m = abs(now.ellipse.semi_major_m - told.ellipse.semi_major_m)
     stories = {(each.frame, each.kind, each.events, each.lat is None) for each in (told, now)}
-    return len(stories) > 1 or max(moved_m, resized_m) > _TRIFLING * told.ellipse.semi_minor_m
+    redated = abs((now.first_time or 0.0) - (told.first_time or 0.0)) > _TRIFLING_S
+    return len(stories) > 1 or redated or max(moved_m, resized_m) > _TRIFLING * told.ellipse.semi_minor_m

@@ -44,7 +44,7 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     lon: float | None = None
     ellipse: Ellipse | None = None
     cursor: str
-    """That of the newest line of its events. It falls back if that event leaves for another incident."""
+    """That of the newest line of its events. In history, also of one by which an event left it."""
 
 
 def summarise(events: Sequence[Location]) -> Incident:
@@ -84,7 +84,8 @@ def as_retracted(incident: Incident) -> Incident:
     return Incident(status="retracted", events=0, **{name: getattr(incident, name) for name in kept})
 
 
-def _agree(one: Location, other: Location) -> bool:
+def agree(one: Location, other: Location) -> bool:
+    """Return whether two located events of one frame may be at one place."""
     assert one.ellipse and other.ellipse
     apart_m = math.dist(*((each.x or 0.0, each.y or 0.0) for each in (one, other)))
     return apart_m <= math.hypot(one.ellipse.semi_major_m, other.ellipse.semi_major_m)
@@ -96,7 +97,7 @@ def _place(summary: Incident, events: list[Location]) -> Incident:
     A source may move on in small steps, so only the events that agree with the latest count.
     """
     latest = max(events, key=lambda event: event.time or 0.0)
-    events = [event for event in events if _agree(event, latest)]
+    events = [event for event in events if agree(event, latest)]
     xyz_m = np.array([(event.x, event.y, event.z) for event in events], float)
     covariances_m2 = np.array([event.ellipse.covariance() for event in events if event.ellipse])
     sizes_m2 = covariances_m2[:, 0] + covariances_m2[:, 2]

@@ -17,6 +17,7 @@ from soundfix.site.history import Revision
 from soundfix.site.incidents import Incident, as_retracted, summarise
 from soundfix.store.archive import CHUNK_LINES, Archive, as_json
 from soundfix.store.atlas import atlas_of
+from soundfix.store.departures import departures_from
 from soundfix.store.queries import Line, StoredIncident
 from soundfix.store.records import Entry, decode_outline, decode_report_ids
 
@@ -94,7 +95,7 @@ def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
     events = [atlas.restate(line).location for line in lines]
     located = [event.event for event in events if event.status == "located"]
     return StoredIncident(
-        **msgspec.structs.asdict(summarise(events)),
+        **msgspec.structs.asdict(_as_of_departures(archive, summarise(events))),
         as_published=Position.of(summarise(published))
         if any(event.as_published for event in events)
         else None,
@@ -116,6 +117,15 @@ def read_incidents_of_kinds(
         own = {kind_key(kind) for (kind,) in archive.select(sql, number_of(name))}
         incidents.append(incident if own & wanted or not own else as_retracted(incident))
     return state.cursor + state.epoch, incidents
+
+
+def _as_of_departures(archive: Archive, incident: Incident) -> Incident:
+    """The line by which an event leaves changes its incident too."""
+    cursor = max(departures_from(archive, number_of(incident.incident)).values(), default=0)
+    if cursor <= int(incident.cursor):
+        return incident
+    (line,) = _lines(archive, [cursor])
+    return msgspec.structs.replace(incident, cursor=str(cursor), published=line.location.published)
 
 
 def _last_joining(archive: Archive, newest: list[Line]) -> int:
@@ -147,7 +157,7 @@ def _deserted(archive: Archive, incident: int) -> StoredIncident | None:
     steps = itertools.pairwise(line.location for line in lines)
     own, gone = [(before, after) for before, after in steps if before.incident == name][-1]
     ended = msgspec.structs.replace(own, status="retracted", published=gone.published, cursor=gone.cursor)
-    return StoredIncident(**msgspec.structs.asdict(summarise([ended])))
+    return StoredIncident(**msgspec.structs.asdict(_as_of_departures(archive, summarise([ended]))))
 
 
 def newest_cursors(rows: Iterable[Sequence[Any]]) -> list[int]:

@@ -31,6 +31,7 @@ from soundfix.store.archive_writer import (
     remove_archive,
 )
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
+from soundfix.store.departures import DEPARTURES_TABLE
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
@@ -81,8 +82,9 @@ def check_archive(path: Path, *, whole: bool = False) -> int:
     """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
     with _blaming_the_file(), contextlib.closing(Archive(path)) as archive, archive.snapshot():
         has = "SELECT 1 FROM sqlite_master WHERE name LIKE ?"
-        has_late_index, has_copies = (bool(archive.select(has, name)) for name in ("late%", "copies%"))
-        if missing := _columns(has_late_index, has_copies) - set(archive.select(_COLUMNS)):
+        names = ("late%", "copies%", "departures%")
+        has_late_index, has_copies, has_departures = (bool(archive.select(has, name)) for name in names)
+        if missing := _columns(has_late_index, has_copies, has_departures) - set(archive.select(_COLUMNS)):
             raise ArchiveDamaged(f"the schema of {min(missing)[0]} is wrong")
         state = archive.state()
         archive.roster()
@@ -127,13 +129,17 @@ def _blaming_the_file() -> Iterator[None]:
 
 
 @functools.cache
-def _columns(has_late_index: bool, has_copies: bool) -> frozenset[tuple[str, int, str, int]]:
+def _columns(
+    has_late_index: bool, has_copies: bool, has_departures: bool
+) -> frozenset[tuple[str, int, str, int]]:
     with contextlib.closing(sqlite3.connect(":memory:")) as db:
         db.executescript(SCHEMA)
         if has_late_index:
             num_indexed(db)
         if has_copies:
             db.execute(COPIES_TABLE)
+        if has_departures:
+            db.execute(DEPARTURES_TABLE)
         return frozenset(db.execute(_COLUMNS))
 
 

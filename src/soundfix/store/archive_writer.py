@@ -33,6 +33,7 @@ from soundfix.store.archive import (
 from soundfix.store.archive_events import INDEX_COLUMNS, index_values
 from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
 from soundfix.store.copies import merged
+from soundfix.store.departures import DEPARTURES_TABLE, note_departures
 from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.mirrors import add_mirrors
@@ -199,6 +200,7 @@ class ArchiveWriter:
             )
         if changes.lines:
             self._extend(_LINES, changes.lines[0].cursor, [line.entry for line in changes.lines])
+            note_departures(self._db, changes.lines)
             execute(_INDEX_EVENTS, [as_json(_event_rows(changes.lines))])
         for calibration in changes.calibrations:
             execute("INSERT INTO epochs VALUES (?, ?, NULL, ?)", calibration)
@@ -271,6 +273,7 @@ def add_indexes(path: Path) -> None:
 def _add_indexes(db: sqlite3.Connection) -> None:
     num_indexed(db)  # makes its tables
     db.execute(COPIES_TABLE)
+    db.execute(DEPARTURES_TABLE)
     add_mirrors(db)
 
 

@@ -377,7 +377,7 @@ class Ledger:
     def _add_step(self, step: Step, outcome: Outcome) -> bool:
         state = self.state
         lines = [
-            Committed(cursor, entry, decode_outline(entry.json))
+            Committed(cursor, entry, decode_outline(entry.json), self.guarded)
             for cursor, entry in enumerate(step.entries, state.cursor + 1)
         ]
         in_order = state.epoch <= step.epoch <= state.stored_epoch and step.published_s >= state.published_s

@@ -25,6 +25,7 @@ _COLUMNS = {
     "late_reports": "array, boot, period, first_chunk, last_chunk",
     "late_chunks": "begun_s, chunk",
     "copies": "key",
+    "departures": "incident, event, cursor",
 }
 _EVENT_COLUMNS = {
     "events_by_time": "time_us, id, revisions, retracted, kind, incident, frame, region, x, y, lat, lon",

@@ -104,6 +104,8 @@ class Committed(msgspec.Struct, frozen=True, gc=False):
     cursor: int
     entry: Entry
     location: Location
+    guarded: bool = False
+    """Whether it came after every node of an earlier release had stopped."""
 
 
 @dataclass(slots=True)
