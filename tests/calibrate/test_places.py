@@ -142,6 +142,15 @@ def test_a_tie_taken_since_a_reboot_waits_for_a_sound_or_for_two_other_ties():
         assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
 
 
+@pytest.mark.parametrize("reported", [False, True])
+def test_a_fix_taken_before_a_moved_array_reports_leaves_a_site_of_two_ties_tied(reported):
+    site = Site()
+    if reported:
+        site.reboot(9, IN_GAP_S + 10)
+    found = site.publish([tie(0, PLACES_M[0]), tie(9, PLACES_M[9]), tie(9, CARRIED_M, IN_GAP_S)])
+    assert causes(found) == [UNCONFIRMED] and errors_m(found, ALL, PLACES_M).max() < 1
+
+
 def test_ties_taken_before_moved_arrays_first_report_do_not_untie_their_old_map():
     site, there_m = Site(), 3000 + np.random.default_rng(0).permutation(PLACES_M) * 1.1
     for array in ALL:

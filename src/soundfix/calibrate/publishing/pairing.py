@@ -62,17 +62,35 @@ class _Pairing:
         for row in np.flatnonzero(chart.placements["shown"]).tolist():
             self._rows[int(chart.placements["array"][row])].append(row)
         self.placed = [index for index, array in enumerate(arrays) if array in self._rows]
+        self._own: defaultdict[int, list[int]] = defaultdict(list)
+        """By array, its ties."""
+        for index in self.placed:
+            self._own[arrays[index]].append(index)
         self._points_m = earth.points_m([tie.lat for tie in ties], [tie.lon for tie in ties])
         self._nearby = KDTree(self._points_m[self.placed])
 
     def choose(self, index: int) -> int | str:
         """Return a tie's row, or why it has none."""
-        row = self._likeliest(index)
+        row, array, time_s = self._likeliest(index), self._arrays[index], self._ties[index].time
+        if isinstance(row, str) or time_s is None or time_s <= self._chart.gaps.heard_s[array]:
+            return row
         # A reboot shows only with the array's next report, which may come long after it was hung and tied.
-        if isinstance(row, int) and self._is_unheard(self._arrays[index], self._ties[index].time):
-            jurors = {array for array, _, _ in self._jury(index, row)}
-            return row if 2 * len(self._agreeing(index, row)) >= len(jurors) else UNCONFIRMED
-        return row
+        if not ((moved := self._departs(index, row)) or self._is_unheard(array, time_s)):
+            return row
+        jurors = {juror for juror, _, _ in self._jury(index, row)}
+        borne_out = len(self._agreeing(index, row)) >= max(len(jurors) / 2, _CHECKING_TIES * moved)
+        return row if borne_out else UNCONFIRMED
+
+    def _departs(self, index: int, row: int) -> bool:
+        """Whether an earlier tie of this row puts its array somewhere else."""
+        times_s = {other: self._ties[other].time or 0.0 for other in self._own[self._arrays[index]]}
+        return any(
+            np.linalg.norm(self._points_m[index] - self._points_m[other])
+            > _AGREES_SIGMAS * np.linalg.norm(self._sigmas_m[[index, other]])
+            and self._likeliest(other) == row
+            for other, time_s in times_s.items()
+            if time_s < times_s[index]
+        )
 
     def _likeliest(self, index: int) -> int | str:
         rows, (possible, likeliest) = self._rows[self._arrays[index]], self._by_time(index)
@@ -113,11 +131,11 @@ class _Pairing:
         rows = [row for row in rows if time_s < placements["until_s"][row]][:1]
         return rows, rows[0] if rows and not self._may_have_left(array, time_s) else None
 
-    def _is_unheard(self, array: int, time_s: float | None) -> bool:
+    def _is_unheard(self, array: int, time_s: float) -> bool:
         """Whether an array has rebooted or begun to miss sounds, and has heard none since this time."""
         watched = self._chart.arrays[array]
         lost = watched["clock"] == NO_ROW and watched["reason"] != Reason.CLOCK_STEPPED
-        return bool(lost and time_s is not None and time_s > self._chart.gaps.heard_s[array])
+        return bool(lost and time_s > self._chart.gaps.heard_s[array])
 
     def _may_have_left(self, array: int, time_s: float) -> bool:
         """Whether an array had rebooted or begun to miss sounds by this time, and has heard none since."""
