@@ -14,6 +14,7 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
 from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
+from soundfix.store.archive_files import check_archive
 from soundfix.store.blocks import ArchiveDamaged
 from tests.cluster.folders import add_reports, refusal, soundfix
 from tests.cluster.logs import within_deadline
@@ -167,6 +168,33 @@ def test_a_node_with_a_damaged_old_block_serves_again_if_no_copy_comes(tmp_path,
     with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
         db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
     assert run_node_until(folder, monkeypatch, lambda: folder.damage).num_copies_tried == 1
+
+
+def test_a_working_service_is_not_ended_before_a_sound_copy_is_at_hand(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        backings = [cluster.backings[name] for name in cluster.names]
+        own, *others = folders = [each._folder for each in backings]
+        for folder in folders:
+            add_reports(folder.path, 9000)
+            sound = folder.archive.read_bytes()
+            with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
+                db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+            folder.note_refill(2)
+        own.damage = "a block fails its checksum"
+        replaceable = asyncio.create_task(backings[0].until_replaceable())
+        # The others find their own damage only when they are asked for a copy.
+        while not (replaceable.done() or all(folder.damage for folder in others)):
+            await asyncio.sleep(0.05)
+        assert not replaceable.done()
+        others[-1].archive.write_bytes(sound)
+        others[-1].note_refill(2)
+        await replaceable
+        await cluster.kill("n3")
+        assert await backings[0].refill(own.damage)
+        assert check_archive(own.archive, whole=True) and not any((own.path / "scratch").iterdir())
+
+    check(test)
 
 
 def test_an_earlier_release_s_archive_is_indexed_before_the_node_serves(tmp_path, monkeypatch):

@@ -64,7 +64,7 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
     settings = settings_in(site_dir)
     names = {each: carried.names(each) if carried else [] for each in ("alerts", "mqtt")}
     if carried is None:
-        click.echo("This backup has no settings: releases up to 0.3.0 saved none.")
+        click.echo("This backup has no settings: a node's own archive has none, nor a backup of 0.3.0.")
     if restored.put_back.added:
         click.echo(f"From the backup, {path} gets {', '.join(restored.put_back.added)}.")
         if settings and (

@@ -29,7 +29,7 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import export_archive
+from soundfix.store.archive_files import check_archive, export_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
@@ -39,6 +39,7 @@ from soundfix.store.sqlite_log import SqliteLog
 
 _RETRY_S = 0.1
 _LOOK_FOR_COPY_S = 1.0
+_MOST_BETWEEN_COPIES_S = 3600.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
 _PLACE_EVERY_S = 0.5
@@ -83,7 +84,7 @@ class Backing(Protocol):
         """Tries to replace an archive that is damaged, or too far behind the log. It must not be open."""
 
     async def until_replaceable(self) -> None:
-        """Returns once the archive is known to be damaged, and another node has one that may be sound."""
+        """Returns once the archive is known to be damaged, and a sound copy is at hand for `refill`."""
 
 
 def open_backing(
@@ -179,6 +180,8 @@ class Replicated:
         self._log: asyncio.Future[Log] = asyncio.get_running_loop().create_future()
         # Where the archive being fetched ends, at the least.
         self._fetching: int | None = None
+        self._copy: Path | None = None
+        self._scratch = contextlib.ExitStack()
         self._lacks_copies = False
 
     @property
@@ -213,27 +216,48 @@ class Replicated:
         return log
 
     async def refill(self, cause: str) -> bool:
+        try:
+            if (copy := self._copy or await self._fetch(cause)) is not None:
+                await asyncio.to_thread(self._folder.take_copy, copy)
+            return copy is not None
+        except (OSError, sqlite3.Error, ArchiveDamaged) as error:
+            _logger.warning("could not put the copy in the archive's place: %r", error)
+            return False
+        finally:
+            self._drop_copy()
+
+    async def until_replaceable(self) -> None:
+        wait_s = _LOOK_FOR_COPY_S
+        while True:
+            if self._folder.damage and any(peer.archived for peer in (await self._live_peers()).values()):
+                if await self._fetch(self._folder.damage):
+                    return
+                wait_s = min(2 * wait_s, _MOST_BETWEEN_COPIES_S)
+            await asyncio.sleep(wait_s)
+
+    def _drop_copy(self) -> None:
+        self._copy = self._fetching = None
+        self._scratch.close()
+
+    async def _fetch(self, cause: str) -> Path | None:
+        """Returns a sound copy of another node's archive, which stays until `_drop_copy`."""
         live = await self._live_peers()
         ahead = [name for name in live if live[name].archived > self._folder.archived]
         for name in sorted(ahead, key=lambda name: live[name].archived, reverse=True):
             _logger.info("copying the archive of %s: %s", name, cause)
             self._fetching = live[name].archived
             try:
-                with self._folder.scratch_file() as copy:
-                    await self._peers.fetch_archive(self._settings.node(name), copy)
-                    await asyncio.to_thread(self._folder.take_copy, copy)
-                return True
+                copy = self._scratch.enter_context(self._folder.scratch_file())
+                await self._peers.fetch_archive(self._settings.node(name), copy)
+                await asyncio.to_thread(check_archive, copy, whole=True)
+                self._copy = copy
+                return copy
             except (aiohttp.ClientError, OSError, sqlite3.Error, ArchiveDamaged) as error:
                 _logger.warning("could not copy the archive of %s: %r", name, error)
             finally:
-                self._fetching = None
-        return False
-
-    async def until_replaceable(self) -> None:
-        while not (
-            self._folder.damage and any(peer.archived for peer in (await self._live_peers()).values())
-        ):
-            await asyncio.sleep(_LOOK_FOR_COPY_S)
+                if self._copy is None:
+                    self._drop_copy()
+        return None
 
     def progress(self) -> Progress:
         archived = self._folder.archived
