@@ -113,3 +113,13 @@ def test_two_reports_in_a_degraded_region_get_a_line_however_long_it_has_been_qu
         stage.until(time_s - 10, step_s=10.0)
         stage.until(time_s + 10)
     assert len(stage.standing("delayed")) == len(times_s)
+
+
+def test_a_core_that_catches_up_does_not_excuse_the_arrays_that_were_silent_meanwhile():
+    stage = Stage(heartbeats(np.arange(1, 30, 6.0)), heartbeats(np.arange(26, 90, 2.0), range(10)))
+    stage.until(31)
+    stage.leap(61)
+    stage.site.receive(stage.history.receive_until(START_S + 33))
+    stage.until(61.25, writing=False)
+    stage.until(64)
+    assert [state for _, state in stage.states] == ["healthy", "degraded"]

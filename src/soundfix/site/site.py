@@ -98,7 +98,7 @@ class Site:
         self._whole_from_s = float(recent["received_s"][0]) + CUT_SHORT_S if len(recent) else -math.inf
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
-        self._lag_s = 0.0
+        self._lag_s, self._received_s = 0.0, -math.inf
         self._chores_s = -math.inf
         self.next_report_id = head.next_report_id
 
@@ -191,8 +191,11 @@ class Site:
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
             lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
-            self._reachability.skip(self._lag_s - lag_s)
-            self._lag_s = lag_s
+            if lag_s < self._lag_s:
+                # Only a time in which no node received anything is nobody's silence.
+                gap_s = float(np.diff(reports["received_s"], prepend=self._received_s).max())
+                self._reachability.skip(min(self._lag_s - lag_s, gap_s))
+            self._lag_s, self._received_s = lag_s, float(reports["received_s"][-1])
         self._heard_s = max(self._heard_s, now_s - self._lag_s)
         for proposals in self._parts.step(reports, self._heard_s):
             self._speak(proposals, now_s)
