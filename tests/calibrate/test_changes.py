@@ -41,7 +41,13 @@ def test_a_move_a_turn_a_step_and_a_reboot_are_named_and_outlast_a_restart():
     lines = calibration_lines(
         1, 0.0, Drive(world, reports, stored, CHANGE_S + 115).until(420).last, world.roster
     )
-    (move,), (turn,), (step,), (boot,) = (lines[each].changes for each in (moved, turned, stepped, rebooted))
+    (swap, move), (turn,), (step,), (boot,) = (
+        lines[each].changes for each in (moved, turned, stepped, rebooted)
+    )
+    # With the donor's reports, the moved array has also been given its clock.
+    leads_s = world.reports["array_time_s"] - world.reports["received_s"]
+    swap_s = np.median(leads_s[rows[donor]]) - np.median(leads_s[rows[moved]])
+    assert (swap.what, swap.step_s) == ("clock_stepped", pytest.approx(swap_s, abs=0.1))
     assert [each.what for each in (move, turn, step, boot)] == [
         "moved",
         "turned",
@@ -87,6 +93,14 @@ def test_a_backlog_beside_live_reports_is_no_second_device(pace):
     reports["received_s"][held] = (
         world.header.start + 150 + (reports["received_s"][held] - world.header.start) / pace
     )
+    assert shared_names(in_order_of_receipt(reports)) == []
+
+
+@pytest.mark.parametrize("pace", [1.0, 0.95])
+def test_a_backlog_that_drains_at_its_own_pace_is_no_second_device(pace):
+    start_s, reports = grove().header.start, grove().reports.copy()
+    held = np.abs(reports["received_s"] - start_s - 130) < 100
+    reports["received_s"][held] = start_s + 230 + (reports["received_s"][held] - start_s - 30) / pace
     assert shared_names(in_order_of_receipt(reports)) == []
 
 

@@ -110,3 +110,42 @@ def test_a_restarted_calibrator_leaves_an_old_step_where_it_was_through_a_later_
     later = reports[reports["received_s"] > grove().header.start + 320]
     last = Drive(grove(), later, before, start_s=320).until(400).last
     assert troubles.share_right(last, 200, 390) > 0.98
+
+
+def test_a_slight_step_back_of_all_clocks_is_mended_from_its_moment_and_leaves_the_past():
+    world = grove(1, 1000.0)
+    troubles = Troubles(world).step(250, -1.5).hush(245, 255, heartbeats=False).hush(255, but_every_s=8)
+    reports = troubles.reports
+    reports["seq"] = 0  # so nothing shows that the times went back
+    last = Drive(world, reports).until(1000).last
+    assert (
+        troubles.share_right(last, 60, 245, 0.5) > 0.97 and troubles.share_right(last, 255, 1000, 0.5) > 0.95
+    )
+
+
+@pytest.mark.parametrize("step_s", [-300.0, 10.0])
+def test_a_lone_clock_that_steps_far_in_a_quiet_forest_is_read_rightly_on_both_sides(step_s):
+    world, array = grove(1, 1500.0), central(grove(1, 1500.0), 1)
+    troubles = Troubles(world).step(300, step_s, array).hush(240, but_every_s=200)
+    last = Drive(world, troubles.reports).until(900).last
+    assert np.abs(steps_of(last, 1.0)["step_s"] - step_s).tolist() == [pytest.approx(0, abs=1)]
+    assert np.nanmax(np.abs(troubles.errors_s(last, 100, 900))) < 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_stand_in_ends_at_a_step_and_the_next_begins_there(restarts):
+    world = grove(1, 1500.0)
+    troubles = Troubles(world).reboot(245).step(500, -50.0).hush(240, but_every_s=500)
+    drive = Drive(world, reports := troubles.reports).until(700)
+    if restarts:
+        drive = Drive(world, reports[reports["received_s"] > world.header.start + 690], drive.last, 700)
+    assert np.nanmax(np.abs(troubles.errors_s(drive.until(900).last, 240, 900))) < 3
+    assert troubles.share_right(drive.last, 240, 300, 3.0) > 0.9
+
+
+def test_a_step_is_not_dated_into_a_backlog_that_live_heartbeats_followed():
+    world = grove(1, 1500.0)
+    troubles = Troubles(world).step(600, -25.0).hush(260).cut_off(230, 275, per_s=3.0)
+    last = Drive(world, troubles.reports).until(900).last
+    assert troubles.share_right(last, 200, 260) > 0.99
+    assert len(steps := steps_of(last, 1.0)) > 50 and (steps["time_s"] > world.header.start + 560).all()

@@ -56,3 +56,22 @@ def test_site_time_from_a_backlog_is_rough_until_live_deliveries_replace_it():
 def test_clocks_that_step_back_in_the_cold_start_do_not_set_site_time_back(step_s):
     troubles = Troubles(grove()).step(15, step_s)
     assert troubles.share_right(Drive(grove(), troubles.reports).until(190).last, 0, 150) > 0.9
+
+
+def test_reports_from_the_future_by_every_array_do_not_move_site_time():
+    world = grove(1, 1500.0)
+    troubles = Troubles(world)
+    wild = (np.arange(len(world.reports)) % 100 == 0) & (troubles.made_s > 200)
+    troubles._reports["array_time_s"][wild] += 86_400.0
+    drive = Drive(world, troubles.reports).until(900)
+    assert min(troubles.share_right(found, 60, 200, 0.5) for at_s, found in drive.epochs if at_s > 200) > 0.9
+
+
+@pytest.mark.parametrize("pace", [1.05, 1.01])
+def test_a_first_backlog_that_hardly_gains_does_not_set_site_time(pace):
+    troubles = Troubles(world := grove())
+    received_s = troubles._reports["received_s"]
+    received_s += 600 - (received_s - world.header.start) * (1 - 1 / pace)
+    last = Drive(world, troubles.reports, start_s=600).until(900).last
+    errors_s = np.abs(troubles.errors_s(last, 0, 250))
+    assert np.nanmax(errors_s) < 5 and np.isfinite(errors_s).mean() > 0.75

@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
+from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.growing.upkeep import Upkeep
+from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
@@ -21,6 +23,11 @@ HOUR_S, DAY_S = 3600.0, 86_400.0
 def quiet_world():
     """A sound an hour."""
     return make_world("grove", 1, duration_s=8 * DAY_S, events_per_array_s=1 / HOUR_S / 60, heartbeat_s=0.0)
+
+
+def upkeep_of(chart, intake):
+    evidence = Evidence()
+    return Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
 
 
 def chart_at_the_start(world, drift_error, drift_sigma):
@@ -55,7 +62,7 @@ def hourly_errors_s(world, reports, chart, look):
 def errors_with_checks_s(reports, drift_error):
     chart = chart_at_the_start(quiet_world(), drift_error, 1e-7)
     intake = Intake(chart)
-    upkeep = Upkeep(chart, intake, Evidence())
+    upkeep = upkeep_of(chart, intake)
 
     def look(hour, time_s):
         intake.observe(hour)
@@ -100,8 +107,22 @@ def test_the_stragglers_that_end_a_busy_spell_do_not_move_the_site_clock_hours_l
     chart, reports = chart_at_the_start(world, 0.0, 1e-7), world.reports.copy()
     reports["received_s"][-60:] += 0.4
     intake = Intake(chart)
-    upkeep, end_s = Upkeep(chart, intake, Evidence()), reports["received_s"][-1]
+    upkeep, end_s = upkeep_of(chart, intake), reports["received_s"][-1]
     intake.observe(reports[:-600])
     assert not upkeep.check_clocks(reports["received_s"][-600])
     intake.observe(reports[-600:])
     assert not any(upkeep.check_clocks(end_s + hours * HOUR_S) for hours in range(5))
+
+
+def test_a_site_that_restarts_every_two_hours_still_checks_its_time():
+    """Left alone, it would end 5.5 s out."""
+    world = quiet_world()
+    chart = chart_at_the_start(world, 8e-6, 1e-7)
+
+    def look(hour, time_s):
+        if round((time_s - world.header.start) / HOUR_S) % 2:
+            sent = world.reports[world.reports["received_s"] < time_s]
+            (intake := Intake(chart)).observe(sent[-Calibrator.memory_reports(chart.snapshot()) :])
+            upkeep_of(chart, intake).check_clocks(time_s)
+
+    assert np.quantile(hourly_errors_s(world, world.reports, chart, look), 0.9) < 1.0

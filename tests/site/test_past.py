@@ -209,10 +209,7 @@ def test_clocks_that_are_taken_from_two_epochs_keep_one_time():
     assert_at_their_spots(stage, [10, 20, 30, 40])
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="nothing says where an earlier epoch dated a backlog")
-
-
-@pytest.mark.parametrize("held_s", [0, pytest.param(400, marks=UNSEEN)])
+@pytest.mark.parametrize("held_s", [0, 400])
 def test_an_event_keeps_its_reports_when_a_new_row_reads_them_as_a_minute_earlier(held_s):
     """No change is listed, and the present is read as before. One more report then brings a sweep."""
     reports = hear(GROVE, *SPOTS_M[0], 200, count=13)

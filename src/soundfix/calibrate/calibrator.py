@@ -22,6 +22,7 @@ from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
 from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.link import MAX_SPAN_S
+from soundfix.calibrate.mending.amend import Amender
 from soundfix.calibrate.mending.handling import doubt_headings
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
@@ -46,6 +47,7 @@ _PAUSE_S = 8.0  # a reboot is then noticed and mended within 20 s
 _EAGER_PAUSE_S = 1.5  # while an array waits for a clock or a place; a busy one sends about one report
 _QUIET_PAUSE_S = 15.0  # a lone shot's clocks and air still reach an epoch before the next
 _ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
+_MEMORY_REPORTS_PER_ARRAY = 20
 _QUIET_REPORTS = 50  # in one usual pause; a round with fewer is mostly overhead
 
 
@@ -81,6 +83,11 @@ class Calibrator:
         begun_s = min((previous.frames[frame].founded_s for frame in frames), default=now_s)
         return MAX_SPAN_S if now_s - begun_s < MAX_SPAN_S else cls.MEMORY_S
 
+    @staticmethod
+    def memory_reports(previous: Calibration) -> int:
+        """Give it at least so many, however old. A quiet site's last few tell its steps and its time."""
+        return _MEMORY_REPORTS_PER_ARRAY * len(previous.arrays)
+
     def __init__(
         self,
         roster: Roster,
@@ -94,7 +101,7 @@ class Calibrator:
         self._roster, self._aliases, self._tied = roster, Aliases(chart), set[str]()
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
-        self._upkeep = Upkeep(chart, intake, evidence)
+        self._upkeep = Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
         self._checker = Checker(chart, intake, evidence, self._upkeep)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
@@ -103,6 +110,7 @@ class Calibrator:
         self._recruiter = Recruiter(chart, intake, evidence)
         self._publisher = Publisher(chart, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
+        self._previous: Calibration | None = previous
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -132,6 +140,12 @@ class Calibrator:
         """Do whatever work is due at this time on the service's clock."""
         effort, steps = Effort(len(self._chart.arrays)), list[Step]()
         effort.spend(Task.ROUND_ARRAY, len(self._chart.arrays) + _ROUND_OVERHEAD_ARRAYS)
+        if self._previous is not None and len(self._intake.reports):
+            newest_s = float(self._intake.reports["received_s"][-1])
+            self._tracker.skip_to(
+                self._intake.first_id_after(newest_s - self.memory_s(self._previous, now_s))
+            )
+            self._previous = None
         if self._mender.find_steps(effort):
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:

@@ -264,6 +264,8 @@ class Calibration:
     strayed_m: dict[str, float] = field(default_factory=dict)
     """By frame: how far it has ever been from where it was first published, if that is more than a little."""
     ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
+    radio_delays_s: tuple[float, ...] = ()
+    """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

@@ -21,6 +21,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.arbiter import Arbiter
+from soundfix.site.copies import Copies
 from soundfix.site.debts import LAST_ID, Debtors, Debts, swept_to
 from soundfix.site.doubts import Doubt, Doubts, find_doubts
 from soundfix.site.epoch import Epoch
@@ -65,12 +66,14 @@ class Backfill:
         self,
         jobs: Jobs,
         arbiter: Arbiter,
+        copies: Copies,
         labels: Labels,
         misreadings: Misreadings,
         debts: Debts,
         doubts: list[Doubt],
     ) -> None:
         self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
+        self._copies = copies
         self._debtors, self._doubts = Debtors(debts), Doubts(doubts)
         self._noted: list[Table] = []
         self._read_s: list[Floats] = []
@@ -204,7 +207,7 @@ class Backfill:
         shunned, num_gross = np.zeros(len(self._jobs.epoch.clocked), bool), self._misreadings.num_gross
         if not (looked := (yield from self._look(window, shunned))):
             return False
-        parcels, epoch = looked
+        (parcels, epoch), offered_ids = looked, set[int]()
         for sounds, used in map(open_parcel, parcels):
             runs += [
                 _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, num_gross)
@@ -213,6 +216,9 @@ class Backfill:
             ]
             bangs = [each for each in sounds if each.sort == Sort.BANG]
             yield from self._offer(_Found(bangs, used, epoch, num_gross))
+            offered_ids.update(*(each.report_ids for each in bangs))
+        if offered_ids:
+            yield from self._copies.merge(window.since_s, window.until_s, offered_ids)
         return not shunned.any()
 
     def _offer(self, found: _Found) -> Steps[None]:

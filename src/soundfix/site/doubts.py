@@ -22,6 +22,8 @@ from soundfix.site.hindsight import STALE_S, reading_error_s
 _FRESH_S = 60.0  # a clock that was set this shortly before a report has not run on
 MISREAD_S = 0.5
 """Two readings of a report that differ by more than this, and their errors, cannot both be right."""
+GROSS_S = 5.0
+"""An event that is misdated by less is among those that the arbiter recalls for its reports."""
 # Reports this far apart get spans of their own, so that what lies between them is not swept again.
 _SPAN_GAP_S, _MOST_SPANS = 3600.0, 16
 _ANY_BOOT = -1
@@ -132,7 +134,7 @@ class Doubts:
             moved_s = (
                 0.0 if doubt.read_s is None else float(np.nan_to_num(abs(read_s - doubt.read_s), nan=np.inf))
             )
-            misread_s = 0.0 if moved_s <= MISREAD_S + np.nan_to_num(error_s) else moved_s
+            misread_s = 0.0 if moved_s <= MISREAD_S + min(np.nan_to_num(error_s), GROSS_S) else moved_s
             mended = leapt if doubt.cause == Cause.EARLY else cause != doubt.cause
             if mended or misread_s or doubt.coverage != _coverage(epoch, doubt.array, doubt.boot):
                 lifted.append(Lifted(doubt, 0.0 if doubt.cause == Cause.EARLY else misread_s))

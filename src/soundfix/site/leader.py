@@ -20,6 +20,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
 from soundfix.site.arbiter import Arbiter
 from soundfix.site.backfill import Backfill
+from soundfix.site.copies import Copies
 from soundfix.site.corrections import Corrections
 from soundfix.site.debts import Debts
 from soundfix.site.doubts import Doubt
@@ -135,8 +136,9 @@ class Leader:
         self._misreadings = Misreadings(
             history, pen, self._jobs, corrections, self._refit, checkpoint.suspects
         )
+        copies = Copies(pen, self._jobs, corrections)
         self.backfill = Backfill(
-            self._jobs, arbiter, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
+            self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
         )
         self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
         self._epoch = epoch

@@ -15,7 +15,7 @@ from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.site.arbiter import Refit, sort_of
 from soundfix.site.corrections import Corrections
 from soundfix.site.debts import Debts, as_spans, in_spans
-from soundfix.site.doubts import MISREAD_S
+from soundfix.site.doubts import GROSS_S, MISREAD_S
 from soundfix.site.hindsight import postdated, reading_error_s, suited_to
 from soundfix.site.history import CLOCK_SLACK_S, History, Revision
 from soundfix.site.jobs import Jobs, Steps
@@ -23,8 +23,6 @@ from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
 from soundfix.site.second_look import Opener
 
-GROSS_S = 5.0
-"""An event that is misdated by less is among those that the arbiter recalls for its reports."""
 _IN_FLIGHT_S = 3.0  # the locators may still propose what they read by the old clocks
 _RETRY_S = 30.0
 _LINES_A_JOB = 5000
@@ -87,8 +85,7 @@ class Misreadings:
         self._checking, self._gross_checking = self._waiting, self._gross_waiting
         self._waiting, self._gross_waiting = {}, False
         spans, cursor = as_spans(self._checking), self._pen.cursor
-        while self._history.head().cursor < cursor:
-            yield False
+        yield from self._jobs.await_lines(cursor)
         while cursor:
             if not (done := (yield from self._jobs.run(find_misread, spans, cursor))):
                 self._waiting, self._retry_s = self.suspects, self._now_s + _RETRY_S
@@ -147,7 +144,7 @@ def _misfits(
 ) -> Mask:
     """Return which of an event's reports have no clock, or cannot have been made by a sound at its time."""
     line, (rows, time_s) = event.location, index.read(reports)
-    if (rows == NO_ROW).any():
+    if not (reading_error_s(reports, calibration.clocks, rows) < GROSS_S).all():
         calibration = suited_to(reports, history, calibration, index)
         rows, time_s = ClockIndex(calibration.clocks).read(reports)
     if (rows == NO_ROW).all():
@@ -161,7 +158,8 @@ def _misfits(
         slack_s[here] = (
             MISREAD_S + _SPEED_SHARE * way_s[here] + _SEMI_MAJORS * line.ellipse.semi_major_m / _SPEED_MPS
         )
-    slack_s += reading_error_s(reports, calibration.clocks, rows)
+    # However vague its clock, a sweep would not find an event that is further from a report's reading.
+    slack_s += np.minimum(reading_error_s(reports, calibration.clocks, rows), GROSS_S)
     fits = np.abs(time_s - way_s - (line.time or 0.0)) <= slack_s
     return np.asarray(~(fits | postdated(reports, calibration.clocks, rows, time_s, history)))
 

@@ -4,16 +4,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.model.arrays import Ints
+from soundfix.calibrate.state.chart import site_time_s
+from soundfix.calibrate.state.pins import are_pins
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
+from soundfix.model.tables import joined, recast
+from soundfix.site.doubts import GROSS_S, MISREAD_S
 from soundfix.site.epoch import Epoch
 from soundfix.site.hindsight import reading_error_s
 from soundfix.site.history import History, first_id_since
-from soundfix.site.misreadings import GROSS_S
 
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
+_ENDLESS_S = 1e300
 _SHIFT_LOOK_BACK_S = 86_400.0  # site time is checked against receipts far more often
 
 
@@ -51,7 +55,55 @@ def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: Histo
     if len(arrays := np.setdiff1d(_shifted(earlier, epoch), new["array"])):
         first_id = first_id_since(history, head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Spoiled(arrays.tolist(), first_id, stop_id, np.inf))
-    return spoiled
+    return spoiled + _taken_over(earlier, epoch, history)
+
+
+def _taken_over(earlier: Epoch, epoch: Epoch, history: History) -> list[Spoiled]:
+    """Return the reports that one row had read, and that another now reads otherwise, listed or not."""
+    old, new = earlier.calibration.clocks, epoch.calibration.clocks
+    gains = _gains(old, new)
+    clocks = joined(gains, gains)
+    shown_s = np.append(gains["from_array_time_s"], np.nextafter(gains["until_array_time_s"], -np.inf))
+    within_s = clocks["reference_array_time_s"].clip(
+        clocks["from_array_time_s"], clocks["until_array_time_s"]
+    )
+    probes = recast(clocks, REPORT)
+    probes["id"], probes["array_time_s"] = (
+        clocks["first_id"],
+        np.where(np.abs(shown_s) < _ENDLESS_S, shown_s, within_s),
+    )
+    probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
+    rows, old_s = earlier.clock_index.read(probes)
+    moved_s = np.abs(old_s - probes["received_s"])
+    error_s = np.minimum(reading_error_s(probes, old, rows), GROSS_S)
+    misread_s = np.where(moved_s > MISREAD_S + error_s, moved_s, 0.0).reshape(2, -1).max(axis=0)
+    gains, misread_s = gains[misread_s > 0], misread_s[misread_s > 0]
+    stop_id, pins = history.head().next_report_id, are_pins(gains)
+    first_ids, dated = gains["first_id"].copy(), ~pins & (gains["from_array_time_s"] > -np.inf)
+    if dated.any():
+        since_s = site_time_s(gains[dated], gains["from_array_time_s"][dated]).min()
+        first_ids[dated] = first_ids[dated].clip(first_id_since(history, since_s, stop_id))
+    stop_ids = np.where(pins, first_ids + 1, stop_id)
+    return [
+        Spoiled([array], *rest)
+        for array, *rest in zip(
+            *(each.tolist() for each in (gains["array"], first_ids, stop_ids, misread_s)), strict=True
+        )
+    ]
+
+
+def _gains(old: Table, new: Table) -> Table:
+    """Return `CLOCK` rows for the spans that some new rows cover, and that those in their places did not."""
+    kept = np.zeros(len(new), bool)
+    count = min(len(old), len(new))
+    kept[:count] = (old["array"][:count] == new["array"][:count]) & (
+        old["boot"][:count] == new["boot"][:count]
+    )
+    before, after, was = new[kept], new[kept], old[:count][kept[:count]]
+    before["until_array_time_s"] = np.minimum(was["from_array_time_s"], before["until_array_time_s"])
+    after["from_array_time_s"] = np.maximum(was["until_array_time_s"], after["from_array_time_s"])
+    gains = joined(new[~kept], before, after)
+    return np.asarray(gains[gains["from_array_time_s"] < gains["until_array_time_s"]])
 
 
 def _shifted(earlier: Epoch, epoch: Epoch) -> Ints:

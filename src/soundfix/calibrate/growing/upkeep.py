@@ -1,14 +1,16 @@
 """The slow work on settled frames: refining them as evidence builds up, and keeping their clocks true."""
 
+from collections.abc import Callable
+
 import numpy as np
 
-from soundfix.calibrate.growing.site_clock import live_lag_s
-from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
+from soundfix.calibrate.growing.site_clock import lag_began, live_lag_s
+from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.motion import Motion
-from soundfix.model.arrays import Mask
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.calibration import NO_ROW, Reason
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
 _GROWTH, _WAIT_REPORTS = 1.5, (100, 1500)
@@ -19,18 +21,23 @@ _LEISURE_S, _LEISURE_REPORTS = 3600.0, 30  # on a slow site a solve costs nothin
 _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 # A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
-_DOUBTFUL_LAG_S, _SECOND_CHECK_S = 0.5, 60.0
+_DOUBTFUL_LAG_S, _SECOND_CHECK_S, _SECOND_CHECK_REPORTS = 0.5, 60.0, 10
 _MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 # A quiet frame would wait days for that many reports. After this long, a few sounds' worth will do. Their
 # median is known to within this share of the radio's spread.
 _OVERDUE_S, _OVERDUE_REPORTS, _OVERDUE_SIGMAS = 3 * 3600.0, 60, 0.5
 
 
+StepClocks = Callable[[Ints, float, float, Floats], None]
+"""Like `Amender.step_clocks`."""
+
+
 class Upkeep:
     """Owns the schedule of that work."""
 
-    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence) -> None:
+    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, step_clocks: StepClocks) -> None:
         self._chart, self._intake, self._evidence = chart, intake, evidence
+        self._step_clocks = step_clocks
         self._refined_s: dict[int, float] = {}
         self._checked: dict[int, tuple[float, int]] = {}
         """By frame: when its clocks were last checked, and the newest report's id then."""
@@ -77,11 +84,40 @@ class Upkeep:
         """Put the frames' clocks back on the service's, if that is due. Return whether any was shifted."""
         chart, shifted = self._chart, False
         for frame in chart.frames():
+            # A restarted calibrator has the last reports of a quiet site, however old they are.
+            self._met_s.setdefault(frame, float(self._intake.reports["received_s"][:1].min(initial=now_s)))
+            checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
             if (shift_s := self._shift_due_s(frame, now_s)) is not None:
-                chart.shift_time(frame, shift_s)
-                self._evidence.transform(frame, Motion(), shift_s)
+                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
+                if not (sudden and self._step(frame, shift_s)):
+                    chart.shift_time(frame, shift_s)
+                    self._evidence.transform(frame, Motion(), shift_s)
                 shifted = True
         return shifted
+
+    def _step(self, frame: int, shift_s: float) -> bool:
+        """Mend a lag that has a start as a step of all the clocks, which leaves the past as it was."""
+        chart, own = self._chart, self._chart.frame_of_arrays() == frame
+        if (first := lag_began(own, shift_s, chart, self._intake)) is None:
+            # Of a frame that is older than every report held, the past is not known to have had the lag.
+            first = self._intake.reports[:1]
+            if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
+                return False
+        first_id, began_s = int(first["id"][0]), float(first["received_s"][0]) - chart.radio.excess_s
+        clocks = chart.clocks
+        later = (clocks["first_id"] > first_id) | (
+            site_time_s(clocks, clocks["from_array_time_s"].clip(-1e10)) > began_s
+        )
+        in_frame = (chart.frame_of_placements() == frame)[clocks["placement"]]
+        # A stand-in has been on the service's clock all along.
+        clocks["offset_s"][later & in_frame & ~clocks["rough"]] -= shift_s
+        arrays = np.flatnonzero(own & ~np.append(later, True)[chart.arrays["clock"]])
+        rows = chart.arrays["clock"][arrays]
+        chart.withdraw_clocks(arrays, began_s, first_id, self._intake.since(first_id), Reason.CLOCK_STEPPED)
+        chart.note_steps(arrays, array_time_s(chart.clocks[rows], began_s) - shift_s)
+        self._step_clocks(rows, -shift_s, 0.0, np.zeros(len(rows)))
+        self._evidence.forget_span(frame, began_s)
+        return True
 
     def _shift_due_s(self, frame: int, now_s: float) -> float | None:
         """Check a frame's clocks if it is time to, and return any shift that they need."""
@@ -92,12 +128,15 @@ class Upkeep:
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         if now_s - checked_s < (_SECOND_CHECK_S if frame in self._doubted_s else _CLOCK_CHECK_S):
             return None
-        unchecked_s = now_s - max(checked_s, self._met_s.setdefault(frame, now_s))
+        unchecked_s = now_s - max(checked_s, self._met_s[frame])
         count, few = int(own.sum()), unchecked_s > _OVERDUE_S
         # The few reports that end a busy spell or trickle in through a silence are late ones.
         reports = intake.of(own, checked_id, _CLOCK_READ_REPORTS * count)
-        if len(reports) < (_OVERDUE_REPORTS if few else _CLOCK_CHECK_REPORTS * count):
+        least = _SECOND_CHECK_REPORTS if frame in self._doubted_s else _CLOCK_CHECK_REPORTS
+        if len(reports) < (_OVERDUE_REPORTS if few else least * count):
             return None
+        # The clocks have drifted on since any older ones.
+        reports = reports[reports["received_s"] > reports["received_s"][-_OVERDUE_REPORTS:][0] - _OVERDUE_S]
         if (shift_s := live_lag_s(own, reports, chart, intake, few)) is None:
             return None
         self._checked[frame] = now_s, intake.last_id

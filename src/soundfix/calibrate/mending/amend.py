@@ -19,6 +19,7 @@ from soundfix.calibrate.state.boots import last_ended_clocks
 from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.gate import admit, confirm
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.state.rehanging import is_turned, turn_rad
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
@@ -49,6 +50,9 @@ class Amender:
         placement, clock = chart.placements[watched["placement"]], chart.clocks[watched["clock"]]
         held, times_s = guess_of(placement, clock), before.heard["array_time_s"]
         until_s = float(times_s[-1] + _TICK_S if len(times_s) else after["array_time_s"][0])
+        if not len(times_s) and after["received_s"][0] - held.site_time_s(until_s) > LONGEST_DELAY_S:
+            # It has stepped back, perhaps by years, and still holds for all that it was followed through.
+            until_s = max(until_s, float(clock["updated_array_time_s"]) + _TICK_S)
         if len(times_s) >= _REFIT_REPORTS:
             free = sigmas(offset_s=_REFIT_BLUR_S)
             found = fit(before, held, free, free, blur_of(placement))

@@ -29,6 +29,7 @@ from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 _LEAST_STEP_S = 0.15  # a smaller one neither doubles a sound nor misdates it
 _LATE_S, _LEAST_LATE = 8.0, 2  # a backlog has so many reports that are this late
+_LATE_SHARE = 0.25  # of the arrays that stepped alike
 _LULL_S, _LONGEST_WAIT_S = 3.0, 30.0  # a backlog is read once it has come in, or this often while it comes
 _BEFORE_REPORTS = 5  # from before the backlog; they keep the cut from going further back
 # In nats: a report that came before it was made, one that came promptly, and one that fits a sound; times
@@ -36,6 +37,7 @@ _BEFORE_REPORTS = 5  # from before the backlog; they keep the cut from going fur
 _EARLY, _PROMPT, _FITTING, _DISORDER, _APART = 10.0, 2.0, 4.0, 8.0, 3.0
 _SLACK_S = 1.0  # reports are sent a little out of order
 _SAME_MOMENT_S, _SAME_STEP_S = 2.0, 1.0
+_OTHER_STEP_SHARE = 0.1  # of a step back; a report that is early by less is likelier of a further step
 _FIT_S, _FIT_SIGMAS = 0.05, 3.0
 _MOST_HEARD, _MOST_MOMENTS = 400, 500  # reports an array that are associated; moments that a group tries
 _TICK_S = 1e-5
@@ -48,7 +50,10 @@ class _Step:
     old: int
     new: int
     size_s: float
+    after_s: float
+    """The old clock was still seen live at this time."""
     reports: Table
+    num_late: int
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -94,16 +99,21 @@ class StepDater:
         reports = self._intake.of(np.isin(np.arange(len(self._chart.arrays)), arrays), 0)
         reports = reports.take(np.argsort(reports["array"], kind="stable"))
         starts, stops = np.searchsorted(reports["array"], [arrays, arrays + 1])
-        steps = [
-            step
-            for k in range(len(arrays))
-            if (step := self._step(old[k], new[k], sizes_s[k], reports[starts[k] : stops[k]]))
-        ]
+        steps, spans_s = list[_Step](), np.full((len(arrays), 2), np.nan)
+        for k, own in enumerate(map(reports.__getitem__, map(slice, starts, stops))):
+            if step := self._step(old[k], new[k], sizes_s[k], own):
+                steps.append(step)
+            else:
+                spans_s[k] = self._span_s(old[k], own)
         while steps:
             group = [step for step in steps if abs(step.size_s - steps[0].size_s) < _SAME_STEP_S]
             steps = [step for step in steps if step not in group]
+            alike = np.abs(sizes_s - group[0].size_s) < _SAME_STEP_S
+            # One late report was held up, unless many arrays have one.
+            if len(group) < max(_LEAST_LATE + 1, _LATE_SHARE * alike.sum()):
+                group = [step for step in group if step.num_late >= _LEAST_LATE]
             if np.isin([step.reports["array"][0] for step in group], due).any():
-                self._date_group(group, effort)
+                self._date_group(group, spans_s[alike & np.isfinite(spans_s[:, 0])], effort)
 
     def _note_news(self, rows: Ints, now_s: float) -> None:
         chart, clocks = self._chart, self._chart.clocks[rows]
@@ -134,18 +144,34 @@ class StepDater:
         chosen &= reports["array_time_s"] >= since_s + min(size_s, 0.0)
         # What may have been made since the step was found is of a later outage.
         found_s, made_s = self._found_s[int(before["id"])], site_time_s(after, reports["array_time_s"])
-        chosen &= (made_s < found_s) | (made_s > reports["received_s"] + _SLACK_S)
-        if np.count_nonzero(chosen & (np.abs(old_late_s) > _LATE_S / 2)) < _LEAST_LATE:
+        before_step = made_s > reports["received_s"] + _SLACK_S + _OTHER_STEP_SHARE * abs(size_s)
+        chosen &= (made_s < found_s) | before_step & (made_s + size_s < found_s)
+        lead_s, leads = before["offset_s"] - self._chart.radio.usual_s, self._intake.leads
+        plain = abs(size_s) > 2 * leads.tolerance_s
+        after_s = leads.last_live_s(int(before["array"]), lead_s, abs(size_s) / 2) if plain else -np.inf
+        chosen &= reports["received_s"] > after_s
+        if not (num_late := int(np.count_nonzero(chosen & (np.abs(old_late_s) > _LATE_S / 2)))):
             return None
         reports = reports[chosen]
         order = np.argsort(reports["array_time_s" if size_s > -_SLACK_S else "id"], kind="stable")
-        return _Step(old, new, size_s, reports[order])
+        return _Step(old, new, size_s, after_s, reports[order], num_late)
 
     def _lateness_s(self, reports: Table, clock: Table) -> Floats:
         made_s = site_time_s(clock, reports["array_time_s"])
         return np.asarray(reports["received_s"] - made_s - self._chart.radio.usual_s)
 
-    def _date_group(self, group: list[_Step], effort: Effort) -> None:
+    def _span_s(self, old: int, reports: Table) -> tuple[float, float]:
+        """Return the site times between which an array without a backlog stepped; NaN if it is not known."""
+        clock = self._chart.clocks[old]
+        until_s = float(site_time_s(clock, clock["until_array_time_s"]))
+        prompt = np.abs(self._lateness_s(reports, clock)) < self._intake.leads.tolerance_s
+        received_s = reports["received_s"][
+            prompt & (reports["boot"] == clock["boot"]) & (reports["received_s"] < until_s)
+        ]
+        return float(received_s[-1]) if len(received_s) else np.nan, until_s
+
+    def _date_group(self, group: list[_Step], spans_s: Floats, effort: Effort) -> None:
+        """`spans_s` has a `_span_s` for each of the other arrays that stepped alike."""
         landmarks = self._hear_others(group, effort)
         tree = KDTree(landmarks["position_m"][:, :2])
         cuts = [self._cuts(step, landmarks, tree) for step in group]
@@ -154,11 +180,13 @@ class StepDater:
         moments_s = np.sort(
             np.concatenate(
                 [(each.from_s + each.until_s)[own] / 2 for each, own in zip(cuts, best, strict=True)]
+                + [spans_s.mean(axis=1)]
             )
         )
         # Of equals the latest is taken, so a clock holds until something shows that it does not.
         moments_s = moments_s[:: -(len(moments_s) // _MOST_MOMENTS + 1)]
-        moment_s = moments_s[[np.argmax(sum(each.at(moments_s).max(axis=1) for each in cuts))]]
+        others = _Cuts(np.zeros(len(spans_s)), *spans_s.T).at(moments_s).sum(axis=1)
+        moment_s = moments_s[[np.argmax(sum((each.at(moments_s).max(axis=1) for each in cuts), others))]]
         for step, each in zip(group, cuts, strict=True):
             away_s = np.abs(moment_s.clip(each.from_s, each.until_s) - moment_s)
             cut = int(np.lexsort((away_s, -each.at(moment_s)[0]))[0])
@@ -192,6 +220,7 @@ class StepDater:
         # Whatever has not come yet was made before the array's live reports.
         last_s = min(float(reports["received_s"].max()), self._found_s[int(old["id"])])
         from_s, until_s = np.append(min(old_s[0], new_s[0]), old_s), np.append(new_s, max(last_s, old_s[-1]))
+        from_s = np.maximum(from_s, step.after_s - _SLACK_S)
         scores = np.append(0.0, np.cumsum(for_old)) - _DISORDER * (until_s < from_s - _SLACK_S)
         if step.size_s < -_SLACK_S:
             scores[1:-1] += _DISORDER * (np.diff(reports["array_time_s"]) < min(-_SLACK_S, step.size_s / 4))

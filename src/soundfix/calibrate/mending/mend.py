@@ -11,16 +11,18 @@ from soundfix.calibrate.mending.audit import audit, review
 from soundfix.calibrate.mending.dating import StepDater
 from soundfix.calibrate.mending.district import district_landmarks, has_interior, inherit_doubt
 from soundfix.calibrate.mending.handling import end_doubt
+from soundfix.calibrate.mending.lone_sounds import LoneSounds
 from soundfix.calibrate.mending.past_runs import PastRuns
 from soundfix.calibrate.mending.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
 from soundfix.calibrate.mending.steps import StepFinder
 from soundfix.calibrate.resect.case import Case, Guess
 from soundfix.calibrate.resect.fit import Fit, expected_matches
-from soundfix.calibrate.state.chart import Chart, site_time_s
+from soundfix.calibrate.state.chart import Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.evidence import Evidence, merged_landmarks
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.pins import are_pins
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -48,7 +50,7 @@ class Mender:
         self._amender = Amender(chart, evidence)
         self._steps = StepFinder(chart, intake, evidence)
         self._dater, self._past_runs = StepDater(chart, intake), PastRuns(chart, intake)
-        self._next_clock_id = chart.next_id
+        self._lone_sounds, self._next_clock_id = LoneSounds(chart, intake), chart.next_id
         self.behind = False
         """Whether the last round ran out of budget while it was still placing arrays."""
 
@@ -74,6 +76,7 @@ class Mender:
         self._past_runs.seek(now_s, effort)
         self._record_overlaps()
         self._dater.date(now_s, effort)
+        self._steps.take(self._lone_sounds.check(now_s, effort))
 
     def _record_overlaps(self) -> None:
         """Record a step wherever an older row has been reading a new clock's reports as a backlog.
@@ -82,14 +85,20 @@ class Mender:
         """
         chart, clocks = self._chart, self._chart.clocks
         new = (clocks["id"] >= self._next_clock_id) & (clocks["until_array_time_s"] == np.inf)
-        older, self._next_clock_id = clocks[clocks["until_array_time_s"] < np.inf], chart.next_id
+        older, self._next_clock_id = (
+            clocks[(clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks)],
+            chart.next_id,
+        )
         if not new.any() or not len(older):
             return
         clocks = clocks[new & (clocks["first_id"] > 0)]
         probes = recast(clocks, REPORT)
         probes["array_time_s"], probes["id"] = clocks["reference_array_time_s"], clocks["first_id"]
         probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
-        steps_s = ClockIndex(recast(older, CLOCK)).read(probes)[1] - probes["received_s"]
+        rows = ClockIndex(recast(older, CLOCK)).read(probes)[0]
+        steps_s = (probes["array_time_s"] - array_time_s(older[rows], probes["received_s"])) * (
+            rows != NO_ROW
+        )
         recorded = chart.changes.table[chart.changes.table["what"] == Reason.CLOCK_STEPPED]
         for probe, step_s in zip(
             probes[steps_s < -LONGEST_DELAY_S], steps_s[steps_s < -LONGEST_DELAY_S], strict=True

@@ -33,6 +33,7 @@ from soundfix.calibrate.state.chart import TRACKED, WANDER, Chart, site_time_s
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.leads import steady_leads_s
+from soundfix.calibrate.state.pins import read_without_pins
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
 from soundfix.model.tables import joined, recast
@@ -121,7 +122,7 @@ class PastRuns:
         arrays = reports["array"]
         other = (reports["boot"] != watched["boot"][arrays]) | (reports["id"] < first_ids[arrays])
         reports = reports.compress(other & settled[arrays])
-        return reports.compress(ClockIndex(recast(chart.clocks, CLOCK)).read(reports)[0] == NO_ROW)
+        return reports.compress(read_without_pins(reports, chart.clocks)[0] == NO_ROW)
 
     def _stalled(self, now_s: float) -> Mask:
         """Return, by array, whether its present boot has brought only a backlog for some time."""
@@ -206,7 +207,10 @@ class PastRuns:
             watched, last_s = chart.arrays[run.array], run.sample["array_time_s"][-1]
             clock["array"], clock["boot"], clock["placement"] = run.array, run.boot, watched["placement"]
             clock["reference_array_time_s"] = clock["updated_array_time_s"] = last_s
-            clock["wander"], clock["first_id"] = WANDER, run.reports["id"][0]
+            # Whatever it would date after its receipt is from before a step back, and is another run.
+            early = run.reports["array_time_s"] - clock["offset_s"] > run.reports["received_s"] + _MARGIN_S
+            clock["wander"] = WANDER
+            clock["first_id"] = run.reports["id"][early].max(initial=run.reports["id"][0] - 1) + 1
             if run.boot != watched["boot"]:
                 clock["until_array_time_s"] = now_s + clock["offset_s"]  # more of its backlog may come
             else:

@@ -10,7 +10,8 @@ Only live deliveries are read. Until there is one the array has no clock, and it
 import numpy as np
 
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
-from soundfix.calibrate.state.chart import TRACKED, Chart, array_time_s
+from soundfix.calibrate.state.boots import last_ended_clocks
+from soundfix.calibrate.state.chart import TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
@@ -33,8 +34,12 @@ def provide_stand_ins(chart: Chart, intake: Intake, now_s: float) -> None:
     held = chart.clocks[rows]
     unfit = ~rebooted[held["array"]] | _are_refuted(held, intake) & ~intake.leads.live[held["array"]]
     chart.void_clocks(rows[unfit])
-    due = np.flatnonzero(rebooted & (holds["first_received_s"] < now_s - _WAIT_S))
+    # A lead that has left a steady one is a step or one wild report. Nothing changes until that shows.
+    undecided = holds["stepped"] & (holds["first_id"] > watched["since_id"]) & ~intake.leads.steady
+    due = np.flatnonzero(rebooted & ~undecided & (holds["first_received_s"] < now_s - _WAIT_S))
     if len(clocks := clocks_by_receipt(due, chart, intake)):
+        _begin_after_steps(clocks, held[~unfit], chart)
+        _record_steps(clocks[~np.isin(clocks["array"], held["array"])], chart, intake)
         errors_s, ahead = _errors_s(clocks, held[~unfit], intake)
         # Of two readings that are each a guess, the later may be of a report that was held up.
         believed = ahead | intake.leads.steady[clocks["array"]]
@@ -58,6 +63,33 @@ def clocks_by_receipt(arrays: Ints, chart: Chart, intake: Intake) -> Table:
     clocks["offset_s"], counts = holds["lead_s"] + chart.radio.usual_s, holds["count"]
     clocks["offset_sigma_s"] = chart.radio.sigma_s * np.where(counts > 1, 1.0, _LONE_FACTOR)
     return clocks
+
+
+def _begin_after_steps(clocks: Table, held: Table, chart: Chart) -> None:
+    """Keep new stand-ins to their own runs where a restart has forgotten the moments of the steps."""
+    ended = last_ended_clocks(chart)[clocks["array"]]
+    forgotten = np.flatnonzero(
+        (ended != NO_ROW) & (chart.arrays["stepped_array_time_s"][clocks["array"]] == -np.inf)
+    )
+    before = chart.clocks[ended[forgotten]]
+    from_s = array_time_s(clocks[forgotten], site_time_s(before, before["until_array_time_s"]))
+    clocks["from_array_time_s"][forgotten] = from_s - _WAIT_S / 2
+    first_ids = np.zeros(len(chart.arrays), np.int64)
+    first_ids[before["array"]] = before["first_id"]
+    first_ids[held["array"]] = held["first_id"]
+    clocks["first_id"] = first_ids[clocks["array"]]
+
+
+def _record_steps(clocks: Table, chart: Chart, intake: Intake) -> None:
+    """List the steps that some first stand-ins show, which has the events since then put right."""
+    for clock, row in zip(clocks, last_ended_clocks(chart)[clocks["array"]].tolist(), strict=True):
+        if row != NO_ROW:
+            end_s, array = chart.clocks["until_array_time_s"][row], int(clock["array"])
+            at_s = float(site_time_s(chart.clocks[row], end_s))
+            if abs(step_s := float(array_time_s(clock, at_s) - end_s)) > 2 * intake.leads.tolerance_s:
+                chart.changes.add(
+                    array, Reason.CLOCK_STEPPED, at_s, int(chart.arrays["since_id"][array]), step_s
+                )
 
 
 def _are_refuted(clocks: Table, intake: Intake) -> Mask:

@@ -18,6 +18,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.mending.amend import Amender
+from soundfix.calibrate.mending.lone_sounds import LONGEST_STEADY_DELAY_S
 from soundfix.calibrate.mending.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.fit import EARSHOT
@@ -28,6 +29,7 @@ from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
+from soundfix.calibrate.tracking.receipts import reset_clocks
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason, clock_sigma_s
@@ -44,8 +46,8 @@ _STEP_VOTES, _STEP_LEAD = 6, 3.0
 # reports, since to take that delay for usual would stop live locating.
 _ACQUITTING_VOTES, _UNUSABLE_VOTES, _UNUSABLE_SHARE = 2, 3, 0.3
 _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes about a quarter of them
-# A run that nothing has decided in this time is a slow radio's. But it is a step if it is so late that the
-# tracker cannot use it, and this share of the arrays that deliver have one.
+# A run that nothing has decided in this time, and with a full vote's sounds, is a slow radio's. But it is a
+# step if it is so late that the tracker cannot use it, and this share of the arrays that deliver have one.
 _UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
 _UNHEARD_SIGMA_S = 0.02  # clocks that stepped alike by their receipts are allowed to differ by this much
 _STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread
@@ -134,28 +136,52 @@ class StepFinder:
         # A report that has the whole site's step is not one that was held up for just as long.
         sure = self._common.unanimous and self._common_at_s <= self._whole_at_s + _STRAGGLING_S
         proven |= following & sure & self._are_unusable(arrays)
-        stragglers = arrays[straggling := self._straggle(arrays) & ~following]
-        grouped = (firm | self._leap_together(arrays, proven)) & ~following & ~straggling
+        straggling = self._straggle(arrays, proven) & ~following
+        grouped = (firm | straggling | self._leap_together(arrays, proven)) & ~following
         grouped[grouped] = self._have_company(arrays[grouped])
         # The other reports of a sound come within seconds. After that, only a new delivery adds anything.
         following &= jumps.rows["last_received_s"][arrays] > self._looked_s - _LEAD_S
         grouped &= (jumps.rows["last_received_s"][arrays[grouped]] > self._looked_s - _LEAD_S).any()
         self._looked_s = float(chart.arrays["last_received_s"].max(initial=-np.inf))
         stepped = False
-        if len(stragglers):
-            stepped = self._act(
+        if len(followers := arrays[following]):
+            stepped = self._act(followers, proven[following], self._vote(followers, effort), self._common)
+        if grouped.sum() >= _LEAST_GROUP:
+            stepped |= self._try_group(arrays[grouped], proven[grouped] | straggling[grouped], effort)
+        if len(stragglers := arrays[straggling & (jumps.rows["score"][arrays] > 0)]):
+            stepped |= self._act(
                 stragglers, np.ones(len(stragglers), bool), self._vote(stragglers, effort), _Step()
             )
-        if len(followers := arrays[following]):
-            stepped |= self._act(followers, proven[following], self._vote(followers, effort), self._common)
-        if grouped.sum() >= _LEAST_GROUP:
-            stepped |= self._try_group(arrays[grouped], proven[grouped], effort)
         self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
         return stepped
 
+    def take(self, reports: Table) -> None:
+        """Carry some arrays' clocks on by the receipts of these reports, which came live after a step."""
+        if not len(reports):
+            return
+        chart, jumps, arrays = self._chart, self._intake.jumps, reports["array"].astype(np.int64)
+        ended, runs = chart.arrays["clock"][arrays], jumps.rows[arrays]
+        made_s = reports["received_s"] - chart.radio.usual_s
+        steps_s = reports["array_time_s"] - array_time_s(chart.clocks[ended], made_s)
+        running = (runs["score"] > 0) & (runs["first_id"] <= reports["id"])
+        first_ids = np.where(running, runs["first_id"], reports["id"])
+        shown_s = np.where(running, runs["first_array_time_s"], reports["array_time_s"])
+        until_s, unfit = (
+            site_time_s(chart.clocks[ended], shown_s - steps_s),
+            self._intake.since(first_ids.min()),
+        )
+        chart.withdraw_clocks(arrays, until_s, first_ids, unfit, Reason.CLOCK_STEPPED)
+        chart.note_steps(arrays, shown_s)
+        self._intake.leads.follow_steps(arrays, first_ids)
+        self._amender.step_clocks(ended, steps_s, chart.radio.sigma_s, np.zeros(len(arrays)))
+        reset_clocks(reports, chart)
+        jumps.accept(arrays[running])
+        for frame in np.unique(chart.frame_of_arrays()[arrays]).tolist():
+            self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
+
     def _are_unusable(self, arrays: Ints) -> Mask:
-        """Return whose runs are so late that the tracker passes them over."""
-        return np.asarray(self._intake.jumps.shifts_s(arrays) < -_UNUSABLE_S)
+        """Return whose runs are so far out that the tracker passes them over."""
+        return np.asarray(np.abs(self._intake.jumps.shifts_s(arrays)) > _UNUSABLE_S)
 
     def _acquit(self, arrays: Ints) -> None:
         """End some runs that sounds speak against. An unusable one must first have lasted."""
@@ -163,12 +189,18 @@ class StepFinder:
         lasted = rows["last_received_s"] - rows["first_received_s"] > _UNDECIDED_S
         self._intake.jumps.accept(arrays[lasted | ~self._are_unusable(arrays)])
 
-    def _straggle(self, arrays: Ints) -> Mask:
-        """Return whose unusable runs have lasted, and follow a silence in which the whole site stepped."""
-        rows = self._intake.jumps.rows[arrays]
-        lasting = rows["last_received_s"] - rows["first_received_s"] > _UNDECIDED_S / 2
-        silent = rows["usual_received_s"] < self._whole_at_s + _STRAGGLING_S
-        return np.asarray(lasting & silent & self._are_unusable(arrays))
+    def _straggle(self, arrays: Ints, proven: Mask) -> Mask:
+        """Return whose runs are steps even without company, unless sounds acquit them.
+
+        They have lasted, and are proven, or further out than any radio, or follow a silence in which the
+        whole site stepped.
+        """
+        jumps = self._intake.jumps
+        silent = jumps.rows["usual_received_s"][arrays] < self._whole_at_s + _STRAGGLING_S
+        plain = (np.abs(jumps.shifts_s(arrays)) > LONGEST_STEADY_DELAY_S) | (
+            proven | silent
+        ) & self._are_unusable(arrays)
+        return np.asarray(plain & jumps.have_lasted(arrays, _UNDECIDED_S / 2))
 
     def _reach_s(self, steps_s: Floats | float) -> Floats:
         """Return how far receipts may be from a step and still speak for it, and not for none."""
@@ -195,12 +227,29 @@ class StepFinder:
         leapt = (np.abs(shifts_s) > _UNUSABLE_S) & np.where(shifts_s > 0, held, rows["reversed"])
         leapt |= chart.arrays["reason"][arrays] == Reason.CLOCK_STEPPED  # it was withdrawn before a restart
         leapt &= rows["first_id"] > chart.arrays["since_id"][arrays]
-        if leapt.any():
-            first_ids = rows["first_id"][leapt]
-            chart.begin_again(arrays[leapt], first_ids, self._intake.since(int(first_ids.min())))
-            chart.note_steps(arrays[leapt], rows["first_array_time_s"][leapt] - _LEAD_S)
-            self._intake.leads.follow_steps(arrays[leapt], first_ids)
+        self._begin_again(arrays[leapt], rows["first_id"][leapt], rows["first_array_time_s"][leapt])
         jumps.accept(arrays)
+        holds, watched = self._intake.leads.holds, chart.arrays
+        moved = holds["stepped"] & self._intake.leads.steady & (watched["clock"] == NO_ROW)
+        moved &= holds["first_id"] > watched["since_id"]
+        shown_s = holds["first_received_s"] + holds["first_lead_s"]
+        moved &= np.abs(shown_s - watched["stepped_array_time_s"]) > _UNDECIDED_S
+        self._begin_again(np.flatnonzero(moved), holds["first_id"][moved], shown_s[moved])
+
+    def _begin_again(self, arrays: Ints, first_ids: Ints, shown_s: Floats) -> None:
+        """Note the first reports after the steps of some arrays that lack clocks, and end their stand-ins."""
+        if not len(arrays):
+            return
+        chart, leads = self._chart, self._intake.leads
+        chart.begin_again(arrays, first_ids, self._intake.since(int(first_ids.min())))
+        chart.note_steps(arrays, shown_s - _LEAD_S)
+        leads.follow_steps(arrays, first_ids)
+        rows = np.flatnonzero(chart.stand_ins() & np.isin(chart.clocks["array"], arrays))
+        holds = leads.holds[chart.clocks["array"][rows]]
+        # After a restart the step is seen again, and the stand-in may already be of the run after it.
+        former = np.abs(holds["lead_s"] - chart.clocks["offset_s"][rows]) > _UNUSABLE_S / 2
+        until_s = array_time_s(chart.clocks[rows], holds["first_received_s"])
+        chart.clocks["until_array_time_s"][rows[former]] = until_s[former]
 
     def _follow_common_step(self, arrays: Ints) -> Mask:
         """Return whose runs are of the last common step's size, and may have begun about when it did."""
@@ -350,4 +399,5 @@ class StepFinder:
         watched["misfit"][new], watched["since_id"][new] = 2 * MISFIT_ALARM, jumps.rows["first_id"][new]
         jumps.rows["audited"][suspects] = True
         span_s = jumps.rows["last_received_s"][suspects] - jumps.rows["first_received_s"][suspects]
-        jumps.accept(suspects[(span_s > _UNDECIDED_S) & ~self._are_unusable(suspects)])
+        heard = jumps.are_slight(suspects) | (jumps.rows["num_sounded"][suspects] >= _VOTING_REPORTS)
+        jumps.accept(suspects[(span_s > _UNDECIDED_S) & heard & ~self._are_unusable(suspects)])

@@ -120,6 +120,7 @@ class Publisher:
             chart.gaps.table,
             last_numbers(self._last) | numbers,
             ties=tied.ties,
+            radio_delays_s=chart.radio.known_s,
         )
         self._last = self._straying.noted(calibration)
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()

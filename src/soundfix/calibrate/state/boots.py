@@ -7,6 +7,7 @@ counter has been reset. No report is a reboot if an ended clock shows it to be f
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart, array_time_s
+from soundfix.calibrate.state.pins import are_pins
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
 from soundfix.model.jit import compiled
@@ -26,8 +27,10 @@ _LOWER = np.dtype(
         ("first_id", "i8"),
         ("lead_s", "f8"),  # its highest, and since when
         ("since_s", "f8"),
-        ("count", "i8"),  # the deliveries since then, and those with that lead less those without
-        ("score", "i8"),
+        ("count", "i8"),  # the deliveries since then
+        ("held_lead_s", "f8"),  # that lead, or a lower one if the clock has stepped back; and since when
+        ("held_since_s", "f8"),
+        ("score", "i8"),  # the deliveries with it, less those without
     ],
     align=True,
 )
@@ -55,7 +58,7 @@ class Boots:
         chart = self._chart
         other = reports["boot"] != chart.arrays["boot"][reports["array"]]
         if other.any():
-            ended = chart.clocks[chart.clocks["until_array_time_s"] < np.inf]
+            ended = chart.clocks[(chart.clocks["until_array_time_s"] < np.inf) & ~are_pins(chart.clocks)]
             ended["from_array_time_s"] = ended["updated_array_time_s"] - _UNFOLLOWED_S
             other[other] = ClockIndex(recast(ended, CLOCK)).read(reports[other])[0] != NO_ROW
         return np.asarray(other)
@@ -77,7 +80,9 @@ def ended_clocks(chart: Chart) -> Mask:
     clocks, watched = chart.clocks, chart.arrays[["boot", "boot_id"]][chart.clocks["array"]]
     present = (clocks["boot"] == watched["boot"]) & (clocks["first_id"] >= watched["boot_id"])
     until_s = clocks["until_array_time_s"]
-    return np.asarray(present & (clocks["from_array_time_s"] < until_s) & (until_s < np.inf))
+    return np.asarray(
+        present & (clocks["from_array_time_s"] < until_s) & (until_s < np.inf) & ~are_pins(clocks)
+    )
 
 
 def last_ended_clocks(chart: Chart) -> Ints:
@@ -108,16 +113,18 @@ def _follow(reports: Table, past: Mask, boots: Ints, lowers: Table, tolerance_s:
             begun[i] = report["id"] if report["boot"] > boots[array] else NO_ROW
             boots[array], lower["boot"] = report["boot"], NO_ROW
             continue
-        lead_s, held_s = report["array_time_s"] - now_s, now_s - lower["since_s"]
-        reach_s = tolerance_s + _MOST_DRIFT * held_s
+        lead_s = report["array_time_s"] - now_s
         if report["boot"] != lower["boot"]:
             lower["boot"], lower["first_id"], lower["lead_s"] = report["boot"], report["id"], -np.inf
-        if lead_s > lower["lead_s"] + reach_s:
-            lower["lead_s"], lower["since_s"], lower["count"], lower["score"] = lead_s, now_s, 1, 1
-            continue
+            lower["score"] = 0
+        if lead_s > lower["lead_s"] + tolerance_s + _MOST_DRIFT * (now_s - lower["since_s"]):
+            lower["lead_s"], lower["since_s"], lower["count"] = lead_s, now_s, 0
         lower["count"] += 1
-        lower["score"] = max(lower["score"] + (1 if lead_s > lower["lead_s"] - reach_s else -1), 0)
-        steady = lower["score"] >= _RESET_DELIVERIES and held_s > _RESET_S
-        if steady or (lower["count"] >= _UNEVEN_DELIVERIES and held_s > _UNEVEN_S):
+        reach_s = tolerance_s + _MOST_DRIFT * (now_s - lower["held_since_s"])
+        if lower["score"] == 0 or lead_s > lower["held_lead_s"] + reach_s:
+            lower["held_lead_s"], lower["held_since_s"], lower["score"] = lead_s, now_s, 0
+        lower["score"] += 1 if lead_s > lower["held_lead_s"] - reach_s else -1
+        steady = lower["score"] >= _RESET_DELIVERIES and now_s - lower["held_since_s"] > _RESET_S
+        if steady or (lower["count"] >= _UNEVEN_DELIVERIES and now_s - lower["since_s"] > _UNEVEN_S):
             begun[i], boots[array], lower["boot"] = lower["first_id"], report["boot"], NO_ROW
     return begun

@@ -20,6 +20,7 @@ from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.calibrate.state.gaps import Gaps, last_reboots_s
 from soundfix.calibrate.state.motion import Motion, tying_of
+from soundfix.calibrate.state.pins import are_pins
 from soundfix.calibrate.state.radio import Radio
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import (
@@ -160,6 +161,7 @@ class Chart:
         """Carry on from a published calibration."""
         chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
         chart.gaps, chart.last_region = Gaps(previous.gaps), last_numbers(previous)[REGION_LETTER]
+        chart.radio = Radio(previous.radio_delays_s)
         chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(
@@ -403,9 +405,8 @@ class Chart:
         present = np.zeros(len(self.clocks) + 1, bool)
         present[self.arrays["clock"]] = True
         last_heard_s = self.clocks["updated_array_time_s"] - self.clocks["offset_s"]
-        kept = ~placements[self.clocks["placement"]] & (
-            present[:-1] | (last_heard_s > now_s - CLOCK_MEMORY_S)
-        )
+        kept = present[:-1] | are_pins(self.clocks) | (last_heard_s > now_s - CLOCK_MEMORY_S)
+        kept &= ~placements[self.clocks["placement"]]
         new_placement, new_clock = renumbering(~placements), renumbering(kept)
         self.placements, self.clocks = self.placements[~placements], self.clocks[kept]
         self.clocks["placement"] = new_placement[self.clocks["placement"]]

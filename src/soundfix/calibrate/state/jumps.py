@@ -15,6 +15,7 @@ from soundfix.locate.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
+from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 
 _TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty is further from the usual
@@ -26,6 +27,9 @@ _DRIFT = 15e-6  # the sigma of a cheap crystal's rate, by which a usual lead age
 _LEAST_GAIN = 1 / 40  # the usual lead is the mean of about so many deliveries
 # A usual delivery takes this much from a run's score, and the score is capped so that a few will end it.
 _CONTRARY_SCORE, _MOST_SCORE = 2, 6
+_FIRST_RUNS = (
+    2  # a step's run is among the first after the usual lead, since one before may be of a slight one
+)
 _FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
 
 JUMP = np.dtype(
@@ -41,6 +45,8 @@ JUMP = np.dtype(
         # The run, if its score is above 0.
         ("score", "i4"),
         ("count", "i4"),
+        ("num_sounded", "i4"),  # of its deliveries, those that are no heartbeats
+        ("num_runs", "i4"),  # since the last usual delivery; a backlog starts one after another
         ("lead_s", "f8"),
         ("first_id", "i8"),
         ("first_array_time_s", "f8"),
@@ -81,6 +87,14 @@ class Jumps:
         needed = np.where(self.are_slight(arrays), _FIRM_SLIGHT_SCORE, _FIRM_SCORE)
         return np.asarray(self.rows["score"][arrays] >= needed)
 
+    def have_lasted(self, arrays: Ints, span_s: float) -> Mask:
+        """Return whether these arrays' runs have gone on this long, and are no stretch of a backlog."""
+        rows = self.rows[arrays]
+        lasting = rows["last_received_s"] - rows["first_received_s"] > span_s
+        return np.asarray(
+            lasting & ((rows["num_runs"] <= _FIRST_RUNS) | (rows["score"] >= _FIRM_SLIGHT_SCORE))
+        )
+
     def are_slight(self, arrays: Ints) -> Mask:
         """Return whether these arrays' runs lie within the radio's own spread."""
         return np.asarray(np.abs(self.shifts_s(arrays)) < self.tolerance_s)
@@ -96,7 +110,7 @@ class Jumps:
         rows["usual_lead_s"], rows["usual_received_s"] = rows["lead_s"], rows["last_received_s"]
         rows["usual_variance"], rows["score"] = self._chart.radio.sigma_s**2 / rows["count"], 0
         rows["usual_since_s"], rows["reversed"] = rows["first_received_s"], False
-        rows["usual_id"] = rows["first_id"]
+        rows["usual_id"], rows["num_runs"] = rows["first_id"], 0
         self.rows[arrays] = rows
 
     def _know_arrays(self) -> None:
@@ -118,10 +132,13 @@ def _follow(reports: Table, boots: Ints, jumps: Table, tolerance_s: float) -> No
         lead_s = report["array_time_s"] - report["received_s"]
         aged = jump["usual_variance"] + (_DRIFT * (report["received_s"] - jump["usual_received_s"])) ** 2
         from_usual_s, from_run_s = lead_s - jump["usual_lead_s"], lead_s - jump["lead_s"]
-        if jump["score"] > 0 and abs(from_run_s) < min(abs(from_usual_s), tolerance_s):
+        drifted_s = _TOLERANCE_SIGMAS * _DRIFT * (report["received_s"] - jump["last_received_s"])
+        reach_s = tolerance_s + drifted_s * (abs(from_usual_s) ** 2 > _TOLERANCE_SIGMAS**2 * aged)
+        if jump["score"] > 0 and abs(from_run_s) < min(abs(from_usual_s), reach_s):
             jump["score"], jump["count"] = min(jump["score"] + 1, _MOST_SCORE), jump["count"] + 1
-            jump["lead_s"] += from_run_s / jump["count"]
+            jump["lead_s"] += from_run_s / (jump["count"] if drifted_s < tolerance_s else 1)
             jump["last_received_s"] = report["received_s"]
+            jump["num_sounded"] += report["kind"] != HEARTBEAT_KIND
         elif abs(from_usual_s) < math.sqrt((_SLIGHT_SHARE * tolerance_s) ** 2 + _TOLERANCE_SIGMAS**2 * aged):
             _note_usual(jump, report, lead_s, aged, (tolerance_s / _TOLERANCE_SIGMAS) ** 2)
         elif jump["score"] <= 1 or from_run_s > 0 or _is_slight(jump, tolerance_s):
@@ -137,7 +154,7 @@ def _note_usual(jump: Table, report: Table, lead_s: float, aged: float, radio_va
     gain = max(1 / (1 + radio_variance / aged), _LEAST_GAIN)
     jump["usual_lead_s"] += gain * (lead_s - jump["usual_lead_s"])
     jump["usual_variance"], jump["usual_received_s"] = gain * radio_variance, report["received_s"]
-    jump["usual_id"] = report["id"]
+    jump["usual_id"], jump["num_runs"] = report["id"], 0
     jump["score"] = max(jump["score"] - _CONTRARY_SCORE, 0)
     jump["reversed"] &= jump["score"] > 0
 
@@ -151,6 +168,7 @@ def _is_slight(jump: Table, tolerance_s: float) -> bool:
 @kernel
 def _start_run(jump: Table, report: Table, lead_s: float) -> None:
     jump["score"], jump["count"], jump["lead_s"], jump["audited"] = 1, 1, lead_s, False
+    jump["num_runs"], jump["num_sounded"] = jump["num_runs"] + 1, report["kind"] != HEARTBEAT_KIND
     jump["first_id"], jump["first_array_time_s"] = report["id"], report["array_time_s"]
     jump["first_received_s"] = jump["last_received_s"] = report["received_s"]
 

@@ -24,6 +24,7 @@ _TOLERANCE_SIGMAS, _LEAST_TOLERANCE_S = 4.0, 0.5  # of the radio's spread; a lat
 _DRIFT, _DRIFT_SIGMAS = 15e-6, 3.0  # the sigma of a cheap crystal's rate
 _LEAST_GAIN = 1 / 40  # a lead is the mean of about so many deliveries
 _STEADY_S, _STEADY_TOLERANCES = 10.0, 2.0  # no backlog keeps its lead for their sum
+_SURE_S, _LEAST_STEP_S = 60.0, 4.0  # a lead that has held so long and then moves so far was a clock's
 _MOST_SCORE, _RIVAL_LEAD = 4, 2
 # A queue is empty when a delivery comes this long after the last, and so many times the gap before that.
 _IDLE_S, _IDLE_GAPS = 10.0, 4.0
@@ -43,6 +44,7 @@ _HOLD = np.dtype(
         ("first_received_s", "f8"),
         ("last_received_s", "f8"),
         ("gained_s", "f8"),  # by the rises in a row that led to it
+        ("stepped", "?"),  # it took the place of a lead that was no backlog's
     ],
     align=True,
 )
@@ -54,6 +56,8 @@ _LEADS = np.dtype(
         ("gap_s", "f8"),
         ("former_lead_s", "f8"),  # the last steady one of an earlier boot, and when it was last seen
         ("former_received_s", "f8"),
+        ("sure_leads_s", "f8", 2),  # the last two that several deliveries in a row had, and until when
+        ("sure_received_s", "f8", 2),
     ],
     align=True,
 )
@@ -111,6 +115,13 @@ class Leads:
         age_s = np.abs(holds["last_received_s"][arrays] - reports["received_s"])
         near = off_s < self.tolerance_s + _DRIFT_SIGMAS * _DRIFT * age_s
         return np.asarray(near & (reports["boot"] == self._rows["boot"][arrays]))
+
+    def last_live_s(self, array: int, lead_s: float, reach_s: float) -> float:
+        """Return when an array last delivered live with about this lead, as far as is remembered; or -inf."""
+        row = self._rows[array]
+        return float(
+            row["sure_received_s"][np.abs(row["sure_leads_s"] - lead_s) < reach_s].max(initial=-np.inf)
+        )
 
     def as_deliveries(self, arrays: Ints) -> Table:
         """Return a `REPORT` row for each of some arrays' holds: its last delivery, with its usual lead."""
@@ -174,15 +185,20 @@ def _follow(reports: Table, boots: Ints, rows: Table, tolerance_s: float) -> Non
         side = _side(top, report, tolerance_s) if top["count"] else 1
         if side == 0:
             _extend(top, report, tolerance_s, _MOST_SCORE)
+            if steady and top["score"] == _MOST_SCORE:
+                _note_sure(row, top)
             rival["score"] = rival["count"] = 0
         elif side > 0:
             rise_s = lead_s - top["lead_s"]
             idle = gap_s > _IDLE_S and (gap_s > _IDLE_GAPS * row["gap_s"] or rise_s < _DRAIN_SHARE * gap_s)
             gained_s = 0.0 if steady or idle or not top["count"] else top["gained_s"] + rise_s
+            held_s = top["last_received_s"] - top["first_received_s"]
+            stepped = steady and top["count"] > 0 and held_s > min(top["gained_s"], _SURE_S)
             holds[1] = top
             if not (steady and top["count"]):
                 rival["score"] = rival["count"] = 0
             _begin(top, report, tolerance_s, gained_s)
+            top["stepped"] = stepped and rise_s > _LEAST_STEP_S
         else:
             # An older report may come beside the live ones, but a newer one has waited in a queue.
             if report["array_time_s"] > top["last_received_s"] + top["lead_s"]:
@@ -193,9 +209,21 @@ def _follow(reports: Table, boots: Ints, rows: Table, tolerance_s: float) -> Non
                 _begin(rival, report, tolerance_s, max(lead_s - rival["lead_s"], 0.0) * (rival["count"] > 0))
             needed = min(top["count"], _MOST_SCORE) + _RIVAL_LEAD
             if rival["score"] >= needed and _is_steady(rival, tolerance_s):
+                fallen = (
+                    rival["first_id"] > top["last_id"] and top["lead_s"] - rival["lead_s"] > _LEAST_STEP_S
+                )
+                rival["stepped"] |= fallen
                 holds[0] = rival
                 rival["score"] = rival["count"] = 0
         row["received_s"], row["gap_s"] = report["received_s"], gap_s
+
+
+@kernel
+def _note_sure(row: Table, hold: Table) -> None:
+    leads_s, received_s = row["sure_leads_s"], row["sure_received_s"]
+    if received_s[0] < hold["first_received_s"]:
+        leads_s[1], received_s[1] = leads_s[0], received_s[0]
+    leads_s[0], received_s[0] = hold["lead_s"], hold["last_received_s"]
 
 
 @kernel
@@ -219,6 +247,7 @@ def _side(hold: Table, report: Table, tolerance_s: float) -> int:
 @kernel
 def _begin(hold: Table, report: Table, tolerance_s: float, gained_s: float) -> None:
     hold["score"], hold["count"], hold["gained_s"] = 1, 1, gained_s
+    hold["stepped"] = False
     hold["lead_s"] = hold["first_lead_s"] = report["array_time_s"] - report["received_s"]
     hold["variance"] = (tolerance_s / _TOLERANCE_SIGMAS) ** 2
     hold["first_id"] = hold["last_id"] = report["id"]

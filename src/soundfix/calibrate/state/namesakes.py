@@ -2,7 +2,8 @@
 
 Each name's detections are sorted into two *streams*, each of one boot and a rising counter. A name is shared
 when its streams take turns, and the clocks of both keep pace with the service's. One device gives two streams
-as well, when it sends a backlog beside its live reports, but a backlog keeps no such pace for long.
+as well, when it sends a backlog beside its live reports, but a backlog seldom keeps such pace.
+One that does is known by its counter and its times, which both fill a gap that the live reports left.
 
 Two devices that were flashed and switched on alike have counters too near to be sorted. Then one counter
 goes over the values that the other has just used, in order, which also makes a name shared.
@@ -44,8 +45,11 @@ _STREAM = np.dtype(
     ],
     align=True,
 )
+_MARK = np.dtype([("boot", "i8"), ("seq", "i8"), ("array_time_s", "f8"), ("lead_s", "f8")], align=True)
 _NAME = np.dtype(
     [
+        ("live", _MARK),  # the last report that was not late
+        ("gap", _MARK, 2),  # the last two such in a row that had many counts between them, and one clock
         ("streams", _STREAM, 2),
         ("last", "i8"),  # the stream that was last heard
         ("since_s", "f8"),  # when the younger stream began
@@ -89,6 +93,9 @@ def _follow(reports: Table, names: Table) -> None:
         if report["kind"] == HEARTBEAT_KIND:  # some devices count these apart
             continue
         name = names[report["array"]]
+        if _fills_gap(name, report):
+            continue
+        _note_live(name, report)
         streams, last, now_s = name["streams"], name["last"], report["received_s"]
         gap, other_gap = _gap(streams[last], report), _gap(streams[1 - last], report)
         if min(gap, other_gap) > _SEQS_ON and _is_straggler(name, report):
@@ -114,6 +121,29 @@ def _follow(reports: Table, names: Table) -> None:
         name["last"], name["num_alone"] = own, name["num_alone"] + 1
         if name["num_alone"] > _ALONE_REPORTS and now_s - name["turned_s"] > _ALONE_S:
             name["shared"], stream["num_turns"], other["num_turns"] = False, 0, 0
+
+
+@kernel
+def _fills_gap(name: Table, report: Table) -> bool:
+    before, after = name["gap"][0], name["gap"][1]
+    counted = report["boot"] == after["boot"] and before["seq"] < report["seq"] < after["seq"]
+    return bool(counted and before["array_time_s"] < report["array_time_s"] < after["array_time_s"])
+
+
+@kernel
+def _note_live(name: Table, report: Table) -> None:
+    live, lead_s = name["live"], report["array_time_s"] - report["received_s"]
+    rise_s = lead_s - live["lead_s"] if report["boot"] == live["boot"] and live["seq"] else np.inf
+    if rise_s < -_LOST_S:
+        return
+    left_gap = rise_s < _LOST_S and report["seq"] > live["seq"] + _SEQS_ON
+    left_gap &= report["array_time_s"] > live["array_time_s"] + _LOST_S
+    if left_gap:
+        name["gap"][0] = live
+    live["boot"], live["seq"], live["lead_s"] = report["boot"], report["seq"], lead_s
+    live["array_time_s"] = report["array_time_s"]
+    if left_gap:
+        name["gap"][1] = live
 
 
 @kernel

@@ -18,10 +18,15 @@ _HELD_UP_SIGMAS = 4.0  # behind its array's promptest, a report has been sent ag
 class Radio:
     """Running quantiles of the time from an onset to its report's receipt, over the whole site."""
 
-    def __init__(self) -> None:
-        self._delays_s = np.array(_FIRST_DELAYS_S)
-        self._weight = 0.0
+    def __init__(self, known_s: tuple[float, ...] = ()) -> None:
+        self._delays_s = np.array(known_s or _FIRST_DELAYS_S)
+        self._weight = _SETTLED_WEIGHT if known_s else 0.0
         self._gathered_s = np.zeros(0)
+
+    @property
+    def known_s(self) -> tuple[float, ...]:
+        """What another may carry on from; nothing until it has settled."""
+        return tuple(self._delays_s.tolist()) if self._weight >= _SETTLED_WEIGHT else ()
 
     @property
     def usual_s(self) -> float:

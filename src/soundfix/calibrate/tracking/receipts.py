@@ -6,6 +6,7 @@ So through any silence a clock is known about as well as the radio's delay, as s
 import numpy as np
 
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
@@ -15,6 +16,8 @@ from soundfix.model.tables import recast
 _ROUGH_SIGMAS, _VAGUE_SIGMAS = 0.5, 2.0
 _LOST_SIGMAS = 10.0  # a lone report may have been held up, so it is believed only against a clock this vague
 _POSSIBLE_SIGMAS = 3.0  # a receipt later than its clock's error allows is a backlog's
+_RATE_SIGMA = 10e-6  # of a crystal's rate through the seasons
+_HELD_UP_SIGMAS = 6.0  # of a receipt
 _DRIFTED_SIGMAS = 2.0  # of a clock's error; the rest of a larger one is likelier a step than its rate
 
 
@@ -37,23 +40,37 @@ def read_receipts(
     time_s = np.minimum(reports["array_time_s"], reports["received_s"] + own["offset_s"])
     sigma_s = clock_sigma_s(own, time_s)
     radio, rough = chart.radio, sigma_s > _ROUGH_SIGMAS * chart.radio.sigma_s
-    radio.learn(delay_s[~rough & (chart.arrays["misfit"][reports["array"]] < MISFIT_ALARM)])
-    # That sigma is against its neighbours. Against the service's clock, it has also drifted along with them.
-    sigma_s = np.hypot(sigma_s, SHARED_DRIFT_SIGMA * (time_s - own["reference_array_time_s"]))
+    # The end of a backlog is no more the radio's delay than the rest of it.
+    draining = np.isin(reports["array"], reports["array"][delay_s > LONGEST_DELAY_S])
+    radio.learn(delay_s[~rough & ~draining & (chart.arrays["misfit"][reports["array"]] < MISFIT_ALARM)])
+    sigma_s = receipt_sigma_s(own, time_s)
     late_s = delay_s - radio.usual_s
     vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < _POSSIBLE_SIGMAS * sigma_s)
     vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
     # A clock that was read from a report which had been held up shows it by one that seems too prompt.
     wrong = rough & (late_s < -_POSSIBLE_SIGMAS * radio.sigma_s)
+    # But a clock has one line for all its past, so what its error cannot account for is left for a step.
+    wrong &= late_s > -_POSSIBLE_SIGMAS * sigma_s - _HELD_UP_SIGMAS * radio.sigma_s
     live = np.broadcast_to(live, len(covered))[covered]
     if (read := live & (vague | wrong) & (clocks == chart.arrays["clock"][reports["array"]])).any():
-        delay_s += _reset_clocks(reports[read], chart)[reports["array"]]
+        delay_s += reset_clocks(reports[read], chart)[reports["array"]]
     timely = np.abs(delay_s) <= longest_s
     return reports[timely], reports[~timely]
 
 
-def _reset_clocks(reports: Table, chart: Chart) -> Floats:
-    """Return, by array, what has been added to its clock's offset."""
+def receipt_sigma_s(clocks: Table, array_time_s: Floats) -> Floats:
+    """Return some clocks' errors against the service's, which take in the drift that all of them share.
+
+    However long the silence, a crystal's rate stays near what it was.
+    """
+    since_s = np.abs(array_time_s - clocks["reference_array_time_s"])
+    sigma_s = np.hypot(clock_sigma_s(clocks, array_time_s), SHARED_DRIFT_SIGMA * since_s)
+    most_s = clocks["offset_sigma_s"] + np.hypot(clocks["drift_sigma"], _RATE_SIGMA) * since_s
+    return np.asarray(np.minimum(sigma_s, most_s))
+
+
+def reset_clocks(reports: Table, chart: Chart) -> Floats:
+    """Set some arrays' clocks by live reports. Return, by array, what has been added to its offset."""
     arrays, newest = np.unique(reports["array"][::-1], return_index=True)
     time_s, clocks = reports["array_time_s"][::-1][newest], chart.clocks[chart.arrays["clock"][arrays]]
     since_s, shifts_s = time_s - clocks["reference_array_time_s"], np.zeros(len(chart.arrays))
@@ -68,11 +85,11 @@ def _reset_clocks(reports: Table, chart: Chart) -> Floats:
     return shifts_s
 
 
-def _drift_steps(clocks: Table, time_s: Floats, shifts_s: Floats, receipt_sigma_s: float) -> Floats:
+def _drift_steps(clocks: Table, time_s: Floats, shifts_s: Floats, radio_sigma_s: float) -> Floats:
     """Return what shifts of their offsets say of some clocks' rates, which rare sounds could never teach.
 
     The rates' sigmas are left as they are, since any one receipt may have been held up.
     """
-    sigma_s = np.hypot(clock_sigma_s(clocks, time_s), receipt_sigma_s)
+    sigma_s = np.hypot(clock_sigma_s(clocks, time_s), radio_sigma_s)
     both = clocks["drift_sigma"] ** 2 * (time_s - clocks["reference_array_time_s"])
     return np.asarray(both / sigma_s * (shifts_s / sigma_s).clip(-_DRIFTED_SIGMAS, _DRIFTED_SIGMAS))

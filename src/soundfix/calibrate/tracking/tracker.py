@@ -70,6 +70,10 @@ class Tracker:
             if not len(reports := reports[count:]):
                 return settled
 
+    def skip_to(self, first_id: int) -> None:
+        """Pass over the reports before this id, which an earlier calibrator has followed."""
+        self._next_id = max(self._next_id, first_id)
+
     def skip_to_now(self) -> None:
         """Forget what was heard with a map that has since changed, or whose rows were renumbered.
 

@@ -83,7 +83,9 @@ class CalibratorHost:
         listed, next_id = Shortlist(roster, stored), state.next_report_id
         if prepare.reread:
             since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
-            next_id = max(self._archive.first_id_since(since_s, next_id), next_id - _MOST_REREAD)
+            first_id = self._archive.first_id_since(since_s, next_id)
+            first_id = min(first_id, next_id - Calibrator.memory_reports(stored))
+            next_id = max(first_id, next_id - _MOST_REREAD, 0)
         self._workers.roster = listed.roster
         # A restore's floor for revisions rises faster than frames can be named, so it serves for them too.
         options = dataclasses.replace(prepare.options, frame_floor=state.revision_floor)

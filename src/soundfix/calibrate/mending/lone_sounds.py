@@ -1,0 +1,217 @@
+"""Checks the clocks against the sounds that receipts alone locate.
+
+In a quiet forest an array delivers once in days, so a step looks like a backlog, or like drift. But a backlog
+does not keep the intervals at which the arrays heard a sound. If the receipts of a lone sound locate it, then
+all its reports came live, and each receipt tells its report's time.
+
+Invariant: such a report is read at its receipt, whatever else becomes of its array's clocks. Where they
+misread it, it gets a pin. Where the present clock misreads its array's last delivery, that has stepped.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.mending.district import REACH_M
+from soundfix.calibrate.resect.search import DRIFT_SIGMA
+from soundfix.calibrate.state.chart import TRACKED, WANDER, Chart
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.pins import are_pins, read_without_pins
+from soundfix.calibrate.tracking.receipts import receipt_sigma_s
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, clock_sigma_s
+from soundfix.model.report import REPORT
+from soundfix.model.tables import recast
+
+_CHECKED_REPORTS, _MOST_CHECKED = 60, 50_000  # the newest, for each array and in all; as many pins are kept
+_WAY_S = 4.0  # all the reports of a sound come within this
+# A report so soon after another of its array is an echo. Among more, each could fit the wrong sound.
+_ALONE_S, _MOST_ECHOES = 2.0, 1
+_LEAST_MISREAD = 3  # fewer can make no event of their own
+_LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its district delivered meanwhile
+# Its receipts spread so many times as far as they misfit it. Those of a backlog, sent all at once, do not.
+_LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
+_CLOCK_SIGMAS = 3.0
+LONGEST_STEADY_DELAY_S = 100.0
+"""No radio holds every report for just as long, if that is longer than this."""
+
+
+class LoneSounds:
+    """Owns the pins."""
+
+    def __init__(self, chart: Chart, intake: Intake) -> None:
+        self._chart, self._intake = chart, intake
+        self._checked: tuple[list[int], int, bytes] | None = None
+        self._tried_ids = np.zeros(0, np.int64)
+        self._sounds: dict[int, int] = {}
+        """By the id of a report that came live: that of the first report of its sound."""
+
+    def check(self, now_s: float, effort: Effort) -> Table:
+        """Bring the pins up to date. Return the reports that show their present clocks to have stepped."""
+        chart, intake = self._chart, self._intake
+        reports = intake.reports[-min(_CHECKED_REPORTS * len(chart.arrays), _MOST_CHECKED) :]
+        state = reports["id"][-1:].tolist(), intake.first_id_after(now_s - _WAY_S), chart.clocks.tobytes()
+        if state == self._checked:
+            return reports[:0]
+        self._checked, reports = state, reports.compress(self._are_mapped(reports))
+        _, late_s, error_s = self._lateness_s(reports)
+        misread = ~(np.abs(late_s) < intake.leads.tolerance_s + error_s)
+        self._hear(reports, misread & (reports["received_s"] < now_s - _WAY_S), effort)
+        self._release_pins()
+        live = reports[np.isin(reports["id"], list(self._sounds))]
+        sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
+        self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
+        prompt = self._came_promptly(live, sounds)
+        self._pin(live[prompt])
+        return self._stepped(live[prompt], sounds[prompt])
+
+    def _are_mapped(self, reports: Table) -> Mask:
+        """Return the reports from the present placements, but for a frame whose time is not yet known."""
+        chart, watched = self._chart, self._chart.arrays
+        mapped = np.append(chart.placements["shown"], False)[watched["placement"]]
+        frames, guessed = chart.frame_of_arrays(), np.append(chart.clocks["rough"], False)[watched["clock"]]
+        mapped &= (
+            ~np.isin(frames, frames[guessed]) & ~np.append(chart.clocks["fresh"], False)[watched["clock"]]
+        )
+        since_s = np.where(mapped, np.append(chart.placements["from_s"], 0)[watched["placement"]], np.inf)
+        return np.asarray(reports["received_s"] > since_s[reports["array"]])
+
+    def _lateness_s(self, reports: Table) -> tuple[Ints, Floats, Floats]:
+        """Return the row that reads each report, how much later than usual it came by that, and the excuse.
+
+        A row that has been set since a report may be vague so far back, and older epochs then serve.
+        """
+        rows, time_s = read_without_pins(reports, self._chart.clocks)
+        error_s, set_since = np.zeros(len(reports)), np.zeros(len(reports), bool)
+        late_s = reports["received_s"] - time_s - self._chart.radio.usual_s
+        out = np.abs(late_s) > self._intake.leads.tolerance_s
+        clocks = self._chart.clocks.take(rows[out])
+        set_since[out] = clocks["reference_array_time_s"] > reports["array_time_s"][out]
+        error_s[out] = _CLOCK_SIGMAS * receipt_sigma_s(clocks, reports["array_time_s"][out])
+        return rows, late_s, error_s * set_since
+
+    def _hear(self, reports: Table, misread: Mask, effort: Effort) -> None:
+        """Locate by receipts whatever lone sounds several of the misread reports may be of."""
+        chart, new = self._chart, misread & ~np.isin(reports["id"], self._tried_ids)
+        self._tried_ids = np.union1d(
+            self._tried_ids[self._tried_ids >= reports["id"][:1].sum()], reports["id"][new]
+        )
+        if not new.any():
+            return
+        firsts = _firsts(reports)
+        alone = (firsts == np.arange(len(firsts))) & (np.bincount(firsts)[firsts] <= 1 + _MOST_ECHOES)
+        if not (new := new & alone).any():
+            return
+        leads_s = reports["array_time_s"] - reports["received_s"]
+        alike = np.abs(leads_s - leads_s[firsts]) < self._intake.leads.tolerance_s
+        xy_m = chart.placements["position_m"][chart.arrays["placement"][reports["array"]], :2]
+        points = np.column_stack([xy_m / REACH_M, reports["received_s"] / _WAY_S])
+        company = KDTree(points[misread & alone]).query_ball_point(
+            points[new], 1.0, np.inf, return_length=True
+        )
+        if not len(centres := points[new][company >= _LEAST_MISREAD]):
+            return
+        near = np.isfinite(KDTree(centres).query(points, p=np.inf, distance_upper_bound=1.5)[0])
+        heard = self._by_receipt(reports[near & alone], effort)
+        for sound in range(len(heard.sounds)):
+            own = heard.matches["sound"] == sound
+            own &= np.abs(heard.matches["residual"][:, 0]) < self._intake.leads.tolerance_s / 2
+            if own.sum() < _LEAST_SUPPORT:
+                continue
+            ids, received_s = heard.reports["id"][own], heard.reports["received_s"][own]
+            during = np.arange(*np.searchsorted(reports["received_s"], received_s[[0, -1]] + (0, _ALONE_S)))
+            theirs = np.isin(reports["id"][firsts[during]], ids)
+            ranges_m = np.hypot(*(xy_m[during] - heard.sounds["position_m"][sound, :2]).T)
+            others = ~theirs & (ranges_m <= heard.matches["range_m"][own].max())
+            num_others = np.count_nonzero(others & (reports["received_s"][during] <= received_s[-1]))
+            misfit_s = max(heard.matches["residual"][own, 0].std(), _LEAST_MISFIT_S)
+            spread = received_s.std() > _LEAST_SPREAD * misfit_s
+            if spread and len(ids) >= _LEAST_SHARE * (len(ids) + num_others):
+                self._sounds |= dict.fromkeys(
+                    reports["id"][during[theirs & alike[during]]].tolist(), int(ids[0])
+                )
+
+    def _by_receipt(self, reports: Table, effort: Effort) -> Hearing:
+        """Associate reports as if each had come after the usual delay."""
+        chart, reports = self._chart, reports.copy()
+        reports["array_time_s"], reports["boot"] = reports["received_s"], 0
+        draft = replace(chart, arrays=chart.arrays.copy())
+        arrays = np.flatnonzero(chart.arrays["placement"] != NO_ROW)
+        clocks = draft.clocks = self._rough_clocks(arrays)
+        clocks["from_array_time_s"], clocks["until_array_time_s"] = -np.inf, np.inf
+        draft.arrays["boot"], draft.arrays["clock"][arrays] = 0, np.arange(len(arrays))
+        return Hearing.of(reports, draft, effort).trusted()
+
+    def _rough_clocks(self, arrays: Ints) -> Table:
+        chart, clocks = self._chart, np.zeros(len(arrays), TRACKED)
+        clocks["array"], clocks["placement"] = arrays, chart.arrays["placement"][arrays]
+        clocks["offset_s"], clocks["offset_sigma_s"] = chart.radio.usual_s, chart.radio.sigma_s
+        clocks["rough"] = True
+        return clocks
+
+    def _came_promptly(self, live: Table, sounds: Ints) -> Mask:
+        """Return the reports of the sounds that no slow radio can have held up all alike."""
+        late_s, prompt = self._lateness_s(live)[1], np.ones(len(live), bool)
+        for sound in np.unique(sounds):
+            own_s = np.sort(late_s[(sounds == sound) & np.isfinite(late_s)])
+            if len(own_s) and self._intake.leads.tolerance_s < own_s[:2][-1] < LONGEST_STEADY_DELAY_S:
+                prompt[sounds == sound] = False
+        return prompt
+
+    def _pin(self, live: Table) -> None:
+        chart, (_, late_s, error_s) = self._chart, self._lateness_s(live)
+        misread = ~(np.abs(late_s) < self._intake.leads.tolerance_s + error_s)
+        live = live[misread & ~np.isin(live["id"], chart.clocks["first_id"][are_pins(chart.clocks)])]
+        if len(live):
+            pins, shown_s = self._rough_clocks(live["array"]), live["array_time_s"]
+            pins["boot"], pins["first_id"] = live["boot"], live["id"]
+            pins["drift_sigma"], pins["wander"] = DRIFT_SIGMA, WANDER
+            pins["offset_s"] += shown_s - live["received_s"]
+            pins["reference_array_time_s"] = pins["updated_array_time_s"] = shown_s
+            pins["from_array_time_s"], pins["until_array_time_s"] = shown_s, np.nextafter(shown_s, np.inf)
+            chart.add_clocks(pins)
+
+    def _release_pins(self) -> None:
+        """Remove those whose reports a sharp clock now reads alike, and the oldest of too many."""
+        chart, tolerance_s = self._chart, self._intake.leads.tolerance_s
+        pins = chart.clocks[rows := np.flatnonzero(are_pins(chart.clocks))]
+        reports = recast(pins, REPORT)
+        reports["id"], reports["array_time_s"] = pins["first_id"], pins["from_array_time_s"]
+        reports["received_s"] = reports["array_time_s"] - pins["offset_s"] + chart.radio.usual_s
+        read, late_s, _ = self._lateness_s(reports)
+        sharp = clock_sigma_s(chart.clocks[read], reports["array_time_s"]) < chart.radio.sigma_s
+        chart.void_clocks(rows[sharp & (np.abs(late_s) < tolerance_s / 2)])
+        chart.void_clocks(rows[np.argsort(pins["first_id"])[:-_MOST_CHECKED]])
+
+    def _stepped(self, live: Table, sounds: Ints) -> Table:
+        """Return each array's first report with its present lead, if that is not its clock's."""
+        chart, jumps, tolerance_s = self._chart, self._intake.jumps.rows, self._intake.leads.tolerance_s
+        watched, lead_s = chart.arrays[live["array"]], live["array_time_s"] - live["received_s"]
+        clocks = chart.clocks[watched["clock"]]
+        shown_s = live["received_s"] + clocks["offset_s"]
+        early_s = lead_s + chart.radio.usual_s - clocks["offset_s"]
+        early_s -= clocks["drift"] * (shown_s - clocks["reference_array_time_s"])
+        stepped = (watched["clock"] != NO_ROW) & (live["boot"] == watched["boot"])
+        stepped &= np.abs(early_s) > tolerance_s + _CLOCK_SIGMAS * receipt_sigma_s(clocks, shown_s)
+        run = jumps[live["array"]]
+        in_run = (
+            (run["score"] > 0)
+            & (live["id"] >= run["first_id"])
+            & (np.abs(run["lead_s"] - lead_s) < tolerance_s)
+        )
+        stepped &= in_run | (live["id"] == watched["last_id"])
+        _, sound, counts = np.unique(sounds[stepped], return_inverse=True, return_counts=True)
+        live = live[stepped][counts[sound] >= _LEAST_MISREAD]
+        return np.asarray(live[np.unique(live["array"], return_index=True)[1]])
+
+
+def _firsts(reports: Table) -> Ints:
+    """Return each report's own row; for what may be an echo, that of its array's report just before."""
+    order, firsts = np.argsort(reports["array"], kind="stable"), np.empty(len(reports), np.int64)
+    apart = (np.diff(reports["array"][order]) != 0) | (np.diff(reports["received_s"][order]) > _ALONE_S)
+    starts = np.flatnonzero(np.append(True, apart))
+    firsts[order] = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    return firsts

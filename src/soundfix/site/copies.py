@@ -1,0 +1,101 @@
+"""Finds the events that are one sound, which two groups of clocks have each located for themselves.
+
+Clocks that differ by a fraction of a second may never be set right for the past, and their copies share no
+report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
+"""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.site.corrections import Corrections
+from soundfix.site.history import History, Revision
+from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.pen import Pen
+from soundfix.site.refit import read_reports
+from soundfix.site.second_look import Opener
+
+_APART_S = 2.0  # clocks that differ by more are told apart by their receipts
+_MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' ellipses meet, to within the second
+_LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
+# An array has heard both if it has a second report from that way, at most this much further off in time.
+_SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
+_DELIVERY_S = 4.0  # two such reports are received within this
+_MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
+
+
+class Copies:
+    """One leader's."""
+
+    def __init__(self, pen: Pen, jobs: Jobs, corrections: Corrections) -> None:
+        self._pen, self._jobs, self._corrections = pen, jobs, corrections
+
+    def merge(self, since_s: float, until_s: float, report_ids: set[int]) -> Steps[None]:
+        """Leave one event of each sound in a span of time that any of these reports is of."""
+        yield from self._jobs.await_lines(self._pen.cursor)
+        found = yield from self._jobs.run(find_copies, since_s, until_s, report_ids)
+        for copy, kept in found[0] if found else ():
+            if (yield from self._stands(kept)) and (yield from self._stands(copy)):
+                self._pen.retract(copy, merged_into=kept.location.event)
+
+    def _stands(self, line: Revision) -> Steps[bool]:
+        event = yield from self._corrections.standing(line)
+        return event is not None and event.location.cursor == line.location.cursor
+
+
+def find_copies(
+    opener: Opener, _: Calibration, since_s: float, until_s: float, report_ids: set[int]
+) -> list[tuple[Revision, Revision]]:
+    """Return each copy in a span of time with the event to keep, if either holds any of these reports."""
+    history = opener()
+    events = [
+        event.outline()
+        for event in history.events_between(since_s - _APART_S, until_s + _APART_S)
+        if event.location.status == "located" and event.location.sort is None
+    ]
+    points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
+    near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
+    pairs = [
+        (events[k], events[j])
+        for k, j in sorted(near)
+        if not report_ids.isdisjoint(events[k].report_ids + events[j].report_ids)
+        and _may_be_one(events[k], events[j], float(np.hypot(*(points[k] - points[j])[:2])))
+    ]
+    if not pairs:
+        return []
+    reports = read_reports(
+        sorted({each for pair in pairs for event in pair for each in event.report_ids}), history
+    )
+    found = []
+    for one, other in pairs:
+        own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
+        apart_s = abs((one.location.time or 0.0) - (other.location.time or 0.0))
+        if len(np.unique(own["array"])) == len(own) and _heard_once(own, apart_s, history):
+            ranks = [
+                ((apart_s > _MISTIMED_S) * (each.location.solved_epoch or 0), len(each.report_ids))
+                for each in (one, other)
+            ]
+            found.append((one, other) if ranks[0] < ranks[1] else (other, one))
+    return found
+
+
+def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
+    reach_m = sum(each.location.ellipse.semi_major_m for each in (one, other) if each.location.ellipse)
+    enough = len(one.report_ids) + len(other.report_ids) >= _LEAST_ARRAYS
+    return enough and one.location.frame == other.location.frame and apart_m < reach_m + _SLACK_M
+
+
+def _heard_once(reports: Table, apart_s: float, history: History) -> bool:
+    """Return whether hardly any of these reports' arrays has made another like it, so near in time."""
+    received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
+    for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
+        others = history.reports_around(span_s[0] - _DELIVERY_S, span_s[-1] + _DELIVERY_S)
+        others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
+        own = reports[:, None]
+        alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
+        alike &= np.abs(others["array_time_s"] - own["array_time_s"]) < apart_s + _SLACK_S
+        aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
+        both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
+    return bool(both.mean() < _BOTH_SHARE)

@@ -1,0 +1,56 @@
+"""A lone sound that its receipts locate is read at their time, whatever its arrays' clocks have done."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.pins import are_pins
+from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from tests.calibrate.driving import Drive, grove
+from tests.calibrate.outages import Troubles
+from tests.calibrate.test_clock_steps import steps_of
+
+WORLD = grove(1, 1500.0)
+WEST = np.argsort(WORLD.placements[np.argsort(WORLD.placements["array"])]["position_m"][:, 0])[:30]
+
+
+def quiet(troubles):
+    """From 240 s there is a sound every 200 s, and no heartbeat."""
+    return troubles.hush(240, but_every_s=200, heartbeats=False)
+
+
+@pytest.mark.parametrize(("arrays", "step_s"), [(None, -400.0), (None, 3.0), (WEST, 3.0), (WEST, -60.0)])
+def test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past(arrays, step_s):
+    """The rest are stray reports, and those that the radio held up."""
+    troubles = quiet(Troubles(WORLD).step(300, step_s, arrays))
+    last = Drive(WORLD, troubles.reports).until(490).last
+    assert troubles.share_right(last, 300, 490) > 0.75 and troubles.share_right(last, 60, 300, 0.5) > 0.97
+
+
+def test_a_sound_between_a_reboot_and_a_step_keeps_its_time_once_sounds_give_the_clocks():
+    troubles = Troubles(WORLD).reboot(300).step(500, 45.0, WEST).hush(240, 600, 200, heartbeats=False)
+    last = Drive(WORLD, troubles.reports).until(700).last
+    assert troubles.share_right(last, 300, 500) > 0.75 and troubles.share_right(last, 600, 690) > 0.97
+
+
+@pytest.mark.parametrize(("arrays", "late_s"), [(None, 3.0), (None, 30.0), (WEST, 1.0), (WEST, 30.0)])
+def test_a_slow_radio_in_a_quiet_forest_is_no_step(arrays, late_s):
+    troubles = quiet(Troubles(WORLD))
+    received_s = troubles._reports["received_s"]
+    received_s[troubles._of(arrays) & (troubles.made_s > 300)] += late_s
+    last = Drive(WORLD, troubles.reports).until(690).last
+    assert troubles.share_right(last, 300, 690, 0.5) == 1 and not len(steps_of(last, 0.5))
+
+
+def test_a_backlog_of_one_sound_is_no_step():
+    troubles = quiet(Troubles(WORLD)).cut_off(300, 620)
+    last = Drive(WORLD, troubles.reports).until(635).last
+    assert troubles.share_right(last, 300, 600, 0.5) == 1 and not are_pins(last.clocks).any()
+
+
+def test_a_restarted_calibrator_still_knows_the_radio():
+    drive = Drive(WORLD).until(240)
+    block = pack_calibration(drive.last, None)
+    radio = Chart.resume(unpack_calibration(block, unpack_tables([block], {}))).radio
+    delays_s = WORLD.reports["received_s"] - WORLD.origins["time_s"]
+    assert radio.sigma_s == pytest.approx(np.ptp(np.quantile(delays_s, [0.25, 0.75])), abs=0.05)
