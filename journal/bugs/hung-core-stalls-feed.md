@@ -6,7 +6,8 @@
   wait would change leaders under load.
 - **Fix.** The kernel can tell the two apart. While the core is silent the node looks at its threads every 0.2 s, and stops claiming
   the seat if they are paused, or if none has run or waited for a processor or a disk since the last look. In four pauses of the
-  leader's core (`python -m bench.promises.local RECORD grove --faults pause-core:leader`), another node led after 0.45 to 0.53 s.
+  leader's core (`python -m bench.promises.local RECORD grove --arrays 250 --faults pause-core:leader`), the feed stalled for 0.52 to
+  0.64 s. With 60 arrays another node led after 0.45 to 0.53 s, though the check gave gaps of up to 2.5 s in that thin feed.
 - **Still open.** A core that loops without end looks busy, and holds the feed for 2.4 s.
 - **Test.** `tests/cluster/test_stalls.py`, whose case of a busy core is expected to fail for the bound of 1 s.
   `tests/cluster/test_children.py`: `test_a_silent_child_is_still_unless_one_of_its_threads_is_busy`.
