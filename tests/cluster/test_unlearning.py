@@ -1,0 +1,105 @@
+"""A place that was learned from withdrawn reports is not kept. Over a real archive."""
+
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.roles.calibrator_process import CalibratorHost
+from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
+from soundfix.model.calibration import State
+from soundfix.model.report import Report
+from soundfix.site.withdrawals import Withdrawn
+from soundfix.store.records import CALIBRATOR, CalibrationPart
+from tests.calibrate import plain as plains
+from tests.store.ledgers import START_S, Store
+
+NUM_ARRAYS, LATER_S = 25, 150
+
+
+class Site:
+    """A plain's reports in a store, and a calibrator's process over it."""
+
+    def __init__(self, folder):
+        self.plain, self.store = plains.Plain(1), Store(folder / "archive.sqlite")
+        self.plain.put(range(NUM_ARRAYS), self.plain.grid())
+        self.now_s, self._due_s = 0, 0.0
+        self.restart([])
+
+    def restart(self, withdrawals):
+        self.store.flush()
+        exclude = Exclude(withdrawals, b"")
+        self._host = CalibratorHost(Prepare(str(self.store.path), CalibratorOptions(), 1, True, exclude))
+        self._due_s = 0.0
+
+    def until(self, end_s):
+        store, reports = self.store, self.plain.reports
+        seconds = np.ceil(reports["received_s"] - plains.START_S)
+        while self.now_s < end_s:
+            self.now_s += 1
+            if batch := [_as_sent(row) for row in reports[seconds == self.now_s]]:
+                store.submit(batch, START_S + self.now_s)
+            if self._due_s <= self.now_s:
+                store.flush()
+                done = self._host.run(Calibrate(START_S + self.now_s, None))
+                self._due_s = self.now_s + done.pause_s
+                if done.block:
+                    store.apply(CalibrationPart(*store._fence(CALIBRATOR), done.key_frame, True, done.block))
+                    store.publish(epoch=store.state.stored_epoch, published_s=START_S + self.now_s)
+        store.flush()
+        return store.archive.calibration(store.state.stored_epoch)
+
+    def number(self, array):
+        return self.store.ledger.roster.arrays.index[f"a{array}"]
+
+    def withdrawn(self, array, since_s, until_s=math.inf):
+        return Withdrawn(f"w{array}", "array", self.number(array), START_S + since_s, START_S + until_s, 0)
+
+
+def _as_sent(row):
+    fields = {name: row[name].tolist() for name in ("boot", "seq", "doa", "reliability", "temperature_c")}
+    time_s = float(row["array_time_s"]) - plains.START_S + START_S
+    return msgspec.convert(fields | {"array": f"a{row['array']}", "time": time_s, "kind": "gunshot"}, Report)
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = Site(tmp_path)
+    site.plain.sounds(0, LATER_S - 5, 1.5)
+    yield site
+    site.store.close()
+
+
+def count_calibrated(found):
+    return np.sum(found.arrays["state"] == State.CALIBRATED)
+
+
+def test_a_map_that_rests_on_withdrawn_reports_is_given_up_and_one_that_is_learned_again_is_kept(site):
+    assert count_calibrated(site.until(LATER_S)) > 20
+    withdrawals = [site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)]
+    site.restart(withdrawals)
+    found = site.until(LATER_S + 1)
+    assert not len(found.placements) and not len(found.clocks) and not count_calibrated(found)
+    site.plain.put(range(NUM_ARRAYS), site.plain.grid(), reboot=False)
+    site.plain.sounds(LATER_S + 5, 2 * LATER_S - 40, 1.5)
+    assert (count := count_calibrated(site.until(2 * LATER_S - 30))) > 20
+    site.restart(withdrawals)
+    assert count_calibrated(site.until(2 * LATER_S - 29)) >= count
+
+
+def test_only_the_places_that_were_learned_from_withdrawn_reports_are_given_up(site):
+    moved, invented, honest, old = 3, NUM_ARRAYS, NUM_ARRAYS + 1, 4
+    site.plain.put([moved, invented, honest], [100 + 50j, -150 - 90j, 60 - 200j])
+    site.plain.sounds(LATER_S, 2 * LATER_S, 1.5)
+    before = site.until(2 * LATER_S)
+    numbers = [site.number(array) for array in (moved, invented, honest, old)]
+    assert (before.arrays["state"][numbers] == State.CALIBRATED).all()
+    withdrawals = [site.withdrawn(array, LATER_S) for array in (moved, invented, old)]
+    site.restart([*withdrawals, site.withdrawn(honest, LATER_S, LATER_S + 10)])
+    after = site.until(2 * LATER_S + 1)
+    assert np.flatnonzero(after.arrays["state"] != before.arrays["state"]).tolist() == sorted(numbers[:2])
+    assert [np.sum(after.placements["array"] == number) for number in numbers] == [1, 0, 1, 1]
+    assert (after.placements["array"][after.clocks["placement"]] == after.clocks["array"]).all()
+    assert len(site.until(2 * LATER_S + 40).placements) == len(before.placements) - 2
