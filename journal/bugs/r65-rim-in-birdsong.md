@@ -4,7 +4,7 @@
 - **Cause.** In a surge of strays, a sound is trusted only if five arrays heard it, since a bird or a raindrop can make up a lesser one. Beyond the map's rim few
   placed arrays hear anything, so six of the eight keep only 2 to 8 landmarks of their 14 to 21 reports. The other two have heard six sounds in all.
   The search is not at fault: fitted from their true places, seven score under the 30 or so that rules out chance, and the eighth has too few spots.
-- **Test.** `test_nine_arrays_in_ten_are_calibrated_in_birdsong` in `tests/calibrate/test_founding.py` is expected to fail.
+- **Test.** `test_nine_arrays_in_ten_are_calibrated_in_birdsong_within_five_minutes_and_stay_so` in `tests/calibrate/test_founding.py` is expected to fail.
 
 | Tried | Seed 4 | Seeds 1, 2, 3, 5, 6 |
 |---|---|---|
@@ -16,5 +16,10 @@
 Trusting three passes the test, but gains nothing on the other seeds, and would let songs and rain into every solve. It was not kept.
 The arrays are withheld, so no position is wrong.
 
-After other changes to the calibrator and locator, seed 4 has 46, and the others 49, 49, 45, 49 and 46. The cause stands, and the count has crossed its bound
-in both directions before, so the test's mark is not strict.
+Seed 4's count has crossed 45 in both directions with small changes to the locator, so alone it cannot be a strict test. The test now asks for that
+on three seeds, and within the 300 s that a cold start is allowed. Two of them have no array at all by then.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Calibrated at 300 s | 49 | 48 | 0 | 41 | 49 | 0 |
+| At 420 s | 49 | 49 | 47 | 42 | 49 | 46 |

@@ -1,5 +1,7 @@
 """A cold start among reports that are of no use to it."""
 
+import functools
+
 import numpy as np
 import pytest
 from scipy.spatial import KDTree
@@ -15,21 +17,21 @@ def test_names_that_each_send_one_report_do_not_hold_up_the_real_arrays():
     assert len(calibrated(Drive(world).until(130).last)) >= 54
 
 
-@pytest.fixture(scope="module")
-def calibrated_in_birdsong():
-    """Of 50 arrays. Without the songs, 48 are."""
-    world = make_world("chorus", 4, num_arrays=50, duration_s=420)
-    return len(calibrated(Drive(world).until(420).last))
+@functools.cache
+def in_birdsong(seed):
+    """Of its 50 arrays, 48 are calibrated without the songs."""
+    return Drive(make_world("chorus", seed, num_arrays=50, duration_s=420)).until(420)
 
 
-def test_a_site_that_is_switched_on_in_birdsong_calibrates_from_the_other_sounds(calibrated_in_birdsong):
-    assert calibrated_in_birdsong >= 38
+def test_a_site_that_is_switched_on_in_birdsong_calibrates_from_the_other_sounds():
+    assert len(calibrated(in_birdsong(4).last)) >= 38
 
 
-# Not strict: the rim is at the edge of what its sounds can prove, so any change to the locator can tip it.
-@pytest.mark.xfail(strict=False, reason="too few sounds on the rim: journal/bugs/r65-rim-in-birdsong.md")
-def test_nine_arrays_in_ten_are_calibrated_in_birdsong(calibrated_in_birdsong):
-    assert calibrated_in_birdsong >= 45
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r65-rim-in-birdsong.md")
+def test_nine_arrays_in_ten_are_calibrated_in_birdsong_within_five_minutes_and_stay_so():
+    for drive in map(in_birdsong, (4, 6, 3)):
+        assert len(calibrated(drive.last)) >= 45
+        assert drive.first_time_s(lambda found: len(calibrated(found)) >= 45, 0) < 300
 
 
 # Names that speak as often as a quiet array are waited for, but only until the early tries begin at 75 s.

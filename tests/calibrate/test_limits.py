@@ -11,7 +11,8 @@ from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.folder import write_world as write_stage
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
-from tests.calibrate.driving import grove
+from tests.calibrate.driving import calibrated, grove
+from tests.calibrate.plain import Plain
 from tests.calibrate.test_georeference import Site
 from tests.simulator.trial import replay_and_score, run_trial
 
@@ -44,6 +45,18 @@ def test_two_lobes_on_a_strip_are_mapped_to_five_metres(tmp_path):
 @known("r34-r38-slight-and-fresh-changes")
 def test_no_moved_array_is_ever_called_calibrated_at_its_old_place(tmp_path):
     assert run_trial(tmp_path, "churn", 6211, num_arrays=60, duration_s=400).figures["arrays.ever_wrong"] == 0
+
+
+@known("r34-r38-slight-and-fresh-changes")
+def test_an_array_that_is_carried_out_of_earshot_is_set_aside_within_two_minutes():
+    plain = Plain(1)
+    plain.put(range(25), plain.grid())
+    plain.sounds(0, 120, 1.5)
+    array = min(plain.places, key=lambda each: abs(plain.places[each]))
+    plain.put([array], [5000], reboot=False)
+    plain.sounds(120, 240, 0.3)
+    plain.false_reports(0, 240, 0.02)
+    assert array not in calibrated(plain.drive(240).last)
 
 
 @known("r34-r38-slight-and-fresh-changes")
