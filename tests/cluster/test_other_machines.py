@@ -23,10 +23,13 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.heeding import FolderHistories
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
+from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
 from soundfix.store.records import Put
 from soundfix.store.senders import RETIREMENT_PREFIX, Retirement
+from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
+from soundfix.store.tie_sets import copy_of_ties, tie_sets
 from tests.cluster.folders import (
     add_reports,
     history_of,
@@ -99,6 +102,39 @@ def test_what_an_admin_took_away_outlasts_a_restore_on_a_machine_that_missed_it(
     assert not works(apart.n1, "chief") and works(apart.n1, "new chief") and works(apart.n1, "new gateway")
     assert gateways_arrays(apart.n1) == {"oak"}
     assert RETIREMENT_PREFIX + "1" in history_of(apart.n1).settings
+
+
+def test_a_token_that_only_another_machine_knows_of_can_be_kept_out(apart):
+    set_tokens(apart.n3, {"stolen": "device", "honest": "device"})
+    shutil.rmtree(apart.n1)
+    assert "if another replica has it" in soundfix(
+        *apart.restore, "--revoke", token_id_of(hash_token("stolen"))
+    )
+    take_up_the_restore(apart)
+    assert works(apart.n1, "honest") and not works(apart.n1, "stolen")
+
+
+def test_a_set_of_ties_that_only_another_machine_has_keeps_its_version(apart):
+    sets = [parse_ties(b"array,lat,lon,accuracy_m\na1,%d,-2,8" % lat) for lat in (54, 55)]
+    for node_dir, known in ((apart.n1, sets[:1]), (apart.n3, sets)):
+        with writing(node_dir) as store:
+            for version, ties in enumerate(known):
+                for key, value in copy_of_ties(store.ledger.settings, store.ledger.setting(TIES_KEY)).items():
+                    store.apply(Put(key, 0, value))
+                store.apply(Put(TIES_KEY, version, msgspec.msgpack.encode(ties)))
+    soundfix(*apart.restore)
+    take_up_the_restore(apart)
+    found = {each.version: each.ties for each in tie_sets(history_of(apart.n1).settings)}
+    assert [found.get(version) for version in (1, 2, 3)] == [*sets, []]
+
+
+def test_a_history_that_a_slow_clock_began_is_no_trial_of_its_own_backup(one, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        set_clock(patch, -600)
+        soundfix("restore", one.backup, "--dir", new := tmp_path / "new")
+    set_tokens(new / "n1", {"gateway": None})
+    soundfix("restore", one.backup, "--dir", new, "--replace")
+    assert not works(new / "n1", "gateway")
 
 
 def restore_by_a_fast_clock(site, machine, monkeypatch):
@@ -210,6 +246,16 @@ def test_a_trial_can_be_kept_from_the_broker_before_it_first_starts(one, tmp_pat
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == (not is_trial)
     soundfix("restore", second, "--dir", new, "--replace")
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == 1, "a real restore kept a trial's settings"
+
+
+def test_a_trial_whose_nodes_are_written_by_hand_does_not_get_the_broker_back(one, tmp_path):
+    own = (one.dir / SETTINGS_FILE).read_text()
+    (one.dir / SETTINGS_FILE).write_text(own + BROKER)
+    soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
+    soundfix("restore", second, "--dir", new := tmp_path / "new")
+    (new / SETTINGS_FILE).write_text(own)
+    soundfix("init", new)
+    assert not load_settings(new / SETTINGS_FILE).mqtt
 
 
 @pytest.mark.xfail(strict=True, reason="nothing links a machine's folder to the one where `init` is run")

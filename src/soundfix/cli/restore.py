@@ -105,6 +105,8 @@ def _tell_of_tokens(site_dir: Path, restored: restoring.Restored) -> None:
         click.echo("\nThese DO NOT WORK, since nothing here shows that they are still in force:")
         _print_tokens(restored.withheld)
         click.echo("Issue new ones. If none was revoked, run this again with --replace --keep-tokens.")
+    for token_id in restored.unknown:
+        click.echo(f"\nNothing here has a token {token_id}. It will be revoked if another replica has it.")
     known = format_time(restored.known_until_s)
     click.echo(f"\nMake again any revocation, token's limit, withdrawal or retirement from after {known}.")
     for role, secret in restored.new_secrets.items():

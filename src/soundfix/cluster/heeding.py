@@ -47,7 +47,7 @@ class FolderHistories:
         earlier = [each for histories in folders for each in histories[:-1]]
         try:
             restored = read_history(self._folder / ARCHIVE_FILE)
-            settings = outlast_others(_before_restore(restored, untried), last, earlier)
+            settings = outlast_others(_before_restore(restored, untried), last, earlier, untried.revoked)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
             amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
         except UNREADABLE as error:

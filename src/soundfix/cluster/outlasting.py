@@ -12,7 +12,6 @@ from typing import get_args
 import msgspec
 
 from soundfix.cluster.stopped import History
-from soundfix.model.errors import InputError
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, Role, Token, token_id_of
 from soundfix.store.state import Setting, State
@@ -28,6 +27,8 @@ class Outlasting:
     """All those of the new log."""
     withheld: dict[str, Token]
     """By key."""
+    unknown: list[str]
+    """The ids to revoke that no token has."""
     known_until_s: float
     """Whatever an admin took away after this is not known."""
 
@@ -43,10 +44,7 @@ def outlast(
     settings = _with_later(source, present, set_aside, get_args(Role) if keep_tokens else ("device",))
     histories, newer = [*present, *set_aside], _newer(source, present)
     keys = {_id_of(key): key for key in settings if key.startswith(TOKEN_PREFIX)}
-    for token_id in revoke:
-        if token_id not in keys:
-            raise InputError(f"the backup has no token with the id {token_id}")
-        _delete(settings, keys[token_id])
+    _revoke(settings, revoke)
     # A restored copy may be a trial, which never heard of a revocation. It is a witness only on a machine
     # that also has the backup's own log. That alone, if it was set aside, says nothing of the time since.
     witnesses = newer if any(each.covers(source) for each in histories) else []
@@ -58,21 +56,33 @@ def outlast(
             withheld[key] = token
             _delete(settings, key)
             settings[WITHHELD_PREFIX + key] = Setting(WITHHELD_PREFIX + key, 1, b"")
-    return Outlasting(settings, withheld, max(map(_known_until_s, (source, *witnesses))))
+    return Outlasting(
+        settings,
+        withheld,
+        [each for each in revoke if each not in keys],
+        max(map(_known_until_s, (source, *witnesses))),
+    )
 
 
 def outlast_others(
-    source: History, last: Sequence[History], earlier: Sequence[History]
+    source: History, last: Sequence[History], earlier: Sequence[History], revoke: Collection[str]
 ) -> dict[str, Setting]:
     """Return a restore's settings once it knows each replica's last history, and their earlier ones."""
     settings = _with_later(source, last, earlier, ("device",))
+    _revoke(settings, revoke)
     had_admin, has_admin = (
         any(token.role == "admin" for token in tokens_in_force(each)) for each in (source.settings, settings)
     )
-    # There is nobody to give a new secret to, so the admins who revoked the last one stay.
-    return (
-        _with_later(source, last, earlier, ("device", "admin")) if had_admin and not has_admin else settings
-    )
+    if had_admin and not has_admin:
+        # There is nobody to give a new secret to, so the admins who revoked the last one stay.
+        settings = _with_later(source, last, earlier, ("device", "admin"))
+        _revoke(settings, revoke)
+    return settings
+
+
+def _revoke(settings: dict[str, Setting], ids: Collection[str]) -> None:
+    for key in [key for key in settings if key.startswith(TOKEN_PREFIX) and _id_of(key) in ids]:
+        _delete(settings, key)
 
 
 def _newer(source: History, histories: Sequence[History]) -> list[History]:
@@ -107,7 +117,7 @@ def _with_later(
                 if not (token and token.role == "device" and other.was_trial_of(source)):
                     settings[key] = Setting(key, max(setting.version, settings.get(key, setting).version))
     own = [each for each in histories if each.state.cursor_base == source.state.cursor_base]
-    _pass_later_ties(settings, [each for each in own if not each.was_trial_of(source)])
+    _pass_later_ties(source, settings, [each for each in own if not each.was_trial_of(source)])
     return settings
 
 
@@ -135,14 +145,16 @@ def _known_until_s(history: History) -> float:
     return max([history.state.active_s, *(token.issued for token in tokens_in_force(history.settings))])
 
 
-def _pass_later_ties(settings: dict[str, Setting], histories: Sequence[History]) -> None:
+def _pass_later_ties(source: History, settings: dict[str, Setting], histories: Sequence[History]) -> None:
     """Keep the sets made since, and put the source's in force after them, so that no version repeats."""
     own = ties_in_force(settings)
     later = {
         each.version: each
         for history in histories
         for each in tie_sets(history.settings)
+        # The command may have given the source's set a version that only another machine knew to be taken.
         if each.version > own.version
+        or (each.version == own.version and each != own and history.covers(source))
     }
     if later:
         again = msgspec.structs.replace(own, version=max(later) + 1)

@@ -24,6 +24,7 @@ from soundfix.cluster.files.origin import (
     UNTRIED_FILE,
     Untried,
     declare_origin,
+    generation_at,
     incoming_archive,
     last_generation,
     load_origin,
@@ -66,6 +67,8 @@ class Restored:
     tokens: list[Token]
     """Those that are in force."""
     withheld: list[Token]
+    unknown: list[str]
+    """Ids to revoke that only another replica can know of."""
     known_until_s: float
     """Whatever an admin took away after this is not known."""
     new_secrets: Mapping[Role, str]
@@ -87,7 +90,12 @@ class _StoppedSite:
 
     @contextlib.contextmanager
     def beginning_from(
-        self, source: History, settings: Mapping[str, Setting], position: int, replaces: bool
+        self,
+        source: History,
+        settings: Mapping[str, Setting],
+        position: int,
+        replaces: bool,
+        revoke: Collection[str] = (),
     ) -> Iterator[State]:
         """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
         kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
@@ -106,9 +114,18 @@ class _StoppedSite:
                 as_of_s=source.counted_s(),
                 others=others,
             )
-            after = max(map(last_generation, self.folders))
+            # By a slow clock it would seem to have begun while its source served, as a trial does.
+            after = max(generation_at(source.state.active_s), *map(last_generation, self.folders))
             name = f"{source.state.cursor_base} {source.state.cursor} {source.state.position}"
-            untried = Untried(replaces, name, given_s=now_s, known_s=known_s, provisional=True, uptime=uptime)
+            untried = Untried(
+                replaces,
+                name,
+                given_s=now_s,
+                known_s=known_s,
+                provisional=True,
+                revoked=list(revoke),
+                uptime=uptime,
+            )
             declare_origin(self.target, position, after=after, untried=untried)
         for folder in self.folders:
             if not folder.samefile(self.target):
@@ -155,13 +172,17 @@ def restore(
             ]
             source = _furthest_from(backup.parent, fellows)
         kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
+        if kept.unknown and not (settings and len(site.present) < len(settings.replicas) > 1):
+            raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
         secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
-        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace) as state:
+        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, revoke) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
-    return Restored(state, tokens, withheld, kept.known_until_s, secrets, are_saved, carried, put)
+    return Restored(
+        state, tokens, withheld, kept.unknown, kept.known_until_s, secrets, are_saved, carried, put
+    )
 
 
 def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False) -> int:

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from soundfix.cluster.files.keys import authority_of
 from soundfix.cluster.files.origin import write_durably
@@ -118,13 +119,15 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
     if not has_nodes(site_dir):
         if carried:
             (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_durably(site_dir / WAITING_FILE, msgspec.msgpack.encode(carried))
+            # From here on the settings file has the last word, whatever the operator does with it.
+            write_durably(site_dir / WAITING_FILE, msgspec.msgpack.encode(replace(carried, table={})))
             table: dict[str, Any] = {}
             added = list(_add_missing(table, carried.table, lambda _: True))
             head = (
                 "# Written by `soundfix restore`. `up` or `init` will add the nodes to what is here then.\n"
             )
-            write_durably(path, (head + render_table(table)).encode())
+            _write_files(site_dir, carried, text := render_table(table), "")
+            write_durably(path, (head + text).encode())
         return PutBack(added, [], [])
     if carried and not (
         is_own or (carried.authority and carried.authority == _authority(load_settings(path)))
@@ -170,15 +173,20 @@ def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
         text = render_table(table)
         (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, exist_ok=True)
         before = (site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig")
-        for name, content in carried.files.items():
-            if name in text and name not in before:
-                write_durably(site_dir / RESTORED_FOLDER / Path(name).name, content)
+        _write_files(site_dir, carried, text, before)
         shutil.copy(site_dir / SETTINGS_FILE, site_dir / _EARLIER_FILE)
         head = (
             f"# Written by `soundfix restore`. The file as it was, with its comments, is {_EARLIER_FILE}.\n"
         )
         write_durably(site_dir / SETTINGS_FILE, (head + text).encode())
     return added
+
+
+def _write_files(site_dir: Path, carried: Carried, text: str, before: str) -> None:
+    """Write those that a settings file has come to name."""
+    for name, content in carried.files.items():
+        if name in text and name not in before:
+            write_durably(site_dir / RESTORED_FOLDER / Path(name).name, content)
 
 
 def _add_missing(

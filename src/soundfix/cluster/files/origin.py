@@ -80,6 +80,8 @@ class Untried(msgspec.Struct, frozen=True):
     """The same of the other replicas', if they have put the command in doubt. The next one knows of it."""
     provisional: bool = False
     """Whether it has yet to learn what the other replicas' histories hold."""
+    revoked: list[str] = []
+    """The ids of tokens that it is not to take from them."""
     uptime: tuple[str, float] | None = None
     """As `machine_uptime`, when the command was given."""
 
@@ -157,6 +159,10 @@ def incoming_archive(node_dir: Path) -> Iterator[Path]:
             shutil.rmtree(incoming, ignore_errors=True)
 
 
+def generation_at(time_s: float) -> int:
+    return int(time_s) * _GENERATIONS_PER_S
+
+
 def declare_origin(node_dir: Path, archived: int, *, after: int = 0, untried: Untried | None = None) -> None:
     """Makes the incoming archive, which reaches position `archived`, the start of a stopped node's new log.
 
@@ -164,8 +170,7 @@ def declare_origin(node_dir: Path, archived: int, *, after: int = 0, untried: Un
     """
     # The clock usually outranks generations that nothing on this machine ever heard of.
     untried = untried or Untried()
-    now_s = int(max(time.time(), untried.known_s))
-    latest = max(last_generation(node_dir), after, now_s * _GENERATIONS_PER_S)
+    latest = max(last_generation(node_dir), after, generation_at(max(time.time(), untried.known_s)))
     # Two that are declared at once must differ, since their archives do.
     generation = latest + 1 + secrets.randbelow(_GENERATIONS_PER_S)
     with incoming_archive(node_dir) as archive:
