@@ -8,6 +8,7 @@ import pytest
 
 from soundfix.model.calibration import CHANGE, Frame, Reason
 from soundfix.model.tables import joined
+from soundfix.site.backfill import Backfill
 from soundfix.site.hindsight import as_of
 from soundfix.site.second_look import look_round
 from soundfix.site.withdrawals import Withdrawn
@@ -119,6 +120,23 @@ def test_events_that_a_wrong_clock_dated_are_corrected_and_not_doubled(cause, re
     stage.until(900)
     assert stage.times_s() == [700, 710]
     assert [line.event for line in stage.standing()] == events
+
+
+def test_a_move_is_owed_a_second_look_though_the_numbers_of_changes_have_begun_again(monkeypatch):
+    """A survey's map lists no changes, so a calibrator that restarts on it counts from 1."""
+
+    def moved(number, array):
+        changes = np.zeros(1, CHANGE)
+        changes["number"], changes["array"], changes["what"] = number, array, Reason.MOVED
+        return replace(GROVE, changes=changes)
+
+    stage, owed = Stage(shots(10)), []
+    stage.until(40)
+    monkeypatch.setattr(Backfill, "owe", lambda _, arrays, *__, **___: owed.extend(arrays))
+    for calibration in (moved(100, 3), replace(GROVE), moved(1, 7)):
+        stage.adopt(calibration)
+        stage.until(stage.now_s + 5)
+    assert owed == [3, 7]
 
 
 def test_an_event_whose_rough_clocks_are_taken_back_is_retracted_until_it_has_true_ones():

@@ -195,7 +195,7 @@ class Leader:
     def _owe_since(self, earlier: Epoch, epoch: Epoch) -> None:
         """Owe a second look to the reports that an epoch shows to have been read wrongly."""
         spoiled = spoiled_since(earlier, epoch, self._last_change, self._history)
-        self._last_change = int(epoch.calibration.changes["number"].max(initial=self._last_change))
+        self._last_change = int(epoch.calibration.changes["number"].max(initial=0))
         for arrays, first_id, stop_id, misread_s, lingers in spoiled:
             self.backfill.owe(arrays, first_id, stop_id)
             if lingers:
