@@ -15,7 +15,8 @@ rate of reports, meant to make that rarer, hid a real move for ever.
 | Count reports that a far front explains as explained | Not built. It cures thunder alone, and the batch associator does not return fronts. |
 | **Hear the same reports with both maps, and count what each locates** | Chosen. It needs no model of how links fail: a map that locates nothing proves nothing. It costs two or three hearings of at most 100,000 reports. |
 
-To judge places apart from clocks and headings, the old places are heard with the linker's clocks and headings. Each heading is turned by its own ring of
+To judge places apart from clocks and headings, the old places are heard with the linker's clocks and headings, and the sounds' log odds are compared: a
+count of reports hardly falls until the places are 70 m out. Each heading is turned by its own ring of
 neighbours, since one turn for a whole bent map would refute a right one. Both maps are heard with the default noise laws, which a yard cannot have spoiled.
 
 ## The range of a small site

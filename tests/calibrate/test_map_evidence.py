@@ -45,6 +45,15 @@ def test_arrays_that_are_all_switched_off_and_redeployed_are_placed_again(middle
     assert is_mapped(plain, drive, ARRAYS) and len(changed(drive, Reason.MOVED)) > 20
 
 
+@pytest.mark.parametrize("sigma_m", [35, 70])
+def test_arrays_that_are_redeployed_in_the_same_order_on_a_like_layout_are_placed_again(sigma_m):
+    plain = calibrated_plain()
+    plain.put(ARRAYS, plain.rng.normal(0, sigma_m, (len(ARRAYS), 2)) @ [1, 1j] + list(plain.places.values()))
+    plain.sounds(LATER_S, LATER_S + 150, 1.5)
+    drive = plain.drive(LATER_S + 150)
+    assert is_mapped(plain, drive, ARRAYS) and len(changed(drive, Reason.MOVED)) > 20
+
+
 def test_arrays_that_are_all_hung_back_facing_any_way_keep_their_frame():
     plain = calibrated_plain()
     plain.put(ARRAYS, list(plain.places.values()))

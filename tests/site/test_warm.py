@@ -4,14 +4,13 @@ import subprocess
 import sys
 
 CHECK = """
+import sys
 from numba.core.dispatcher import Dispatcher
-from soundfix.locate import batch, stream
-from soundfix.locate.runs import again
 from soundfix.site.warm import warm_up
 warm_up()
-names = vars(batch) | vars(stream) | vars(again)
-kernels = [each for each in names.values() if isinstance(each, Dispatcher)]
-assert kernels and all(kernel.signatures for kernel in kernels)
+modules = [module for name, module in sys.modules.items() if name.startswith("soundfix.locate.")]
+kernels = [each for module in modules for each in vars(module).values() if isinstance(each, Dispatcher)]
+assert kernels and not (cold := [kernel for kernel in kernels if not kernel.signatures]), cold
 """
 
 

@@ -7,7 +7,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.again import fit_again
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
-from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
 
 
 def warm_up() -> None:
@@ -23,5 +23,7 @@ def warm_up() -> None:
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)
     associate(reports, calibration).proposals()
-    reports["reliability"], reports["doa"] = 1.0, (1.0, 0.0, 0.0)
+    # Only a sound's report makes a sweep due.
+    reports["kind"], reports["reliability"], reports["doa"] = OTHER_KIND, 1.0, (1.0, 0.0, 0.0)
+    locator.step(reports, Locator.HORIZON_S)
     fit_again(reports, calibration, Sort.LASTING)

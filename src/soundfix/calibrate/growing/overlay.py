@@ -1,7 +1,7 @@
 """Sets a map that the linker has drawn against the chart's, for the arrays that both hold.
 
 The linker can be wrong too: sounds from far off or from one side link badly. So a difference alone ends no
-map. The linked one must also locate sounds that the chart's places cannot.
+map. The linked one must also fit the sounds better than the chart's places can.
 """
 
 from dataclasses import replace
@@ -27,9 +27,13 @@ _MOST_STRETCH = 1.07  # the speed of sound changes by this between a frost and a
 _LEVER_SHARE = 0.15  # an array's axes weigh as much as a position this share of the RMS radius out
 _ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5  # the linker knows nothing of either
 _NEIGHBOURS = 7  # an array and the ring round it
-# A linked map is borne out when the sounds that it locates hold this many reports an array. Another map is
+# A linked map is borne out when the sounds that it locates hold this many reports an array. A chart is
 # refuted when they hold this many times as many as its own do.
 _BORNE_OUT_REPORTS, _REFUTING_RATIO = 5, 3.0
+# Places that are tens of metres out still gather most reports into sounds, so they are judged by the sounds'
+# log odds. Right ones get nearly as much as the link's. They are refuted at this ratio, plus the second over
+# their number, since a link of a few arrays has the freedom to fit its own sounds too well.
+_REFUTING_ODDS_RATIO, _OVERFIT_ARRAYS = 1.2, 4.0
 _MOST_REPORTS = 100_000  # about a second's work to hear
 
 
@@ -87,7 +91,8 @@ class Witness:
     def __init__(self, linked: Table, reports: Table, speed_mps: float, chart: Chart, effort: Effort) -> None:
         self._linked, self._speed_mps, self._chart, self._effort = linked, speed_mps, chart, effort
         self._reports = reports.compress(np.isin(reports["array"], linked["array"]))[-_MOST_REPORTS:]
-        self._num_explained = self._explained(self._draft(linked))
+        self._explained = self._hear(self._draft(linked))
+        self._borne_out = len(self._explained.reports) >= _BORNE_OUT_REPORTS * len(linked)
 
     def refutes_places(self) -> bool:
         """Return whether the arrays have left their placements, whatever their clocks and headings."""
@@ -95,18 +100,19 @@ class Witness:
         known = chart.placements[chart.arrays["placement"][stayed["array"]]]
         stayed["frame_from_array"] = local_turns(stayed, known) @ stayed["frame_from_array"]
         stayed["position_m"] = known["position_m"]
-        return self._refutes(self._draft(stayed))
+        linked_odds, stayed_odds = (
+            each.sounds["log_odds"].sum() for each in (self._explained, self._hear(self._draft(stayed)))
+        )
+        ratio = _REFUTING_ODDS_RATIO + _OVERFIT_ARRAYS / len(stayed)
+        return self._borne_out and bool(linked_odds > ratio * stayed_odds)
 
     def refutes_chart(self) -> bool:
         """Return whether the chart is wrong as it stands, be it only in its clocks or its air."""
-        return self._refutes(replace(self._chart, calibration=Calibration()))
+        chart, count = replace(self._chart, calibration=Calibration()), len(self._explained.reports)
+        return self._borne_out and count > _REFUTING_RATIO * len(self._hear(chart).reports)
 
-    def _refutes(self, rival: Chart) -> bool:
-        borne_out = self._num_explained >= _BORNE_OUT_REPORTS * len(self._linked)
-        return borne_out and self._num_explained > _REFUTING_RATIO * self._explained(rival)
-
-    def _explained(self, draft: Chart) -> int:
-        return len(Hearing.of(self._reports, draft, self._effort).trusted().reports)
+    def _hear(self, draft: Chart) -> Hearing:
+        return Hearing.of(self._reports, draft, self._effort).trusted()
 
     def _draft(self, linked: Table) -> Chart:
         """Return a chart that holds these rows alone."""
