@@ -347,3 +347,9 @@ def test_of_two_backups_to_one_file_the_second_is_refused(one, tmp_path, monkeyp
         assert back_up().next_report_id == 3
         with pytest.raises(InputError, match="exists already"):
             begin().result()
+
+
+def test_a_backup_is_restored_whatever_lies_beside_it(one, tmp_path):
+    (tmp_path / "backups/origin").mkdir(parents=True)
+    soundfix("restore", shutil.copy(one.backup, tmp_path / "backups"), "--dir", tmp_path / "new")
+    assert (tmp_path / "new/n1" / ARCHIVE_FILE).exists()

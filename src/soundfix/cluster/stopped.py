@@ -82,7 +82,8 @@ def local_folders(settings: Settings) -> list[Path]:
 
 def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:
     """Raises one of UNREADABLE."""
-    begun_s = load_origin(path.parent).begun_s
+    # A backup's folder is no node's, and may hold anything.
+    begun_s = load_origin(path.parent).begun_s if path.name == ARCHIVE_FILE else 0.0
     with contextlib.closing(Archive(path)) as archive:
         if rest:
             ledger = ledger_after(archive, rest)

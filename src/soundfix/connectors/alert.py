@@ -24,6 +24,8 @@ class Alert:
     """When it was read, by the service's clock. The machine's may be wrong."""
     only_check: bool = False
     """Whether the tool took the same long ago. What its users have made of it since is to be left alone."""
+    no_news: bool = False
+    """Whether it only corrects or repeats. An incident that was deleted or renamed there stays so."""
 
     @property
     def title(self) -> str:
@@ -68,6 +70,8 @@ class Tool(Protocol):
     """Whether it can only show a latitude and longitude. An alert without them takes its position back."""
     keeps_newest: bool
     """Whether it goes by `revision`. Otherwise a write that lands late replaces a newer one."""
+    can_amend: bool
+    """Whether it heeds `Alert.no_news`. Any other opens each incident that it lacks."""
     shown_for_s: float
     """How long it shows an alert."""
 

@@ -39,6 +39,7 @@ class CotTool:
 
     needs_ties = True
     keeps_newest = False
+    can_amend = False
 
     def __init__(self, settings: CotSettings) -> None:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)

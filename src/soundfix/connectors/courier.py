@@ -16,19 +16,19 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Tool, Undelivered
-from soundfix.connectors.outbox import SWEPT_AT_ONCE, Outbox, Place, read_place
+from soundfix.connectors.outbox import RECENT_S, SWEPT_AT_ONCE, Outbox
+from soundfix.connectors.place import Place, read_place
 from soundfix.store.queries import Query
 
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
+_AHEAD_LINES = 4 * _PAGE_LINES
 # From reading an incident to the end of its last call, so that a node that was paused sends nothing stale.
 _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
-# The incidents that a patrol may be acting on are corrected ahead of the rest.
-_RECENT_S = 86_400.0
 
 _logger = logging.getLogger(__name__)
 
@@ -78,6 +78,7 @@ class Courier:
             self._kinds,
             repeats=not tool.keeps_newest,
             shown_for_s=tool.shown_for_s,
+            can_amend=tool.can_amend,
         )
         stored_s, has_sent, epoch = time.monotonic(), False, outbox.epoch
         while True:
@@ -126,8 +127,13 @@ class Courier:
 
     async def _read(self, outbox: Outbox) -> bool:
         """Read a page of the feed, and return whether there is more."""
-        lines = await self._service.lines_after(outbox.cursor, min(outbox.room, _PAGE_LINES))
-        outbox.read(lines, self._service.now_s())
+        service, limit = self._service, min(outbox.room, _PAGE_LINES)
+        lines = await service.lines_after(outbox.cursor, limit)
+        outbox.read(lines, service.now_s())
+        if len(lines) == limit < _PAGE_LINES:
+            after = max(outbox.cursor, outbox.ahead_cursor, service.cursor - _AHEAD_LINES)
+            lines = await service.lines_after(after, _PAGE_LINES)
+            outbox.read_ahead(lines, service.now_s())
         return len(lines) == _PAGE_LINES
 
     async def _correct(self, outbox: Outbox) -> bool:
@@ -135,7 +141,7 @@ class Courier:
         service = self._service
         epoch, restated = await service.restated_since(outbox.epoch)
         if restated:
-            recent = Query(since_s=service.now_s() - _RECENT_S, kinds=tuple(self._kinds))
+            recent = Query(since_s=service.now_s() - RECENT_S, kinds=tuple(self._kinds))
             outbox.correct(await service.incident_ids(recent, outbox.first_cursor), epoch)
         return restated
 
@@ -144,7 +150,7 @@ class Courier:
         service, now_s = self._service, self._service.now_s()
         if (span := outbox.sweep_span(now_s)) is None:
             return False
-        older = Query(until_s=now_s - _RECENT_S, kinds=tuple(self._kinds), limit=SWEPT_AT_ONCE)
+        older = Query(until_s=now_s - RECENT_S, kinds=tuple(self._kinds), limit=SWEPT_AT_ONCE)
         names, rest_cursor = await service.incident_ids_between(older, *span)
         outbox.sweep(names, rest_cursor, now_s)
         return bool(names)

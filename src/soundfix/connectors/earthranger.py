@@ -19,7 +19,6 @@ from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
 
 _RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
-_OWN_TITLE = re.compile(rf"({_RETRACTED})?({_UNPLACED}.*|.*, within \d+ m( \(reported late\))?)")
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
 _NOT_FOUND = 404
 _BRIEFLY = "?include_updates=false"
@@ -57,6 +56,7 @@ class EarthRangerTool(HttpTool):
 
     needs_ties = True
     keeps_newest = False
+    can_amend = True
     shown_for_s = math.inf
 
     def __init__(self, settings: EarthRangerSettings) -> None:
@@ -72,7 +72,7 @@ class EarthRangerTool(HttpTool):
         found = await self._ask("GET", f"event/{own_id}{_BRIEFLY}")
         if found.status != _NOT_FOUND:
             await self._revise(f"event/{own_id}", _event_in(found), alert, memo or self._memo)
-        elif alert.incident.lat is None or alert.only_check:
+        elif alert.incident.lat is None or alert.only_check or alert.no_news:
             # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
             _decode(found, _Refusal)
         else:
@@ -136,16 +136,26 @@ def _digest(value: object) -> bytes:
 def _changes(alert: Alert, event: _Event) -> dict[str, Any]:
     """Return what to write, which is nothing if the event already says what the alert does."""
     title = event.title or ""
-    if alert.only_check and not _OWN_TITLE.fullmatch(title):
+    is_renamed = not _is_own(title, alert.incident.kind)
+    if alert.only_check and is_renamed:
         return {}
     was_retracted = title.startswith(_RETRACTED)
     if alert.news == "retracted":
         return {} if was_retracted else {"state": "resolved", "title": _RETRACTED + title}
     facts, details = _facts(alert), event.event_details or {}
+    if alert.no_news and is_renamed:
+        facts["title"] = title.removeprefix(_RETRACTED)
     same_details = all(details.get(key, value) == value for key, value in facts["event_details"].items())
     if (title, event.location) == (facts["title"], facts["location"]) and same_details:
         return {}
     return facts | ({"state": "new"} if was_retracted and event.state == "resolved" else {})
+
+
+def _is_own(title: str, kind: str | None) -> bool:
+    """Return whether soundfix may have written a title, though perhaps when the sound had another kind."""
+    name = rf"(\w+|{re.escape((kind or '').capitalize())})"
+    placed = rf"{name}(, heard \d+ times)?, within \d+ m( \(reported late\))?"
+    return bool(re.fullmatch(rf"({_RETRACTED})?({_UNPLACED}{name}|{placed})", title))
 
 
 def _facts(alert: Alert) -> dict[str, Any]:

@@ -8,28 +8,36 @@ A write that failed, or that a former leader began, may still land, and replace 
 cannot tell which is the newer is sent such an incident again: see `rechecks`.
 
 A correction takes the last day's incidents first, by name. A sweep then goes back through all older ones.
+
+While the queue is full, the feed's end is read ahead. Those debts are not stored and may be dropped, since
+`cursor` has still to pass their lines.
 """
 
 import dataclasses
 import heapq
 import itertools
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-import msgspec
 from cachetools import LRUCache
 
 from soundfix.connectors.alert import Alert
+from soundfix.connectors.place import Place
 from soundfix.connectors.rechecks import SOON_S, Rechecks
+from soundfix.connectors.unsent import Unsent
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
+from soundfix.model.location import Position
 from soundfix.site.incidents import Incident
 from soundfix.store.queries import Line, StoredIncident
 
 MAX_OWED = 4000
-"""At 15 bytes each they fit one stored value. Past it the feed is not read until some are sent."""
+"""At 15 bytes each they fit one stored value. Past it `cursor` waits until some are sent."""
+_MOST_AHEAD = 1000
+RECENT_S = 86_400.0
+"""The incidents that a patrol may be acting on are corrected ahead of the rest."""
 # Corrections are taken on a few at a time, so that there is always room for what is live.
 _CORRECTIONS_AT_ONCE = 200
 SWEPT_AT_ONCE = 100
@@ -51,40 +59,6 @@ _TRIFLING_S = 2.0
 _REMEMBERED = 20_000
 
 
-class Place(msgspec.Struct, frozen=True):
-    """The durable part."""
-
-    cursor: int
-    owed: dict[str, bool] = {}
-    """For each incident, whether the tool is still to be told that it exists."""
-    version: int = 2
-    """Releases up to 0.4.0 wrote 1. They restated by another rule, so their `epoch` says nothing now."""
-    epoch: int = 0
-    """What the tool has been told, or is owed, is right by this epoch. With 0 it is right by none."""
-    first_cursor: int = 0
-    """Where the feed ended when the tool was added. It is never sent what is older."""
-    blank: bool = False
-    """Whether the tool is known never to have been sent anything."""
-    unsteady_cursor: int = 0
-    """An incident that began by then may have changed, and changed back, since its opening was tried."""
-    sweep_cursor: int = 0
-    """The incidents that began before this are still to be corrected."""
-    sweep_again: bool = False
-    """Whether those that the sweep has passed have moved since."""
-    shown: dict[int, int] = {}
-    """For a tool whose alerts expire: until each time, it may show the incidents from this one on."""
-    doubted: dict[str, int] = {}
-    """Since when each incident has waited for a write that may land very late."""
-    half_done: dict[str, bytes] = {}
-    """The tool's `Memo`."""
-
-
-def read_place(value: bytes) -> Place:
-    """Return a stored place. After an earlier release's, the tool's incidents are corrected."""
-    place = msgspec.msgpack.decode(value, type=Place)
-    return msgspec.structs.replace(place, epoch=0) if place.version == 1 else place
-
-
 @dataclass(slots=True)
 class _Debt:
     opening: bool
@@ -103,6 +77,8 @@ class _Debt:
     """Whether to send it even if the tool has been told the same."""
     only_check: bool = False
     """Whether nothing but a long wait of `Rechecks` has made it due."""
+    no_news: bool = False
+    """Whether it is only a correction or a repeat, with no line of the feed behind it."""
 
     @property
     def refused(self) -> bool:
@@ -145,6 +121,7 @@ class Outbox:
         *,
         repeats: bool = False,
         shown_for_s: float = math.inf,
+        can_amend: bool = False,
     ) -> None:
         """An earlier leader may have sent anything up to `feed_end`."""
         self.cursor, self.epoch, self.first_cursor = place.cursor, place.epoch, place.first_cursor
@@ -155,7 +132,16 @@ class Outbox:
         """The rest of an earlier list. It goes on too, or frequent corrections would never reach them."""
         self._inherited_end = feed_end
         self._kinds = {kind_key(kind) for kind in kinds}
-        self._debts = {name: _Debt(opening, 0.0, True) for name, opening in place.owed.items()}
+        no_news = int.from_bytes(place.no_news, "little")
+        self._debts = {
+            name: _Debt(opening, 0.0, True, no_news=bool(no_news >> row & 1))
+            for row, (name, opening) in enumerate(place.owed.items())
+        }
+        self._ahead: dict[str, None] = {}
+        """The debts that only lines after `cursor` have made, oldest first."""
+        self.ahead_cursor = 0
+        self._unsent = Unsent(place.passed_over, place.under_review)
+        self._upgraded_cursor, self._can_amend = place.upgraded_cursor, can_amend
         self._told = _Memory(feed_end)
         after_s = [after_s for after_s in _REPEAT_AFTER_S if repeats and after_s < shown_for_s + SOON_S]
         self._rechecks = Rechecks(after_s, place.doubted)
@@ -170,13 +156,15 @@ class Outbox:
     @property
     def room(self) -> int:
         """How many more lines may be read. One that changes an event's kind touches two incidents."""
-        return (MAX_OWED - len(self._debts)) // 2
+        return (MAX_OWED - len(self._debts) + len(self._ahead)) // 2
 
     def place(self) -> Place:
         """Return what a successor needs."""
-        owed = {name: debt.opening for name, debt in self._debts.items()}
+        owed = {name: debt.opening for name, debt in self._debts.items() if name not in self._ahead}
         soon, later = self._rechecks.newest(max(MAX_OWED // 2 - len(owed), 0))
         owed = dict.fromkeys(soon, False) | owed
+        debts = map(self._debts.get, owed)
+        no_news = sum(1 << row for row, debt in enumerate(debts) if debt is None or debt.no_news)
         epoch = 0 if self._corrections else self.epoch
         return Place(
             self.cursor,
@@ -190,6 +178,10 @@ class Outbox:
             shown=self._shown,
             doubted=dict(itertools.islice(later.items(), _STORED_DOUBTS)),
             half_done=dict(itertools.islice(reversed(self.half_done.items()), _STORED_HALF_DONE)),
+            no_news=no_news.to_bytes(math.ceil(no_news.bit_length() / 8), "little"),
+            passed_over=dict(self._unsent.passed_over),
+            under_review=dict(self._unsent.under_review),
+            upgraded_cursor=self._upgraded_cursor,
         )
 
     def correct(self, names: list[str], epoch: int) -> None:
@@ -202,7 +194,8 @@ class Outbox:
         self._sweep_cursor = self._sweep_cursor or self.cursor + 1
         self._overtaken = self._overtaken or self._corrections
         self._corrections, self.epoch = names, epoch
-        self._unsteady_cursor = max(self.cursor, self._inherited_end)
+        self._unsteady_cursor = max(self.cursor, self.ahead_cursor, self._inherited_end)
+        self._unsent.begin_review()
 
     def take_corrections(self, now_s: float) -> bool:
         """Return whether more corrections have become debts. The place must be stored before they go."""
@@ -220,12 +213,16 @@ class Outbox:
         """Return the cursors between which older incidents began, if it is time to correct more of them."""
         if self.blank:
             self._note_shown(self.first_cursor + 1, now_s)  # It is still owed everything.
+        if not (self._sweep_cursor or any(debt.no_news for debt in self._debts.values())):
+            self._unsent.under_review = {}
         if not self._sweep_cursor or self._corrections or self.room < _CORRECTIONS_AT_ONCE:
             return None
         if sum(debt.correction and not debt.refused for debt in self._debts.values()) > SWEPT_AT_ONCE // 2:
             return None
         if math.isinf(self._shown_for_s):
-            return self.first_cursor, self._sweep_cursor
+            # With no record of when it was added, only a tool that can amend may be sent what it never had.
+            after = self.first_cursor or (0 if self._can_amend else self._upgraded_cursor)
+            return after, self._sweep_cursor
         shown = (number for until_s, number in self._shown.items() if until_s > now_s)
         return min(shown, default=self._sweep_cursor) - 1, self._sweep_cursor
 
@@ -240,11 +237,31 @@ class Outbox:
     def read(self, lines: Iterable[Line], now_s: float) -> None:
         """Take the next lines of the feed."""
         for line in lines:
-            self.cursor, new = line.cursor, line.location
-            for revision in (new, *line.earlier[-1:]):
-                if revision.incident and self._concerns(revision.incident, revision.kind):
-                    left = (new.incident, new.kind) != (revision.incident, revision.kind)
-                    self._owe(revision.incident, line.cursor, left or new.status != "located", now_s)
+            self.cursor = line.cursor
+            for name, shrank in self._touched_by(line):
+                self._owe(name, line.cursor, shrank, now_s)
+
+    def read_ahead(self, lines: Iterable[Line], now_s: float) -> None:
+        """Take lines from the feed's end, which `read` has no room for yet and will take again."""
+        for line in lines:
+            self.ahead_cursor = line.cursor
+            for name, shrank in self._touched_by(line):
+                is_ahead = name in self._ahead or name not in self._debts
+                self._owe(name, line.cursor, shrank, now_s)
+                if is_ahead:
+                    self._ahead[name] = None
+        for name in list(self._ahead)[:-_MOST_AHEAD]:
+            debt = self._settle(name)
+            if debt.doubtful or not debt.opening:
+                self._told.forget(name)
+
+    def _touched_by(self, line: Line) -> Iterator[tuple[str, bool]]:
+        """Yield each incident that concerns the tool, and whether it has lost an event."""
+        new = line.location
+        for revision in (new, *line.earlier[-1:]):
+            if revision.incident and self._concerns(revision.incident, revision.kind):
+                left = (new.incident, new.kind) != (revision.incident, revision.kind)
+                yield revision.incident, left or new.status != "located"
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now.
@@ -276,6 +293,11 @@ class Outbox:
         debt, told = self._debts[name], self._told.get(name)
         known = None if debt.repeat or not told else told.incident
         news: Literal["opened", "updated", "retracted"] | None = None
+        no_news = debt.no_news and not debt.opening and int(incident.cursor) <= self.cursor
+        if incident.status == "located" and (not no_news or self._may_be_unsent(incident, now_s, shown)):
+            no_news = False
+            if not shown:
+                self._unsent.add(_as_published(incident).frame or "", number_of(name))
         if not shown and (self.blank or (debt.opening and not debt.doubtful)):
             self._told[name] = _Told(None)
         elif incident.status == "retracted":
@@ -290,25 +312,28 @@ class Outbox:
         elif _differs(known, incident) if shown else known.lat is not None:
             news = "updated"
         if news is None:
-            del self._debts[name]
+            self._settle(name)
             return None
         if shown:
             self._note_shown(number_of(name), now_s)
-        return Alert(news, incident, revision, now_s, debt.only_check)
+        return Alert(news, incident, revision, now_s, debt.only_check, no_news)
 
     def delivered(self, alert: Alert, now_s: float) -> None:
         """The tool has the alert."""
         name = alert.incident.incident
-        debt, told = self._debts.pop(name), self._told.get(name) or _Told(None)
+        is_ahead = name in self._ahead
+        debt, told = self._settle(name), self._told.get(name) or _Told(None)
         self._num_delivered += 1
         if debt.doubtful:
             self._rechecks.begin(name, now_s)
-        restated = isinstance(alert.incident, StoredIncident) and alert.incident.as_published is not None
+        restated = _as_published(alert.incident) is not alert.incident
         revised = int(alert.incident.cursor) != number_of(name)
         changed = restated or revised or number_of(name) <= self._unsteady_cursor
         if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
             self._debts[name] = _Debt(False, now_s, False)
+            if is_ahead:
+                self._ahead[name] = None
         elif alert.news == "retracted":
             self._told[name] = _Told(alert.incident)  # Its return is as urgent as an opening.
         else:
@@ -328,9 +353,21 @@ class Outbox:
         )
         debt.doubtful, debt.num_failures = True, debt.num_failures + 1
         if debt.refused and len(self) > MAX_OWED // 4 and now_s - alert.incident.published > GIVE_UP_S:
-            del self._debts[name]
+            self._settle(name)
             self._told.forget(name)
         return name in self._debts
+
+    def _settle(self, name: str) -> _Debt:
+        self._ahead.pop(name, None)
+        return self._debts.pop(name)
+
+    def _may_be_unsent(self, incident: Incident, now_s: float, shown: bool) -> bool:
+        number, first = number_of(incident.incident), _as_published(incident)
+        # An earlier release owed only the last day's at the first ties, and may not have sent those yet.
+        is_owed = incident.published > now_s - RECENT_S or (self.first_cursor > 0 and not shown)
+        if number <= self._upgraded_cursor and first.lat is None and is_owed:
+            return True
+        return self._unsent.may_hold(first.frame or "", number)
 
     def _concerns(self, name: str, kind: str | None) -> bool:
         """An engine's incident may gain events of other kinds."""
@@ -349,7 +386,7 @@ class Outbox:
             debt.repeat, debt.only_check = True, only_check
 
     def _owe_correction(self, name: str, now_s: float) -> None:
-        if number_of(name) > self.cursor:
+        if number_of(name) > self.cursor and name not in self._told:
             return  # Its opening is still to be read, and will be right.
         if told := self._told.get(name):
             # A ranger may be walking to the wrong place, so this does not wait its turn.
@@ -359,7 +396,9 @@ class Outbox:
     def _hasten(self, name: str, due_s: float) -> _Debt:
         """Return an incident's debt, new or not. One that has failed still waits for its retry."""
         told = self._told.get(name)
-        debt = self._debts.setdefault(name, _Debt(bool(told and told.incident is None), due_s, False))
+        fresh = _Debt(bool(told and told.incident is None), due_s, False, no_news=True)
+        debt = self._debts.setdefault(name, fresh)
+        self._ahead.pop(name, None)
         debt.due_s = debt.due_s if debt.num_failures else min(debt.due_s, due_s)
         debt.only_check = False
         return debt
@@ -374,10 +413,14 @@ class Outbox:
         debt = self._hasten(name, due_s)
         if debt.refused:  # The tool may take what it is now.
             debt.due_s = min(debt.due_s, now_s + _RETRY_GAPS_S[-1])
-        debt.shrank |= shrank
+        debt.shrank, debt.no_news = debt.shrank or shrank, False
         if shrank and debt.opening:
             self._unsteady_cursor = max(self._unsteady_cursor, number_of(name))
-        debt.doubtful |= cursor <= self._inherited_end
+        debt.doubtful |= cursor <= (self._inherited_end if told else self._told.unknown_end)
+
+
+def _as_published(incident: Incident) -> Incident | Position:
+    return (incident.as_published if isinstance(incident, StoredIncident) else None) or incident
 
 
 def _differs(told: Incident, now: Incident) -> bool:

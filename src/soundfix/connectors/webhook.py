@@ -23,6 +23,7 @@ class WebhookTool(HttpTool):
 
     needs_ties = False
     keeps_newest = True
+    can_amend = False
     shown_for_s = math.inf
 
     def __init__(self, settings: WebhookSettings) -> None:

@@ -1,0 +1,48 @@
+"""What the log keeps of one tool's queue. Earlier releases read it too, and ignore the fields they lack."""
+
+import msgspec
+
+from soundfix.connectors.unsent import Spans
+
+
+class Place(msgspec.Struct, frozen=True):
+    """The durable part."""
+
+    cursor: int
+    owed: dict[str, bool] = {}
+    """For each incident, whether the tool is still to be told that it exists."""
+    version: int = 2
+    """Releases up to 0.4.0 wrote 1. They restated by another rule, so their `epoch` says nothing now."""
+    epoch: int = 0
+    """What the tool has been told, or is owed, is right by this epoch. With 0 it is right by none."""
+    first_cursor: int = 0
+    """Where the feed ended when the tool was added. It is never sent what is older. Release 0.3.0 left 0."""
+    blank: bool = False
+    """Whether the tool is known never to have been sent anything."""
+    unsteady_cursor: int = 0
+    """An incident that began by then may have changed, and changed back, since its opening was tried."""
+    sweep_cursor: int = 0
+    """The incidents that began before this are still to be corrected."""
+    sweep_again: bool = False
+    """Whether those that the sweep has passed have moved since."""
+    shown: dict[int, int] = {}
+    """For a tool whose alerts expire: until each time, it may show the incidents from this one on."""
+    doubted: dict[str, int] = {}
+    """Since when each incident has waited for a write that may land very late."""
+    half_done: dict[str, bytes] = {}
+    """The tool's `Memo`."""
+    no_news: bytes = b""
+    """A bit for each of `owed`, lowest first. It is set if that is only a correction or a repeat."""
+    passed_over: Spans = {}
+    under_review: Spans = {}
+    """See `Unsent`."""
+    upgraded_cursor: int = 0
+    """An earlier release served the tool up to here, and did not record what it passed over."""
+
+
+def read_place(value: bytes) -> Place:
+    """Return a stored place. After an earlier release's, the tool's incidents are corrected."""
+    place = msgspec.msgpack.decode(value, type=Place)
+    if place.version > 1:
+        return place
+    return msgspec.structs.replace(place, epoch=0, upgraded_cursor=place.cursor)
