@@ -14,11 +14,23 @@
   | Rounds every 4 s, not 8 | 46 | 5 | 24.9 | The calibrator listens twice as often, and the slow cases stay slow. |
   | Examine a conflict after 5 reports, count 1.5 sigmas as on time, and raise a slump at 8 nats | 41 | 2 | 24.2 | As many runs got slower as quicker. |
 
-  With the inherited priors made weak, the first solve straightened the bend, after 121 and 161 s. But every restart would then
-  trade a quiet site's weeks of evidence for ten minutes'. The next thing to try is a solve without the priors, on a draft, that
-  is adopted only if it differs from them by more than both errors allow.
+- **The bend is now straightened by the first solve.** Weak priors would trade a quiet site's weeks of evidence for ten minutes' at every restart. So the frame is
+  also solved without them, once it has 30 observations an array, and they are given up only if half the arrays move by twice what both errors allow.
+  That figure was 0.5 to 0.8 for right maps, 2.8 to 4.3 for a bend of 30 m, and 5.0 to 6.8 for 60 m (seeds 21 to 23). The 60 m bend goes after 113 to 145 s, where it took
+  292 s or was still there at 320 s. It costs a second solve while priors last, and is skipped for solves of over 300,000 observations. How far the solve *with* the priors
+  moves the arrays tells nothing: 0.8 to 1.0 sigmas for a right map, and 1.0 to 1.3 for a bent one.
+  Test: `test_a_smooth_bend_from_before_a_restart_is_straightened_by_the_first_solve`.
+- **In rain** misses are excused, so a fault mostly waits for the downpour to end. On `rain` with 100 arrays, seeds 1 and 2, corrupted 50 s before a downpour's end:
+
+  | Seconds until it is no longer published | Shift of 200 m | Of 40 m | Turn of 90° | Most sound arrays out of use |
+  |---|---|---|---|---|
+  | After the downpour | 15, 23 | 47, 49 | 15, 23 | 79 |
+  | In it | 15, 73 | 73, over 150 | 64, 65 | 15 |
+  | In it, with no miss excused | 15, 49 | 23, 74 | 15, 33 | 71 |
+
+  Excusing none is quicker, but only two of six runs more meet 30 s, and a downpour leaves right arrays deaf half the time. It was not kept.
 - **Also open:** Where receipts do not show it, a step of 0.2 s in a quarter of the clocks makes the checker withdraw the
-  wrong arrays and then part the frame. A ridge that no sound crosses parts a frame too. Nothing was tried for rain.
+  wrong arrays and then part the frame. A ridge that no sound crosses parts a frame too.
 - **Mended on the way:** A lag between two banks was believed without being scored against the map as it stands, as a crack is.
   And clocks that step slightly are solved again from the commonest steps, which puts 92% of the next reports within 25 ms, against 91%.
 - **Tests,** in `tests/calibrate/test_checker.py`, all expected to fail:

@@ -66,6 +66,15 @@ def test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute(nam
     assert len(judge(world, published[-1], START_S + 30)[0]) < 4
 
 
+def test_a_smooth_bend_from_before_a_restart_is_straightened_by_the_first_solve():
+    world, good = calibrated_site()
+    previous = corrupted(good, "bend 60 m", seed=1)[0]
+    assert len(judge(world, previous, START_S)[0]) > 30
+    drive = resume(world, previous, START_S).until(START_S + 180)
+    wrong, right = judge(world, drive.last, drive.now_s)
+    assert not wrong and len(right) > 0.95 * len(calibrated(good))
+
+
 def test_a_stretched_district_is_out_within_half_a_minute_and_put_right():
     # It has no sharp edge, so it may go in several pieces. None of them may come back while it is wrong.
     world, good = calibrated_site()

@@ -41,6 +41,9 @@ _MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
 # Of a frame's sigma of scale: an inherited one yields only below the first, and any other below the second.
 _SURER_SCALE, _VAGUER_SCALE = 0.5, 1.5
 _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale overrule it
+_BENT_SIGMAS = (
+    2.0  # a free solve that moves half the inherited placements so far overrules them; 0.6 is usual
+)
 _SLOW_CLOCK_SHARE = 0.2  # of a report's sigma; a busy site's clocks are sharper, and bend no map
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
@@ -105,6 +108,9 @@ class Refiner:
             due_s = now_s + _SLOWNESS_ALLOWED * alone.spent_s
             self._aside = _Aside(job, self._workers.start(_solve, order), due_s)
             return []
+        if assessed and self._refutes_inheritance(job, order, effort):
+            chart.placements["inherited"][chart.frame_of_placements() == frame] = False
+            return self.refine(frame, now_s, effort)
         answer = _solve(order, self._workers)
         _charge(effort, order, answer.num_iterations)
         self._adopt(job, answer)
@@ -119,6 +125,23 @@ class Refiner:
         self._evidence.prune(self._chart)
         self._adopt(aside.job, aside.answer())
         return aside.job.frame
+
+    def _refutes_inheritance(self, job: Job, order: _Order, effort: Effort) -> bool:
+        """Solve without the priors from before a restart. A smooth bend in them shows in no other way."""
+        problem, old = job.problem, self._chart.placements[job.placements]
+        if not old["inherited"].any() or len(problem.observations) < _WELL_OBSERVED * len(old):
+            return False
+        poses = problem.poses.copy()
+        for name in SIGMAS:
+            poses[name] = np.inf
+        answer = _solve(replace(order, problem=replace(problem, poses=poses)), self._workers)
+        _charge(effort, order, answer.num_iterations)
+        found = answer.uncertainty
+        assert found is not None
+        moved_m = (answer.fitted.poses["position_m"] - poses["position_m"])[:, :2]
+        allowed_m2 = np.trace(found.bending_covariance_m2 + old["bending_covariance_m2"], axis1=1, axis2=2)
+        allowed_m2 += 2 * (found.position_sigma_m**2 + old["position_sigma_m"] ** 2)
+        return bool(np.median(np.vecdot(moved_m, moved_m) / allowed_m2) > _BENT_SIGMAS**2)
 
     def _adopt(self, job: Job, answer: _Answer) -> None:
         fitted, placements = answer.fitted, self._chart.placements
