@@ -36,4 +36,4 @@ error at all, 26002 would still be over 15 m, and a thousand fresh draws of its 
 
 Another simulator gave 21 m, and 27 m under churn. We do not have its worlds, so those figures are not explained.
 
-**Heights** are still worse than in 0.3.0: a median of 8.2 m on 7205, against 4.9 m. No more was tried.
+**Heights** are as good as in 0.3.0 again: [r44-heights.md](r44-heights.md).
