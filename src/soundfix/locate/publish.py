@@ -32,6 +32,7 @@ from soundfix.locate.onsets import allow_for_run, is_in_beams
 from soundfix.locate.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.scene import Scene
 from soundfix.locate.sky import may_be_sky
+from soundfix.locate.stand_ins import may_be_displaced
 from soundfix.locate.threshold import odds_to_publish
 
 PAIR_WAIT_S = 0.9
@@ -103,7 +104,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     """Propose a track that has just been judged, if that is news. A new report may have `prompted` it."""
     if not memory.desk["streaming"]:
         # Nothing has been said of it yet, so its last judgement is the one that counts.
-        if may_be_sky(scene, memory, track):
+        if may_be_sky(scene, memory, track) or may_be_displaced(scene, memory, track):
             track["number"] = NOBODY
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
@@ -114,6 +115,8 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     _follow_reports(scene, memory, track)
     named = track["number"] != NOBODY
     if not (deserves_revision(scene, memory, track, prompted) if named else _is_ready(scene, memory, track)):
+        return
+    if not named and may_be_displaced(scene, memory, track):
         return
     patient = not named and memory.desk["now_s"] < track["born_s"] + scene.options["patience_s"]
     # The mimics come first, since seeking a front may show that there is thunder.

@@ -46,6 +46,7 @@ from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revisi
 from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
 from soundfix.locate.spots import start_at_known_spots
+from soundfix.locate.stand_ins import is_displaced
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
@@ -183,7 +184,8 @@ def _survives(scene: Scene, memory: Memory, track: Record, least_odds: float) ->
     """Dissolve a track that has just been judged, unless it has the reports and the odds to go on."""
     published = track["number"] != NOBODY
     if memory.desk["now_s"] >= _close_s(memory, track):
-        least_odds = max(least_odds, scene.options["closing_odds"])
+        displaced = published and is_displaced(scene, memory, track)
+        least_odds = math.inf if displaced else max(least_odds, scene.options["closing_odds"])
     if track["count"] >= 3:
         viable = not published or can_be_located(memory, track)
     elif published:

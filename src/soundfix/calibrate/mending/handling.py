@@ -12,10 +12,11 @@ from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.rehanging import rehang
+from soundfix.locate.stand_ins import DOUBTED_HEADING_RAD
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Reason
 
-_HEADING_RAD, _TILT_RAD = np.radians([20.0, 6.0], dtype=np.float32)
+_HEADING_RAD, _TILT_RAD = DOUBTED_HEADING_RAD, np.float32(np.radians(6.0))
 _VAGUE_RAD = _HEADING_RAD / 2  # a heading that is known no better than this is left as it is
 
 

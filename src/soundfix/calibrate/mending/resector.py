@@ -15,6 +15,7 @@ from soundfix.calibrate.state.chart import WANDER, Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import spot_weights
 from soundfix.calibrate.state.intake import Intake
+from soundfix.locate.stand_ins import DOUBTED_HEADING_RAD
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Refusal
 
@@ -27,6 +28,8 @@ _FILING_WORK, _SEARCH_WORK = 0.25, 20
 _POOR_SHARE = 0.5  # of the sounds that it should hear; one young placement in twenty matches fewer
 _LEAF_LANDMARKS = 64  # the tree is built every round and asked little, so large leaves are cheaper
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
+# Where this share of the arrays round a sound lack clocks, a doubted one needs so many spots, so far apart.
+_NEIGHBOURS, _DOUBTED_SHARE, _LEAST_SPOTS, _SPOT_M = 9, 0.6, 3, 120.0
 _BACKLOG_S = 1.0  # a run that is so far behind its array's live deliveries is mostly a backlog
 # How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
 _MIN_RECEIPT_ARRAYS, _RECEIPT_ARRAYS, _RECEIPT_REPORTS = 4, 60, 30
@@ -141,7 +144,9 @@ class Resector:
         self._effort.spend(Task.FIT_REPORT, len(run.heard) + _SEARCH_WORK)
         position_m, frame_from_array = placement["position_m"].copy(), placement["frame_from_array"].copy()
         rough = Guess(position_m, frame_from_array, 0.0, sample.rough_offset_s, 0.0)
-        return find_clock(run, rough, blur_of(placement))
+        found = find_clock(run, rough, blur_of(placement))
+        premature = isinstance(found, Fit) and _is_premature(sample.array, found, self._chart)
+        return Refusal.FEW_SPOTS if premature else found
 
     def search(
         self,
@@ -216,6 +221,25 @@ class Resector:
 def hears_poorly(found: Fit) -> bool:
     """Whether a placement matches so few of the sounds round it that it may be the wrong one."""
     return found.support < _POOR_SHARE * found.expected
+
+
+def _is_premature(array: int, found: Fit, chart: Chart) -> bool:
+    """Return whether a clock would only repeat the error of sounds that doubted arrays have located.
+
+    Any place for a spot fits some clocks and headings, however often it sounds. Only others can check it.
+    """
+    rows = chart.arrays["placement"]
+    sounds = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
+    if chart.placements["heading_sigma_rad"][rows[array]] < DOUBTED_HEADING_RAD or not len(sounds):
+        return False
+    beside = chart.placements["array"][[chart.nearest_member(sounds["frame"][0], sounds["position_m"][0])]]
+    near = chart.nearest(beside, np.flatnonzero(rows != NO_ROW), _NEIGHBOURS)
+    if np.mean(chart.arrays["clock"][near] == NO_ROW) < _DOUBTED_SHARE:
+        return False
+    places_m = sounds["position_m"][:, :2]
+    for _ in range(_LEAST_SPOTS - 1):
+        places_m = places_m[np.linalg.norm(places_m - places_m[:1].sum(axis=0), axis=1) > _SPOT_M]
+    return not len(places_m)
 
 
 def _rough_offset_s(reports: Table) -> float:

@@ -1,0 +1,73 @@
+"""What is made of arrays that have rebooted, until sounds show where they stand and how they face."""
+
+import numpy as np
+import pytest
+
+from soundfix.locate.batch import associate
+from soundfix.locate.locator import Locator
+from tests.calibrate.driving import calibrated
+from tests.calibrate.plain import START_S, Plain
+
+ARRAYS, LATER_S, SHOTS_S = range(25), 200.0, 400.0
+
+
+def in_rows(plain):
+    """Return places roughly on a grid, in the same order every time."""
+    cells = (np.arange(-2, 3)[:, None] + 1j * np.arange(-2, 3)).ravel()
+    return 275 * (cells + plain.rng.uniform(-0.3, 0.3, (len(cells), 2)) @ [1, 1j])
+
+
+def mapped_plain(seed):
+    plain = Plain(seed)
+    plain.put(ARRAYS, in_rows(plain))
+    plain.sounds(0, 115, 1.5)
+    return plain
+
+
+def count_fixes(plain, num_shots=20):
+    """Return how many fixes the stand-ins alone ever make of some shots, live and in a batch."""
+    plain.false_reports(LATER_S, SHOTS_S - 60, 0.05)
+    found, count = plain.drive(SHOTS_S - 10).last, len(plain.reports)
+    assert found.clocks["rough"].sum() == len(ARRAYS)
+    plain.shots(SHOTS_S, num_shots)
+    reports = plain.reports[count:]
+    proposals = Locator(found).step(reports, START_S + SHOTS_S + 15 * num_shots)
+    return len({each.track for each in proposals if each.fix}), len(associate(reports, found).sounds)
+
+
+@pytest.mark.parametrize("shuffled", [False, True])
+def test_shots_are_not_put_at_the_old_site_of_arrays_that_were_carried_off_and_rebooted(shuffled):
+    counts = []
+    for plain in map(mapped_plain, (1, 2, 3)):
+        plain.put(ARRAYS, plain.grid() if shuffled else in_rows(plain))
+        counts.append(count_fixes(plain))
+    assert np.sum(counts, axis=0).max() <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/carried-off-and-rebooted.md")
+def test_not_one_shot_in_a_thousand_is_put_at_the_old_site():
+    plain = mapped_plain(1)
+    plain.put(ARRAYS, in_rows(plain))
+    assert count_fixes(plain, 1000) == (0, 0)
+
+
+@pytest.mark.parametrize("turn_deg", [0, 15])
+def test_shots_are_located_by_arrays_that_were_rebooted_where_they_stood(turn_deg):
+    plain = mapped_plain(1)
+    turns_rad = plain.rng.normal(0, np.radians(turn_deg), len(ARRAYS))
+    plain.put(ARRAYS, list(plain.places.values()), list(plain.headings.values()) + turns_rad)
+    assert count_fixes(plain) == (20, 20)
+
+
+def test_shots_from_one_spot_do_not_calibrate_a_site_that_has_been_rehung():
+    plain = mapped_plain(1)
+    turns_rad = plain.rng.normal(0, np.radians(15), len(ARRAYS))
+    plain.put(ARRAYS, list(plain.places.values()), list(plain.headings.values()) + turns_rad)
+    times_s, places = LATER_S + 10.0 * np.arange(60), 300 + 200j + plain.rng.normal(0, 3, (60, 2)) @ [1, 1j]
+    for time_s, place in zip(times_s, places, strict=True):
+        plain.sound(time_s, place)
+    plain.sounds(900, 1000, 0.5)
+    drive = plain.drive(890)
+    assert not (drive.last.arrays["boot"][calibrated(drive.last)] == 2).any()
+    assert len(missed := plain.misses(drive, times_s[10:], places[10:])) == 50 and missed.mean() < 0.2
+    assert len(calibrated(drive.until(1020).last)) > 20
