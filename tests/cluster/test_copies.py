@@ -2,8 +2,11 @@
 
 import pytest
 
+from soundfix.cluster.roles.calibrator_process import CalibratorHost
+from soundfix.cluster.roles.messages import Prepare
+from soundfix.model.calibration import Calibration
 from soundfix.store.senders import REVOKED, Sender
-from tests.cluster.simulation import Cluster
+from tests.cluster.simulation import CalibratorWorker, Cluster
 from tests.cluster.test_guarded_writes import issue, together
 from tests.cluster.test_service import stored_reports
 from tests.cluster.test_simulated_faults import read_everything
@@ -139,6 +142,33 @@ def test_a_shot_stands_for_as_long_as_one_of_its_tokens_does(cluster):
     cluster.until(lambda: located(cluster) == [-300])
 
 
+TOO_LATE = pytest.mark.xfail(strict=True, reason="the locators wait only 1 s for a copy")
+
+
+@pytest.mark.parametrize("lag_s", [0.01, 0.4, pytest.param(3.0, marks=TOO_LATE)])
+def test_shots_are_located_live_while_a_withdrawn_token_keeps_bringing_them_first(cluster, lag_s):
+    def bring_twice(reports):
+        send(cluster, reports, ROGUE)
+        cluster.run(lag_s)
+        send(cluster, reports, HONEST)
+
+    send(cluster, heartbeats(), HONEST)
+    bring(cluster, ROGUE, numbered(1))
+    withdraw(cluster, ROGUE)
+    bring_twice(shot(*spot(), cluster.wall_s - 1.5))
+    cluster.until(lambda: located(cluster) == [0])
+    cluster.run(30)
+    bring_twice(shot(*spot(300), cluster.wall_s - 1.5))
+    cluster.run(1.5)
+    assert located(cluster) == [0, 300]
+    send(cluster, shot(*spot(-300), cluster.wall_s - 1.5), ROGUE)
+    send(cluster, shot(*spot(600), cluster.wall_s - 1.5), HONEST)
+    cluster.run(2.5)
+    assert located(cluster) == [0, 300, 600]
+    cluster.run(90)
+    assert located(cluster) == [0, 300, 600]
+
+
 def test_a_shot_is_located_though_a_withdrawn_token_brings_it_first(cluster):
     send(cluster, heartbeats(), HONEST)
     bring(cluster, ROGUE, numbered(1))
@@ -148,3 +178,33 @@ def test_a_shot_is_located_though_a_withdrawn_token_brings_it_first(cluster):
     for sender in (ROGUE, HONEST):
         send(cluster, reports, sender)
     cluster.until(lambda: located(cluster) == [300])
+
+
+def test_the_calibrator_reads_what_a_second_token_brings_after_a_withdrawn_one(monkeypatch, tmp_path):
+    told, observed, tell = [], [], CalibratorWorker.send
+    monkeypatch.setattr(CalibratorWorker, "send", lambda self, m: (told.append(m), tell(self, m)))
+    reports = numbered(6)
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S, num_nodes=1) as cluster:
+        cluster.start()
+        bring(cluster, ROGUE, reports[:1])
+        withdraw(cluster, ROGUE)
+        cluster.until(lambda: any(isinstance(m, Prepare) and m.exclude.withdrawals for m in told))
+        host = CalibratorHost([m for m in told if isinstance(m, Prepare)][-1])
+        monkeypatch.setattr(host._work.shortlist, "take", lambda rows: rows)
+        monkeypatch.setattr(host._work.calibrator, "observe", lambda rows: observed.extend(rows["seq"]))
+
+        def read_a_round():
+            told.clear()
+            cluster.until(lambda: told)
+            host._read_news(told[-1])
+
+        bring(cluster, ROGUE, reports[1:2])
+        cluster.run(20)
+        bring(cluster, HONEST, reports[1:2])
+        bring(cluster, ROGUE, reports[2:5])
+        read_a_round()
+        bring(cluster, HONEST, [reports[2], *reports[4:]])
+        read_a_round()
+        cluster.run(30)
+        read_a_round()
+    assert observed == [1, 2, 4, 5]

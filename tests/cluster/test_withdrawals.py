@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from soundfix.cluster.roles import calibrator_process
-from soundfix.cluster.roles.messages import Prepare
+from soundfix.cluster.roles.messages import Calibrate, Prepare
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Report
 from soundfix.store.records import Beat, Reports, decode_entry, encode_entry, encode_record
@@ -77,7 +77,7 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
     monkeypatch.setattr(
         host._work.calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist())
     )
-    host._read_news()
+    host._read_news(Calibrate(START_S, None))
     assert observed == [0, 2]
 
 

@@ -170,8 +170,6 @@ class Leader:
         for each in self.withdrawals.take(withdrawals, next_report_id):
             arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
             self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
-        for ids in self.withdrawals.newly_spared():
-            self.backfill.owe(range(len(self._roster.arrays)), ids.start, ids.stop)
 
     def begin(self, epoch: Epoch, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
@@ -235,6 +233,8 @@ class Leader:
         while self._aftermaths and self._aftermaths[0].faded_s <= heard_s:
             faded = self._aftermaths.popleft()
             self.backfill.owe(faded.arrays, faded.first_id, next_report_id)
+        for ids in self.withdrawals.newly_spared(next_report_id):
+            self.backfill.owe(range(len(self._roster.arrays)), ids.start, ids.stop)
         self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()

@@ -65,6 +65,21 @@ def without_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Table
     return reports.compress(~is_withdrawn(reports, withdrawals)) if withdrawals else reports
 
 
+def before_awaited(reports: Table, withdrawals: Sequence[Withdrawn], since_s: float) -> Table:
+    """Return the `REPORT` rows up to the first, received after `since_s`, that a copy might still spare.
+
+    Locators and the calibrator take reports only in order, so they cannot be given that one later.
+    """
+    by_sender = [each for each in withdrawals if each.column == "sender"]
+    awaited = is_withdrawn(reports, by_sender) & (reports["received_s"] > since_s)
+    return reports[: awaited.argmax()] if awaited.any() else reports
+
+
+def names_of(withdrawals: Sequence[Withdrawn]) -> list[tuple[str, int]]:
+    """Return what changes with the withdrawals, but not when more reports are spared."""
+    return [(each.name, each.number) for each in withdrawals]
+
+
 class Withdrawals:
     """One leader's work on the withdrawals."""
 
@@ -99,11 +114,13 @@ class Withdrawals:
         self.progress.update((each.name, DONE) for each in cancelled)
         return cancelled
 
-    def newly_spared(self) -> Iterator[range]:
-        """Yield spans of ids in which reports have come to count since a leader last asked."""
+    def newly_spared(self, stop_id: int) -> Iterator[range]:
+        """Yield spans of ids below `stop_id` whose reports have come to count since a leader last asked."""
         for each in self._all:
             key = f"{each.name.partition('+')[0]}/spared"
             bits = int.from_bytes(each.spared, "little")
+            if (num_read := max(stop_id - each.first_id, 0)) < bits.bit_length():
+                bits &= (1 << num_read) - 1
             # What an earlier leader knew is not kept, but the count shows whether there is more.
             is_same = self.progress.get(key, 0) == bits.bit_count()
             if new := bits & ~self._spared.get(key, bits if is_same else 0):

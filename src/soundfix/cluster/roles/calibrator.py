@@ -15,7 +15,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.withdrawals import names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
@@ -30,6 +30,8 @@ _ENDINGS_TO_YIELD = 4
 _YIELD_S = 15.0
 # Fewer names that came to nothing do less harm than the loss of what a calibrator has in memory.
 _ABSENT_TO_RESTART = 50
+# The longest wait for another sender's copy of a withdrawn report.
+_COPY_WAIT_S = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -81,8 +83,8 @@ class CalibratorRole:
                     worker.send(Prepare(path, self._options, self._processes, reread, exclude))
                     # A calibrator cannot unlearn reports or names, so another starts without them.
                     most_absent = absent.sum() + _ABSENT_TO_RESTART
-                    names = _names(exclude.withdrawals)
-                    while _names(census.withdrawals) == names and census.absent().sum() < most_absent:
+                    names = names_of(exclude.withdrawals)
+                    while names_of(census.withdrawals) == names and census.absent().sum() < most_absent:
                         await self._run_round(worker, tenure)
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)
@@ -100,7 +102,8 @@ class CalibratorRole:
         self._ties_changed.clear()
         with self._metrics.calibration.time():
             ledger = self._replica.ledger
-            worker.send(Calibrate(now_s, ledger.setting(TIES_KEY).value, widened=ledger.guarded))
+            ties, since_s = ledger.setting(TIES_KEY).value, self._census.awaited_since_s(_COPY_WAIT_S)
+            worker.send(Calibrate(now_s, ties, ledger.guarded, self._census.withdrawals, since_s))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0
@@ -116,8 +119,3 @@ class CalibratorRole:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Put) and record.key == TIES_KEY:
             self._ties_changed.set()
-
-
-def _names(withdrawals: list[Withdrawn]) -> list[tuple[str, int]]:
-    """Reports that are spared later are not worth a new start."""
-    return [(each.name, each.number) for each in withdrawals]

@@ -21,7 +21,7 @@ from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
-from soundfix.site.withdrawals import without_withdrawn
+from soundfix.site.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, for_release_040, pack_calibration
 from soundfix.store.settings import read_ties
@@ -129,8 +129,7 @@ class CalibratorHost:
             work.ties, ties = request.ties, read_ties(request.ties)
             work.shortlist.tied = [tie.array for tie in ties]
             work.calibrator.set_ties(ties)
-        self._read_news()
-        outcome = work.calibrator.run(request.now_s)
+        outcome = work.calibrator.run(self._read_news(request))
         if news := set(outcome.coarse) - self._coarse:
             # A site whose arrays all do so has no epoch to say it in.
             _logger.warning(
@@ -150,16 +149,23 @@ class CalibratorHost:
             self._unsaved_s = 0.0
         return outcome.pause_s
 
-    def _read_news(self) -> None:
+    def _read_news(self, request: Calibrate) -> float:
+        """Return the time up to which it has read."""
+        withdrawals, read_s = request.withdrawals or self._prepare.exclude.withdrawals, request.now_s
         work, stop_id = self._work, self._archive.state().next_report_id
         roster = self._archive.roster()
         extend_roster(work.roster, roster.arrays.names, roster.kinds.names)
         for first_id in range(work.next_id, stop_id, _SLICE_REPORTS):
-            reports = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
-            reports = without_withdrawn(reports, self._prepare.exclude.withdrawals)
+            stored = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
+            settled = before_awaited(stored, withdrawals, request.awaited_since_s)
+            reports = without_withdrawn(settled, withdrawals)
             reports = reports.compress(~np.isin(reports["array"], work.absent))
             work.calibrator.observe(work.shortlist.take(reports))
+            if len(settled) < len(stored):
+                stop_id, read_s = first_id + len(settled), min(read_s, stored["received_s"][len(settled)])
+                break
         work.next_id, work.absent = stop_id, work.absent[:0]
+        return float(read_s)
 
 
 def _is_among(stored: Calibration, *calibrations: Calibration) -> bool:

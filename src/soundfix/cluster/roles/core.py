@@ -29,6 +29,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
+from soundfix.site.withdrawals import before_awaited, names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Record
 
@@ -46,6 +47,8 @@ _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 _LOOK_EVERY_S = 0.05
 # Nobody waits for a standby, and waking it costs more than a few reports do.
 _STANDBY_GAP_S = 0.05
+# The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
+_COPY_WAIT_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -122,6 +125,7 @@ class CoreRole:
         if worker is None:
             raise SeatLost("its core ended")
         self._term = tenure.term
+        self._send_reports(waits=False)
         self._send_status()
         worker.send(Lead(tenure.term))
         try:
@@ -215,13 +219,24 @@ class CoreRole:
         ):
             self._send_reports()
 
-    def _send_reports(self) -> None:
-        stop_id = self._ledger.state.next_report_id
-        if self._worker and stop_id > self._sent_id:
-            rows, self._sent_id = self._ledger.reports.by_id(self._sent_id, stop_id).tobytes(), stop_id
-            self._sent_s = time.monotonic()
-            arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
-            self._worker.send(Heard(rows, arrays[self._num_arrays :], kinds[self._num_kinds :]))
+    def _send_reports(self, *, waits: bool = True) -> None:
+        stop_id, withdrawals = self._ledger.state.next_report_id, self._census.withdrawals
+        if not self._worker or stop_id <= self._sent_id:
+            return
+        rows, told = self._ledger.reports.by_id(self._sent_id, stop_id), self._exclude
+        if waits and withdrawals:
+            rows = before_awaited(rows, withdrawals, self._census.awaited_since_s(_COPY_WAIT_S))
+        if (
+            len(rows)
+            and withdrawals != told.withdrawals
+            and names_of(withdrawals) == names_of(told.withdrawals)
+        ):
+            self._exclude = Exclude(withdrawals, told.absent)
+            self._worker.send(self._exclude)
+        arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
+        if len(rows) or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
+            self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
+            self._worker.send(Heard(rows.tobytes(), arrays[self._num_arrays :], kinds[self._num_kinds :]))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
 
     def _exclusions(self) -> Exclude:
@@ -230,7 +245,7 @@ class CoreRole:
     def _send_exclusions(self) -> None:
         if self._worker and (exclude := self._exclusions()) != self._exclude:
             # The reports go first, so that a leader knows which of them other cores may have read unaware.
-            self._send_reports()
+            self._send_reports(waits=names_of(exclude.withdrawals) == names_of(self._exclude.withdrawals))
             self._worker.send(exclude)
             self._exclude = exclude
 

@@ -1,5 +1,6 @@
 """What a node and its children say to each other: MessagePack, each message after its length."""
 
+import math
 from typing import Any
 
 import msgspec
@@ -125,6 +126,10 @@ class Calibrate(_Message):
     ties: bytes | None
     widened: bool = True
     """The result's `StoredEpoch.widened`."""
+    withdrawals: list[Withdrawn] | None = None
+    """Those of `Prepare`, with what has been spared since."""
+    awaited_since_s: float = math.inf
+    """For `before_awaited`."""
 
 
 class Calibrated(_Message):

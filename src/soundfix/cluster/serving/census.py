@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from typing import NoReturn
 
@@ -46,6 +46,8 @@ LAPSE_S = 86_400.0
 _LOOK_EVERY_S = 1.0
 _READ_EPOCH_EVERY_S = 10.0  # a large site's takes tens of milliseconds to unpack
 _NOBODY = -1
+_LAGS_KEPT, _LAGS_KEPT_S = 256, 3600.0
+_LAG_MARGIN, _LAG_SLACK_S = 1.25, 0.05
 
 
 class Census:
@@ -57,6 +59,8 @@ class Census:
         """Told when `withdrawals` or `absent` may have changed."""
         self._plain: list[Withdrawn] = []
         """The same, before anything is spared."""
+        self._lags: deque[tuple[float, float]] = deque(maxlen=_LAGS_KEPT)
+        """When copies of withdrawn reports last came, and how long after those."""
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
         self._placed_names: set[str] = set()
         self._placed = np.zeros(0, np.bool_)
@@ -177,6 +181,14 @@ class Census:
         coming.update(admitted := [name for name in names if name not in refused])
         return admitted
 
+    def awaited_since_s(self, longest_s: float) -> float:
+        """Return since when a withdrawn report may yet be spared, by recent copies that were so prompt."""
+        now_s = self._clock()
+        lags_s = [
+            lag_s for came_s, lag_s in self._lags if lag_s <= longest_s and came_s > now_s - _LAGS_KEPT_S
+        ]
+        return now_s - min(_LAG_MARGIN * max(lags_s) + _LAG_SLACK_S, longest_s) if lags_s else math.inf
+
     def _note_placed(self, calibration: Calibration) -> None:
         names = self._ledger.roster.arrays.names
         self._placed = _padded(self._placed, len(names), False)
@@ -198,10 +210,16 @@ class Census:
         elif outcome.copies is not None:
             ids = range(outcome.copies["id"].min(), outcome.copies["id"].max() + 1)
             owners, copies = set(outcome.copies["owner"].tolist()), self._ledger.copies
-            self.withdrawals = [
-                sparing(each, ids, self._plain, copies) if each.number in owners else each
-                for each in self.withdrawals
-            ]
+            earlier, self.withdrawals = (
+                self.withdrawals,
+                [
+                    sparing(each, ids, self._plain, copies) if each.number in owners else each
+                    for each in self.withdrawals
+                ],
+            )
+            if self.withdrawals != earlier:
+                came_s = float(outcome.copies["received_s"].max())
+                self._lags.append((came_s, came_s - float(outcome.copies["first_s"].min())))
 
     def _tell(self) -> None:
         for tell in self.on_change:
