@@ -1,12 +1,26 @@
-"""Shots in quick succession among echoes, heard by arrays that give no directions."""
+"""Shots in quick succession: among echoes and with no directions, or with vague clocks."""
 
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from soundfix.locate.locator import Locator
+from soundfix.locate.proposal import Sort
 
-from .forest import blinded, error_m, forest, hear, numbered, play, standing
+from .forest import (
+    CHAINSAW,
+    GUNSHOT,
+    blinded,
+    changed,
+    drone,
+    error_m,
+    forest,
+    hear,
+    numbered,
+    play,
+    standing,
+)
 
 _PLAIN = forest()
 TOWN = replace(
@@ -45,3 +59,26 @@ def test_echoes_seldom_draw_one_shot_of_a_volley_away_from_the_others():
                 errors_m.append(error_m(line, *spot_m))
     assert len(errors_m) > 0.95 * 3 * 150
     assert np.mean(np.array(errors_m) > 30) < 0.025
+
+
+def after_a_silence(rng, sigma_s):
+    """The forest as it truly is, and as it is known once it has long been quiet and its clocks have drifted."""
+    offsets_s = _PLAIN.clocks["offset_s"] + rng.normal(0, sigma_s, len(_PLAIN.clocks))
+    quiet = replace(_PLAIN, noise=replace(_PLAIN.noise, clutter_hz=1e-4, sounds_hz_per_km2=1e-6))
+    return changed(_PLAIN, "clocks", offset_s=offsets_s), changed(quiet, "clocks", offset_sigma_s=sigma_s)
+
+
+def test_a_volley_that_is_heard_with_vague_clocks_is_no_running_source():
+    rng, sorts = np.random.default_rng(0), []
+    for _ in range(40):
+        (true, known), spot_m = after_a_silence(rng, 0.4), rng.uniform(-600, 600, 2)
+        shots = (hear(true, *spot_m, time_s) for time_s in rng.uniform(0.5, 2, 3).cumsum())
+        sorts += [line.sort for line in standing(play(Locator(known), numbered(*shots)))]
+    assert len(sorts) >= 0.97 * 3 * 40 and set(sorts) == {Sort.BANG}
+
+
+@pytest.mark.parametrize("kind", [CHAINSAW, GUNSHOT])
+def test_a_running_source_that_is_heard_with_vague_clocks_is_still_one(kind):
+    true, known = after_a_silence(np.random.default_rng(0), 0.4)
+    lines = standing(play(Locator(known), drone(true, np.array([100.0, 50.0, 0.0]), 0, 60, kind=kind)))
+    assert len(lines) > 5 and all(line.sort == Sort.LASTING for line in lines)

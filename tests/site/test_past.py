@@ -286,3 +286,16 @@ def test_a_withdrawal_keeps_a_shot_that_ties_have_moved_since(frame):
     stage.until(200)
     withdraw_listed(stage)
     assert [(line.event, round(line.x - before.x, -1)) for line in stage.standing()] == [(before.event, 900)]
+
+
+def test_a_volley_that_vague_clocks_mixed_up_is_sorted_out_by_clocks_that_are_less_vague():
+    rng, times_s = np.random.default_rng(0), [10, 10.8, 11.7]
+    for spot_m in SPOTS_M:
+        stale = out_by(
+            rng.normal(0, 0.6, 49), reference_array_time_s=START_S - DAY_S, drift_sigma=0.6 / DAY_S
+        )
+        stage = Stage(*(hear(GROVE, *spot_m, time_s) for time_s in times_s), calibration=stale)
+        stage.until(30)
+        stage.adopt(out_by(0.0, offset_sigma_s=0.04, reference_array_time_s=START_S + 30))
+        stage.until(120)
+        assert stage.times_s() == times_s

@@ -31,10 +31,17 @@ def next_sweep_s(after_s: float) -> float:
 
 
 @kernel
+def runs_per_sound(desk: Record, family: int) -> float:
+    """Return the share of runs with this label among the site's recent sounds."""
+    return float((desk["runs_seen"][family] + _IMAGINED_RUNS) / (desk["tracks_seen"] + _IMAGINED_SOUNDS))
+
+
+@kernel
 def runs_hz_per_m2(scene: Scene, desk: Record, family: int) -> float:
-    """Return how often a run with this label begins, going by their share of the site's recent sounds."""
-    share = (desk["runs_seen"][family] + _IMAGINED_RUNS) / (desk["tracks_seen"] + _IMAGINED_SOUNDS)
-    return float(share * scene.laws["sounds_hz_per_km2"] * 1e-6 + _LEAST_RUNS_HZ_PER_M2)
+    """Return how often a run with this label begins."""
+    return float(
+        runs_per_sound(desk, family) * scene.laws["sounds_hz_per_km2"] * 1e-6 + _LEAST_RUNS_HZ_PER_M2
+    )
 
 
 @kernel

@@ -106,6 +106,7 @@ REPORT = np.dtype(
 
 HEARTBEAT_KIND = 0
 OTHER_KIND = 1
+GUNSHOT_KIND = 2
 
 
 class Names:

@@ -20,7 +20,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, Reason, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
 from soundfix.model.location import Ellipse
 from soundfix.model.numbering import Numbering, arrays_known
 from soundfix.model.report import HEARTBEAT_KIND
@@ -47,6 +47,7 @@ _WHOLE_WINDOW_SHARE = 0.6  # with more missed, finding the few reports far from 
 _AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
 # A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
 _VAGUE_S = 0.03
+_VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many is the same one
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
@@ -191,6 +192,8 @@ class _Past:
         self._half_range_m = calibration.noise.half_range_m.max()
         self._points = np.column_stack([epoch.ground_m[self._placements] / self._half_range_m, time_s[order]])
         """Place in half-ranges, and site time."""
+        self._former_clocks: dict[int, ClockIndex | None] = {}
+        """By epoch, as far as they have been read."""
 
     def fit_located(self, chosen: Mask) -> Mask:
         """Return which of some reports fit an event that is well located already."""
@@ -247,14 +250,12 @@ class _Past:
     def sounds_among_all(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that hold a wanted report.
 
-        An event that was located with the clocks of its own time is not broken up on the word of vague ones.
+        An event is not broken up on the word of vague clocks, unless those of its own time were vaguer.
         """
         near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
         whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
         near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
-        clocks = self._epoch.calibration.clocks.take(self._clocks[near])
-        vague = clock_sigma_s(clocks, self.reports["array_time_s"][near]) > _VAGUE_S
-        vague_ids = set(self.reports["id"][near][vague].tolist())
+        vague_ids = set(self.reports["id"][near & (self._sigmas_s > _VAGUE_S)].tolist())
         return [
             sound
             for sound in self.sounds_with(near, wanted)
@@ -271,11 +272,30 @@ class _Past:
         """By report id: its event's index in `_located`."""
         return {each: index for index, event in enumerate(self._located) for each in event.report_ids}
 
+    @cached_property
+    def _sigmas_s(self) -> Floats:
+        return clock_sigma_s(self._epoch.calibration.clocks.take(self._clocks), self.reports["array_time_s"])
+
     def _breaks_up_event(self, sound: Proposal) -> bool:
         taken = Counter(self._holders[each] for each in sound.report_ids if each in self._holders)
+        events = ((self._located[index], count) for index, count in taken.items())
         return any(
-            count < _WHOLE_SHARE * len(self._located[index].report_ids) for index, count in taken.items()
+            count < _WHOLE_SHARE * len(event.report_ids) and not self._had_vaguer_clocks(event)
+            for event, count in events
         )
+
+    def _had_vaguer_clocks(self, event: Revision) -> bool:
+        """Return whether it was located with clocks that were clearly less sure than the present ones."""
+        if (number := event.location.solved_epoch or 0) not in self._former_clocks:
+            found = self._history.calibrations(number, number + 1)
+            self._former_clocks[number] = next((ClockIndex(then.clocks) for _, then in found), None)
+        if (index := self._former_clocks[number]) is None:
+            return False
+        own = np.flatnonzero(np.isin(self.reports["id"], event.report_ids))
+        rows = index.read(self.reports[own])[0]
+        own, rows = own[rows != NO_ROW], rows[rows != NO_ROW]
+        then_s = clock_sigma_s(index.clocks[rows], self.reports["array_time_s"][own])
+        return bool(then_s.sum() > _VAGUER_FACTOR * self._sigmas_s[own].sum())
 
     def _sources(self) -> tuple[Floats, Ints]:
         """Return the present frames' events that have ample reports, as `_points` and in `_located`."""

@@ -7,14 +7,18 @@ What the bangs of a busy camp leave over has no common times, and is known by th
 
 import math
 
-from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2
+from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2, runs_per_sound
 from soundfix.locate.crowds import LONE_HZ, crowd_hz
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
+from soundfix.model.report import GUNSHOT_KIND
 
 ONSET_S = 0.3
 """Sounds made within this span, as far as directions can place them, may be one bang."""
+# Unsure clocks spread a bang over this many of their sigmas. In a span beyond the longest, a run's reports
+# would pass for one bang's.
+_CLOCK_SIGMAS, _LONGEST_ONSET_S = 4.0, 1.0
 # An array that hears a spot reports this share of its bangs, and they follow each other at this rate.
 _HEARD_SHARE, _BANGS_HZ = 0.7, 0.2
 # The sounds of a camp are made within this distance of the place to which their leftovers point.
@@ -39,20 +43,42 @@ def volley_odds(scene: Scene, memory: Memory, work: Record, run: Record) -> floa
             min(first_s, made_s[k]),
             max(last_s, made_s[k]),
         )
-    num_bangs, bang_s = 0, first_s
+    num_bangs, bang_s, onset_s = 0, first_s, _onset_s(memory, run)
     while bang_s < math.inf:
-        num_bangs, from_s, bang_s = num_bangs + 1, bang_s + ONSET_S, math.inf
+        num_bangs, from_s, bang_s = num_bangs + 1, bang_s + onset_s, math.inf
         for k in range(count):
             if made_s[k] > from_s:
                 bang_s = min(bang_s, made_s[k])
-    laws, family = scene.laws, run["family"]
-    bangs_hz_per_m2 = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family]
-    as_bangs = math.log(bangs_hz_per_m2) + (num_bangs - 1) * math.log(_BANGS_HZ)
-    as_bangs += count * math.log(_HEARD_SHARE) - (count - num_bangs) * math.log(ONSET_S)
+    as_bangs = math.log(_bangs_per_run(scene, memory.desk, run)) + (num_bangs - 1) * math.log(_BANGS_HZ)
+    as_bangs += count * math.log(_HEARD_SHARE) - (count - num_bangs) * math.log(onset_s)
     as_bangs += max(num_bangs * num_arrays - count, 0) * math.log(1 - _HEARD_SHARE)
-    as_run = math.log(runs_hz_per_m2(scene, memory.desk, family)) + count * math.log(USUAL_HZ)
+    as_run = count * math.log(USUAL_HZ)
     listened_s = num_arrays * max(last_s - first_s, 0.0)
     return float(max(as_bangs - as_run + USUAL_HZ * listened_s, _crowd_odds(scene, memory, run, listened_s)))
+
+
+@kernel
+def _bangs_per_run(scene: Scene, desk: Record, run: Record) -> float:
+    """A saw may start in the most silent forest, but silence does not make a run of shots any likelier."""
+    laws, family = scene.laws, run["family"]
+    if run["kind"] == GUNSHOT_KIND:
+        return float(laws["kind_share"][family] / runs_per_sound(desk, family))
+    bangs_hz_per_m2 = laws["sounds_hz_per_km2"] * 1e-6 * laws["kind_share"][family]
+    return float(bangs_hz_per_m2 / runs_hz_per_m2(scene, desk, family))
+
+
+@kernel
+def _onset_s(memory: Memory, run: Record) -> float:
+    """Return the span within which a run's members would seem to have been made, if one bang made them.
+
+    A saw that is often reported fills a long span as a volley does, so only shots get one.
+    """
+    if run["kind"] != GUNSHOT_KIND:
+        return ONSET_S
+    clock_var = 0.0
+    for k in range(run["count"]):
+        clock_var += at(memory.heard, run["members"][k])["clock_var"] / run["count"]
+    return min(math.hypot(ONSET_S, _CLOCK_SIGMAS * math.sqrt(clock_var)), _LONGEST_ONSET_S)
 
 
 @kernel
