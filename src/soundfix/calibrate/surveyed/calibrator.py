@@ -1,9 +1,9 @@
 """The calibrator of a site whose clocks are true.
 
 The site calibrates itself as any other does, and one of two maps is published. The map from sounds takes over
-once it is tied and has nearly all the survey's arrays that have reported. The survey's comes back, as a new
-frame, whenever it has many that sounds have never placed, or not since it says that they were moved.
-Arrays that report no directions never are. It then borrows the places of those that have no ties.
+once it has nearly all the survey's arrays that have reported, and is tied or refutes the survey. The survey's
+comes back, as a new frame, whenever it has many that sounds have never placed, or not since it says that they
+were moved. Arrays that report no directions never are. It then borrows the places of those that have no ties.
 """
 
 import math
@@ -15,6 +15,7 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.surveyed.contest import Contest
 from soundfix.calibrate.surveyed.layout import Stay
 from soundfix.calibrate.surveyed.survey_map import SurveyMap, is_surveyed
 from soundfix.calibrate.workers import Workers
@@ -48,6 +49,7 @@ class SurveyedCalibrator:
         self._survey = SurveyMap(roster, previous, options)
         self._surveying = is_surveyed(previous) or not previous.frames
         self._from_sounds = _from_sounds(previous)
+        self._contest = Contest()
         self._known = set[int]()
         """The arrays that the map from sounds has placed or judged, since it took over."""
         self._due_s = -math.inf
@@ -57,6 +59,7 @@ class SurveyedCalibrator:
         """Take `REPORT` rows, without repeats and in order of id."""
         self._calibrator.observe(reports)
         self._survey.observe(reports)
+        self._contest.observe(reports)
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the survey."""
@@ -72,7 +75,7 @@ class SurveyedCalibrator:
             self._due_s = now_s + done.delay_s + done.pause_s
             self._from_sounds = done.calibration or self._from_sounds
         calibration = done.calibration
-        if self._surveying and self._from_sounds.frames and self._covers(_timed(self._from_sounds)):
+        if self._surveying and self._from_sounds.frames and self._is_outdone(now_s, effort):
             self._surveying, calibration = False, self._from_sounds
             self._survey.end()
         elif not self._surveying and not self._covers(self._ever_known()):
@@ -87,6 +90,16 @@ class SurveyedCalibrator:
             calibration = self._published = replace(calibration, last_numbers=numbers)
         steps = () if self._surveying else done.steps
         return Round(calibration, done.delay_s + effort.spent_s, min(done.pause_s, _PAUSE_S), steps)
+
+    def _is_outdone(self, now_s: float, effort: Effort) -> bool:
+        """Return whether the map from sounds should take over from the survey's."""
+        found = self._from_sounds
+        if self._covers(_timed(found)):
+            return True
+        rejected = np.intersect1d(list(self._refuted()), np.flatnonzero(found.arrays["clock"] != NO_ROW))
+        return self._covers(np.union1d(_timed(found), rejected)) and self._contest.refutes(
+            self._published, found, now_s, effort
+        )
 
     def _covers(self, arrays: Ints | list[int]) -> bool:
         arrays = np.setdiff1d(arrays, list(self._moved_unheard()))

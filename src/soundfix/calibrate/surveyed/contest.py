@@ -1,0 +1,44 @@
+"""Sets the survey's map against a map from sounds with which none of its ties agree.
+
+A survey that is wrong throughout, as when its names have slipped a row, locates no sounds by which its arrays
+could be checked. But the map from sounds may be the wrong one, so both hear the same reports.
+"""
+
+import math
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.tables import joined
+
+_MOST_REPORTS = 3000
+_GAP_S = 30.0
+# The survey loses if the other map's sounds hold this many reports, and this many times as many as its own.
+_LEAST_REPORTS, _REFUTING_RATIO = 100, 2.0
+
+
+class Contest:
+    """Holds the newest reports."""
+
+    def __init__(self) -> None:
+        self._reports, self._due_s, self._news = np.zeros(0, REPORT), -math.inf, False
+
+    def observe(self, reports: Table) -> None:
+        if len(sounded := reports[reports["kind"] != HEARTBEAT_KIND]):
+            self._reports, self._news = joined(self._reports, sounded)[-_MOST_REPORTS:], True
+
+    def refutes(self, surveyed: Calibration, found: Calibration, now_s: float, effort: Effort) -> bool:
+        """Return whether the map from sounds locates far more. Between contests it is False."""
+        if now_s < self._due_s or not self._news:
+            return False
+        self._due_s, self._news = now_s + _GAP_S, False
+        by_survey, by_sounds = (
+            len(Hearing.of(self._reports, Chart.resume(each), effort).trusted().reports)
+            for each in (surveyed, found)
+        )
+        return by_sounds > max(_LEAST_REPORTS, _REFUTING_RATIO * by_survey)

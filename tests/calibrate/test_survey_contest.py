@@ -1,0 +1,52 @@
+"""A survey gives way to a map from sounds that it cannot be tied by, but only if that locates far more."""
+
+import numpy as np
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.calibrate.surveyed.contest import Contest
+from soundfix.calibrate.surveyed.survey_map import is_surveyed
+from soundfix.model import earth
+from soundfix.model.calibration import Calibration
+from soundfix.model.tie import Tie
+from tests.calibrate.driving import Drive, calibrated
+from tests.calibrate.plain import START_S, Plain
+
+
+def surveyed_plain():
+    plain = Plain(1)
+    plain.put(range(25), plain.grid())
+    plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
+    plain.sounds(0, 240, 1.5)
+    drive = Drive(plain)
+    drive.calibrator = calibrator_for(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
+    return plain, drive
+
+
+def survey(plain, slip=0):
+    places = np.roll(list(plain.places.values()), slip)
+    lons, lats = earth.projection((54.3, -2.5))(places.real, places.imag, inverse=True)
+    return [Tie(f"a{k}", float(lats[k]), float(lons[k]), 4.0) for k in plain.places]
+
+
+def test_a_survey_whose_names_have_slipped_a_row_gives_way_until_it_is_put_right():
+    plain, drive = surveyed_plain()
+    drive.calibrator.set_ties(survey(plain, slip=1))
+    found = drive.until(180).last
+    assert not is_surveyed(found) and [frame.origin_lat_lon for frame in found.frames] == [None]
+    assert len(calibrated(found)) == len(found.rejected_ties) == 25
+    assert plain.map_errors_m(found, range(25)).max() < 15
+    drive.calibrator.set_ties(survey(plain))
+    found = drive.until(240).last
+    assert found.frames[0].origin_lat_lon and len(calibrated(found)) == 25 and not found.rejected_ties
+
+
+def test_a_right_survey_is_not_refuted():
+    plain, drive = surveyed_plain()
+    drive.calibrator.set_ties(survey(plain))
+    drive.until(180)
+    surveyed = [found for _, found in drive.epochs if is_surveyed(found)][-1]
+    contest, reports = Contest(), plain.reports
+    contest.observe(reports[reports["received_s"] < START_S + 180])
+    assert not is_surveyed(drive.last) and not contest.refutes(surveyed, drive.last, START_S + 180, Effort())
