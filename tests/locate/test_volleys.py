@@ -62,7 +62,7 @@ def test_echoes_seldom_draw_one_shot_of_a_volley_away_from_the_others():
 
 
 def after_a_silence(rng, sigma_s):
-    """The forest as it truly is, and as it is known once it has long been quiet and its clocks have drifted."""
+    """The forest as it truly is, and as it is known once a long quiet has let its clocks drift."""
     offsets_s = _PLAIN.clocks["offset_s"] + rng.normal(0, sigma_s, len(_PLAIN.clocks))
     quiet = replace(_PLAIN, noise=replace(_PLAIN.noise, clutter_hz=1e-4, sounds_hz_per_km2=1e-6))
     return changed(_PLAIN, "clocks", offset_s=offsets_s), changed(quiet, "clocks", offset_sigma_s=sigma_s)

@@ -3,7 +3,7 @@
 The site calibrates itself as any other does, and one of two maps is published. The map from sounds takes over
 once it has nearly all the survey's arrays that have reported, and is tied or refutes the survey. The survey's
 comes back, as a new frame, whenever it has many that sounds have never placed, or not since it says that they
-were moved. Arrays that report no directions never are. It then borrows the places of those that have no ties.
+were moved. Arrays that report no directions never are. It then borrows the places of those with no ties.
 """
 
 import math
