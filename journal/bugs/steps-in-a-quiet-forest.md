@@ -1,10 +1,30 @@
-# Clock steps in a quiet forest misdate shots
+# Clock steps in a quiet forest misdated shots (partly open)
 
-- **Found by** the project's test of troubles in any order.
-- **How it showed.** 12 of seeds 0 to 39 failed at 83e11cd, each with a step or a restart with the same boot number. Two
-  misdated hundreds of shots. The suite runs seeds 0 and 3, which were chosen because they pass.
-- **Cause.** A step with few sounds round it is dated wrongly, or is taken for a shift of the site's time, which moves the
-  past too.
-- **Fix.** None yet. An attempt that mends such a lag as a step left 8 of 40 failing, two of which had passed before it. It
-  is not shipped.
-- **Test.** `tests/site/test_any_order.py`: `test_shots_keep_their_times_through_steps_in_a_quiet_forest`, expected to fail.
+- **Found by** the project's test of troubles in any order, `tests/site/test_any_order.py`.
+- **How it showed.** 12 of seeds 0 to 39 failed, and 15 of seeds 100 to 139. Each had a step, or a restart with the same boot
+  number. Some misdated hundreds of shots. The suite ran two seeds, which had been chosen because they passed.
+- **Causes and fixes.** `../lone-sounds.md` has the design.
+
+  | Seeds | Cause | Fix |
+  |---|---|---|
+  | 5, 9, 31, 56 | A step was taken for drift, which moved the clock's whole past. | A receipt moves a line only within its error, and a crystal's rate is bounded. The shot's own receipts show the step. |
+  | 5, 31, 56 | A restart forgot the radio's delays, and a quiet site never learned them again. | They are stored with each epoch. |
+  | 4, 10, 13, 25, 34, 37 | A step was mended as a shift of the site's time, or never, for want of company. A stand-in ran on through it. | A lag that has a start is a step. So is a lone, lasting leap. Stand-ins end at steps. |
+  | 27, 68 | A later clock took over reports from before an unnoticed step. | Reports that came live are pinned to their receipts. |
+  | 44, 93, 141 | A step was dated wrongly in a sparse backlog. | The array's last live delivery bounds it, and so do the arrays that had no backlog. |
+  | 45 | The end of a backlog taught the radio a delay. An old row hid how far out newly linked clocks were. | Neither is read for that. |
+  | 62 | A lower boot that then stepped back was never taken for the present one. | Its lead may fall. |
+  | 9, 217 | Reports that had outlived their clocks were taken for a past run, and dated afresh. | Only those of the last 30 days are. An old epoch's clock is no longer hidden by one that has since gone back to 1970. |
+  | 213 | Three clocks that counted from 1970 passed for set ones, which also hid their reboot. | No run is dated 30 days before its bounds end. |
+  | 11, 17, 43 | Clocks stayed a fraction of a second apart, so a shot stood twice. | A sweep merges copies. |
+
+- **Result.** Seeds 0 to 39: 3 fail (5, 12, 18). Seeds 100 to 139, which had not been looked at: 3 failed. One of those was then fixed.
+  Seeds 200 to 239, likewise: 2 failed, and both were then fixed. So expect about 1 world in 15 to fail. One of the 80 had 146 shots doubled.
+- **Open.** Each of these costs a shot or two.
+  - Two steps within seconds, with a shot between them (seed 12). Its reports are late alike by 10 s, as on a slow radio.
+  - A step inside a backlog, by an array that has delivered too little on one side of it (159, 165).
+  - A backlog of one report, late by less than its clock may have drifted, sets that clock (131).
+  - A step of 0.6 s that is absorbed into the lines, so that no sweep comes to merge the copies (51).
+  - Two shots within a tenth of a second, at nearly one spot, swap reports (5, 74, 102), or one of them is lost (18). That needs no step.
+- **Tests.** `tests/calibrate/test_lone_sounds.py`, `tests/calibrate/test_clock_runs.py`, `tests/site/test_copies.py`. The property test runs
+  its first eight seeds, and 12, 213 and 217. Those that fail are marked as expected to.

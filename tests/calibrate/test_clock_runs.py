@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.mending.past_runs import PastRuns
 from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.model.calibration import Reason
+from soundfix.model.calibration import Reason, State
+from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world
 from tests.calibrate.driving import Drive, central, grove
 from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import HALF, steps_of
+from tests.calibrate.test_clock_steps import HALF, in_order_of_receipt, steps_of
 from tests.calibrate.test_mend import spoiled
 
 
@@ -149,3 +152,28 @@ def test_a_step_is_not_dated_into_a_backlog_that_live_heartbeats_followed():
     last = Drive(world, troubles.reports).until(900).last
     assert troubles.share_right(last, 200, 260) > 0.99
     assert len(steps := steps_of(last, 1.0)) > 50 and (steps["time_s"] > world.header.start + 560).all()
+
+
+def test_a_clock_that_was_lost_in_rain_is_found_soon_after_it():
+    world, (array,) = grove(1, 900.0), central(grove(1, 900.0), 1)
+    reports = Troubles(world).reboot(245, [array]).hush(240, 500).reports
+    last = reports[(reports["array"] == array) & (reports["reliability"] > 0)][-1]
+    rng, drops = np.random.default_rng(0), np.full(2500, last, reports.dtype)
+    drops["received_s"] = world.header.start + np.sort(rng.uniform(250, 500, len(drops)))
+    drops["array_time_s"] = drops["received_s"] + last["array_time_s"] - last["received_s"]
+    drops["doa"] = (doa := rng.normal(size=(len(drops), 3))) / np.linalg.norm(doa, axis=1, keepdims=True)
+    drops["seq"] = 0
+    drive = Drive(world, in_order_of_receipt(joined(reports, drops))).until(580)
+    assert drive.last.arrays["state"][array] == State.CALIBRATED
+
+
+def test_reports_that_have_outlived_their_clocks_are_not_dated_afresh():
+    troubles = Troubles(world := grove()).reboot(240)
+    drive = Drive(world, troubles.reports).until(420)
+    later_s = world.header.start + 40 * 86_400.0
+    chart = Chart.resume(drive.last)
+    chart.drop(np.zeros(len(chart.placements), bool), later_s)
+    num_kept = len(chart.clocks)
+    (intake := Intake(chart)).observe(troubles.reports)
+    PastRuns(chart, intake).seek(later_s, Effort())
+    assert len(chart.clocks) == num_kept < len(drive.last.clocks)

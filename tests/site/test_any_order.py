@@ -109,7 +109,20 @@ def faults_of(world):
     return dict(faults)
 
 
-@pytest.mark.parametrize("seed", range(4))
+ONCE_FAILED = (213, 217)
+OPEN = {
+    5: "two shots at nearly one place and time swap reports while the clocks are rough",
+    12: "a shot between two steps, 2 s apart, is read by the clocks from before both",
+}
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(seed, marks=[pytest.mark.xfail(strict=True, reason=OPEN[seed])] if seed in OPEN else [])
+        for seed in sorted({*range(8), *OPEN, *ONCE_FAILED})
+    ],
+)
 def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
     world = troubles.draw(seed)
     assert not faults_of(world), "\n".join(world.story)

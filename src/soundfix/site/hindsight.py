@@ -138,9 +138,10 @@ def _forgotten(calibration: Calibration, older: Calibration, now_s: float) -> Ta
     clocks, today = older.clocks, calibration.clocks
     clocks = clocks[clocks["reference_array_time_s"] - clocks["offset_s"] < now_s - _FORGOTTEN_S]
     old, new = _pairs(clocks["array"], today["array"])
-    same_run = (clocks["boot"][old] == today["boot"][new]) & _covers(
-        today[new], clocks["reference_array_time_s"][old]
-    )
+    shown_s = clocks["reference_array_time_s"][old]
+    same_run = (clocks["boot"][old] == today["boot"][new]) & _covers(today[new], shown_s)
+    # A clock that has gone back to 1970 covers those times too, but has yet to show them.
+    same_run &= _site_time_s(today[new], shown_s) < now_s
     clocks = np.delete(clocks, old[same_run])
     old, placed = _pairs(clocks["array"], calibration.placements["array"])
     time_s, placements = (clocks["reference_array_time_s"] - clocks["offset_s"])[old], calibration.placements

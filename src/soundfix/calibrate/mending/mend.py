@@ -28,7 +28,7 @@ from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason
 from soundfix.model.report import REPORT
-from soundfix.model.tables import recast
+from soundfix.model.tables import recast, widened
 
 _BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
@@ -51,6 +51,8 @@ class Mender:
         self._steps = StepFinder(chart, intake, evidence)
         self._dater, self._past_runs = StepDater(chart, intake), PastRuns(chart, intake)
         self._lone_sounds, self._next_clock_id = LoneSounds(chart, intake), chart.next_id
+        self._sought_reports = np.zeros(0, np.int64)
+        """By array: its number of reports when its clock was last sought."""
         self.behind = False
         """Whether the last round ran out of budget while it was still placing arrays."""
 
@@ -119,7 +121,12 @@ class Mender:
             & (arrays["review_reports"] > 0)
             & (arrays["num_reports"] >= arrays["review_reports"])
         )
-        lost = due & self._clockless() & (sent >= _CLOCK_REPORTS)
+        # Rain makes a failed search wait for thousands of reports, but a clock's is cheap.
+        self._sought_reports = widened(self._sought_reports, len(arrays))
+        renewed = arrays["num_reports"] >= self._sought_reports + _CLOCK_SEARCH_REPORTS // 2
+        renewed &= np.isin(arrays["reason"], STILL_IN_PLACE)
+        lost = (due | renewed) & self._clockless() & (sent >= _CLOCK_REPORTS)
+        self._sought_reports[lost] = arrays["num_reports"][lost]
         self.behind = False
         if not len(self._evidence.landmarks) or not len(wanted := np.flatnonzero(alarmed | young | lost)):
             return
@@ -142,7 +149,7 @@ class Mender:
                 audit(array, chart, resector, self._amender, effort)
             elif young[array]:
                 review(array, chart, resector, self._amender)
-            elif arrays["clock"][array] == NO_ROW:
+            elif arrays["clock"][array] == NO_ROW and due[array]:
                 self._seek(array, resector)
 
     def _plan_reviews(self) -> None:

@@ -29,7 +29,7 @@ from soundfix.calibrate.resect.fit import EARSHOT, Fit
 from soundfix.calibrate.resect.lone import lone_shares
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, find_clock, pile_sizes
 from soundfix.calibrate.state.boots import ended_clocks
-from soundfix.calibrate.state.chart import TRACKED, WANDER, Chart, site_time_s
+from soundfix.calibrate.state.chart import CLOCK_MEMORY_S, TRACKED, WANDER, Chart, site_time_s
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.leads import steady_leads_s
@@ -112,7 +112,9 @@ class PastRuns:
 
     def _unread(self, now_s: float) -> Table:
         """Return the reports of placed arrays that no clock reads, and that no other search will serve."""
-        chart, reports, watched = self._chart, self._intake.reports, self._chart.arrays
+        chart, watched = self._chart, self._chart.arrays
+        # Older ones may only have outlived their clocks, which the epochs of their time still have.
+        reports = self._intake.since(self._intake.first_id_after(now_s - CLOCK_MEMORY_S))
         settled = np.append(chart.placements["shown"], False)[watched["placement"]]
         settled &= ~np.append(chart.clocks["fresh"] | chart.clocks["rough"], False)[watched["clock"]]
         # The reports before this id are of another run, though they may be of the present boot.
@@ -290,6 +292,8 @@ class _Known:
         if len(runs) < _LEAST_REPORTS:
             return np.nan
         since_s, until_s = np.array([self.bounds_s(run) for run in runs]).T
+        # Clocks that count from 1970 agree with each other as well as any that were set.
+        since_s = since_s.clip(until_s - CLOCK_MEMORY_S)
         first_s, last_s = (
             np.array([np.sort(run.reports["array_time_s"])[[0, -1]] for run in runs]).T - offsets_s
         )
