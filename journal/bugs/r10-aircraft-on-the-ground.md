@@ -2,17 +2,29 @@
 
 - **Found by** the project's own runs of scenarios.
 - **How it showed.** In release 0.4.0, 19 of 80 runs of `sky` had a line from the sky that missed, by up to kilometres. After
-  [the rules for the sky](../sky.md), seeds 8001 to 8020 of both generators have none. Of 30 new seeds of the second
-  generator (12001 on), one has one: three reports, 2.4 km out, later retracted. Their 98 lines of thunder all hold. On a
-  hand-made site, 4 of 200 approaches give a line 0.9 to 1.5 km out, which is retracted. And 22 of 200 locators that start
-  under a helicopter publish a line that misses, with 11 lines over 500 m out.
-- **Cause.** Two reports of an aircraft and a stranger can fit a place on the ground. The guard against that reads the
-  neighbours' last 3 s of reports. There are none yet when an aircraft comes into hearing, or when a locator starts.
-- **Fix.** Three further rules were built and left out. Making a track under log odds of 9 wait 0.9 s, in a locator's first 2
-  s, took the 22 starts to 11 and the far lines to 3. But a saw's chance bangs gather more reports while they wait, and the
-  misses of saws' first lines in those seconds rose from 0.8% to 8.8% (4.3% with 1 s). Making every triple with two parallel
-  rays wait cured one approach of the four. Also withholding fixes over 60 m and 1.5 sigmas above the ground took the 11
-  starts to 6, but cured no far line, and was not tried on hills.
-- **Test.** Expected to fail, in `tests/locate/test_sky.py`:
-  `test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing` and
-  `test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off`.
+  [the rules for the sky](../sky.md), one in 30 did. On a hand-made site, one approach in 50 gave a line, and one locator in
+  ten that started under a helicopter gave one that missed.
+- **Cause.** Two reports of an aircraft and a stranger can fit a place on the ground. The guard against that counted the
+  neighbours whose loose reports of the last 3 s were parallel to a member's. It ignored elevation, rays that meet nearer
+  than a kilometre, and reports that other chance tracks held. It asked for four, however short a time had been heard.
+- **Fix.** `locate/aircraft.py` replaces both counts by the odds on a steady source along a member's ray, aloft or beyond the
+  bang. A weak bang must beat them. These seeds were not tuned on:
+
+  | | Lines before | Missed by over 500 m | Lines now | Missed by over 500 m |
+  |---|---|---|---|---|
+  | 600 approaches | 8 | 6 | 3 | 3 |
+  | 400 starts under a helicopter | 227 | 24 | 5 | 5 |
+
+  The counts also held back real sounds outside the site, whose rays are parallel too. That was why first-generator `mixed`
+  31003 recalled 98.9%, against 99.4% in 0.4.0. It now recalls 99.3%. On its true map, 33 lost sounds fell to 18, and ghosts
+  rose from 32 to 55. Both are as in 0.4.0.
+- **Tried in vain.** A wait in a locator's first 2 s halved the misses at a start, but a saw's chance bangs then missed 8.8%
+  of the time. Log odds of 11 against an unknown aircraft, which is about its true rarity, cured few far lines, since chance
+  is reckoned at twice its rate. With 8, 5, 3 and 1, the 21 far misses of the tuning seeds fell to 16, 8, 7 and 3, and hardly a
+  real sound was lost. At -1 many were. Asking 3 more of every young track left 1 and 0 far misses on other fresh seeds, and
+  fewer ghosts, but took Fernmoor's p99 wait to 190 ms, where 150 is promised. So that is asked only after a hint, and the
+  odds against are 2.
+- **Left.** An aircraft's echoes and a stranger can still fit a bang, and one that comes into hearing can pass for a vehicle.
+- **Test.** `tests/locate/test_sky.py`: `test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing` and
+  `test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off`. Expected to fail:
+  `test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle`.

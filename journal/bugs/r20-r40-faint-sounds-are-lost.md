@@ -12,6 +12,10 @@
   from 22 to 21 and from 28 to 26 on the islands, while ghosts went from 16 to 34 and from 7 to 13. In rain they went from 52
   to 47 and from 63 to 54, with 17 ghosts for 12. So the evidence is lacking, and a lower bar buys wrong answers. [The
   weather](../weather.md) has the earlier attempts.
-- **Test.** Expected to fail, in `tests/locate/test_shortfalls.py`:
-  `test_nine_sounds_in_ten_are_found_in_rain_among_other_troubles` and
+- **Since then.** [The guard against aircraft](r10-aircraft-on-the-ground.md) no longer holds back sounds for their parallel
+  rays. On the true map, twelve small `islands` worlds all recall over 99.1%. The whole service recalls 98.95% on 8001.
+  `mixed` 8002 is three islands that no sound joins, each calibrated by 283 s, and a cold start is counted to one frame.
+  The 49 arrays of `mixed` 1002 are those whose clocks stepped together in rain.
+- **Test.** In `tests/locate/test_shortfalls.py`:
+  `test_nine_sounds_in_ten_are_found_in_rain_among_other_troubles`, which is expected to fail, and
   `test_99_sounds_in_100_are_found_on_a_site_of_islands`.

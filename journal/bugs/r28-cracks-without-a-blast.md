@@ -1,19 +1,32 @@
-# A bullet's cracks passed for a bang hundreds of metres from the muzzle (partly open)
+# A bullet's cracks passed for a bang hundreds of metres from the muzzle (fixed, but for three lone cracks)
 
 - **Found by** a reading of the documented limits.
 - **How it showed.** On a hand-made site where no array reported the blast, 46% of the lines missed among rifles, and 65%
-  after 200 shots with no bullet. In `rifles` seeds 1 and 2 of both generators, with every shot made the site's first, 8.2%
-  of rifles' first lines missed.
-- **Cause.** No reading was weighed until two bullets had been traced. The muzzle was sought only within some 400 m of the
-  false bang, and only for five reports or fewer. But six cracks from one side fit a bang a kilometre beyond the path. And
-  the silence round a muzzle counted in full against it.
-- **Fix.** Every site weighs readings, at a share of 2% or more, and one traced bullet resets the share. Cracks alone are
-  also fitted from 700 m up range, near their own arrays, with a chance of 5% that no blast is heard. The two figures fell to
-  3.3% and 3.2%, and the first lines' to 4.9%. It costs a tenth more CPU on `fernmoor`. Each part alone did little: of 111
-  misses with random muzzles, the floor left 42, the unheard blast 31, and with those the far start (at 500 m) 23, the near
-  arrays 34, and both 14. At 700 m, both left 8 of 94 lines. A longer ellipse alone left 31. Still open: 33 to 39% miss if
-  the bullet leaves at 1,000 m/s and flies 1,200 m (81 to 91% before), and 6 to 15% for a short flight on a site with no
-  rifles (78% before).
-- **Test.** `tests/locate/test_cracks.py`: `test_lines_made_of_cracks_alone_hold_the_muzzle`,
-  `test_one_bullet_is_enough_for_a_site_to_expect_more`, and, expected to fail,
-  `test_lines_made_of_the_cracks_of_a_fast_bullet_that_flies_far_hold_the_muzzle`.
+  after 200 shots with no bullet. A first fix left 33 to 39% for a bullet that leaves at 1,000 m/s and flies 1,200 m, and up
+  to 19% for a short flight on a site with no rifles.
+- **Cause.** At first no reading was weighed until two bullets had been traced, the muzzle was sought only within 400 m, and
+  the silence round it counted in full. What was left after that had four causes.
+  - A bullet that falls to the speed of sound sheds its last cracks from one point, 800 m out, and they fit a bang exactly.
+    No fit started near such a muzzle, and the test for a common heading took one angle for all cracks.
+  - The chance that no blast is heard was added after the witnesses were asked, so the bullet's other cracks did not count for it.
+  - Those cracks had often been set aside, or were held by another false bang, and were passed over.
+  - A crack from the edge of the cone passed for the blast, and pinned the muzzle 100 to 200 m down range.
+- **Fix.** Every site weighs readings. Cracks alone are fitted from 100, 400, 700 and 1,000 m up range. A reading with one
+  blast or none is also weighed with no blast, by all the other cracks, and then covers a muzzle farther up range.
+
+  | Muzzle speed, flight; 400 shots from random places | Lines | Misses | Median semi-major |
+  |---|---|---|---|
+  | 1,000 m/s, 1,200 m, first rifle | 72 | 1 | 1.9 km |
+  | the same, among rifles | 66 | 1 | 1.9 km |
+  | 850 m/s, 800 m, first rifle | 51 | 0 | 1.9 km |
+  | 950 m/s, 500 m, first rifle | 28 | 2 | 650 m |
+  | 700 m/s, 400 m, first rifle | 38 | 2 | 860 m |
+
+  The other shots get no line. In `rifles` 41001 of both generators, on the true map, the rifles' misses went from 107 to 101
+  of 4,890 lines, and the median first semi-major grew by 2%. At first the new readings also made a line wait, as the others
+  do. That held a saw's first line for over 2 s, so they now count a twentieth towards a wait.
+- **Still open.** A site's first bullet may leave three cracks and no other report, which fit a bang as well. From one muzzle
+  that was 5 of 360 short flights, and 5 of their 12 lines. A share of 5% for first rifles, a wait from a chance of 0.5%, and
+  covering from a chance of 2% each left 3 of the 5, and would cost every site.
+- **Test.** `tests/locate/test_cracks.py`: `test_lines_made_of_cracks_alone_hold_the_muzzle`, the two on a fast bullet, and,
+  expected to fail, `test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_muzzle`.

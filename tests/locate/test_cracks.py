@@ -159,9 +159,17 @@ def test_lines_made_of_cracks_alone_hold_the_muzzle(known):
     assert share_missed(known()) <= 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="cracks do not say how far up range the muzzle is")
 def test_lines_made_of_the_cracks_of_a_fast_bullet_that_flies_far_hold_the_muzzle():
     assert share_missed(after_shots_with_no_bullet(), 1000.0, 1200.0) <= 0.05
+
+
+def test_lines_made_of_the_cracks_of_a_fast_bullet_that_soon_strikes_hold_the_muzzle():
+    assert share_missed(after_shots_with_no_bullet(), 950.0, 500.0) <= 0.05
+
+
+@pytest.mark.xfail(strict=True, reason="three cracks and no other report can fit a bang as well as a bullet")
+def test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_muzzle():
+    assert share_missed(after_shots_with_no_bullet(), 700.0, 400.0) <= 0.05
 
 
 def test_one_bullet_is_enough_for_a_site_to_expect_more():

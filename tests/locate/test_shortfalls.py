@@ -1,4 +1,4 @@
-"""Promises that the locator does not keep, even on the true map. The README lists them as known issues."""
+"""Promises that are hard to keep, even on the true map. The README lists those that fail as known issues."""
 
 from dataclasses import replace
 
@@ -37,7 +37,6 @@ def test_nine_sounds_in_ten_are_found_in_rain_among_other_troubles(tmp_path):
     assert odds.figures(world, judged, lines, events)["recall3"] >= 90
 
 
-@falls_short("three or four reports from one side, off the edge of an island, agree no better than chance")
 def test_99_sounds_in_100_are_found_on_a_site_of_islands(tmp_path):
     world = second_world(tmp_path, "islands", 8001, arrays=60, duration_s=400)
     judged = judge(world, stream(world, learned_calibration(world), LocatorOptions())[0])

@@ -77,15 +77,16 @@ def test_a_helicopter_among_strays_never_gets_a_line():
         assert lines_of_helicopter(among_strays(seed)[0], BLURRED) == [], seed
 
 
-@pytest.mark.xfail(strict=True, reason="an aircraft's first two reports and a stranger can pass for a bang")
 def test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing():
     for seed in range(30, 230):
         assert lines_of_helicopter(among_strays(seed, until_s=70)[0], BLURRED) == [], seed
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a locator that has just started has no reports to know an aircraft by"
-)
+@pytest.mark.xfail(strict=True, reason="an aircraft's first rays are too low to tell it from a far vehicle")
+def test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle():
+    assert lines_of_helicopter(among_strays(479, until_s=70)[0], BLURRED) == []
+
+
 def test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off():
     far_off = 0
     for seed in range(30, 230):

@@ -14,7 +14,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.marks import learn_marks, weigh_marks
 from soundfix.locate.measure import cue_density
 from soundfix.locate.memory import RECENT, Memory, at, heard_between, is_listening
-from soundfix.locate.scene import REACH, Scene, find_near
+from soundfix.locate.scene import Scene, find_district
 from soundfix.model.arrays import Floats
 
 # Each span is a fifth of the one before, so one exponential fades all three.
@@ -141,9 +141,7 @@ def _fading(age_s: float) -> tuple[float, float, float]:
 def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     """Set the rates of the report's array from its own counts and its district's."""
     desk, laws, own = memory.desk, scene.laws, memory.listeners[heard["array"]]
-    point, radii_m = desk["point"], (0.0, REACH * laws["typical_half_range_m"])
-    point[0], point[1], point[3] = heard["x_m"], heard["y_m"], heard["time_s"]
-    desk["num_near"] = find_near(scene, heard["frame"], point, _DISTRICT_ARRAYS, radii_m, desk["near"])
+    find_district(scene, desk, heard, _DISTRICT_ARRAYS)
     own["pooled_s"], own_usual_hz = desk["now_s"], scene.placements[heard["placement"]]["clutter_hz"]
     num_others, others_hz = _sum_district(scene, memory, heard["array"])
     counts, watched_s = desk["pooled"][_COUNTS], desk["pooled"][_WATCHED]

@@ -33,7 +33,7 @@ from soundfix.locate.memory import (
     is_listening,
 )
 from soundfix.locate.radio import share_delivered
-from soundfix.locate.scene import REACH, Scene, find_near, label_odds
+from soundfix.locate.scene import Scene, find_district, label_odds
 from soundfix.model.measurement import Sensing
 
 _BEARING, _ELEVATION, _NEARNESS, _TIME = range(4)
@@ -122,7 +122,7 @@ def _follow(scene: Scene, memory: Memory, track: Record, anchor: Record, elevati
     own = _begin(scene, memory, track, anchor, elevation_rad)
     age_s = abs(anchor["time_s"] - memory.listeners[anchor["array"]]["front_s"])
     odds = math.log(_CALM_HZ + _STORM_HZ * math.exp(-age_s / _STORM_S)) + own
-    _find_district(scene, memory, anchor, _DISTRICT_ARRAYS)
+    find_district(scene, memory.desk, anchor, _DISTRICT_ARRAYS)
     inner_m, others = 0.0, 0.0
     for outer_m in _RINGS_M:
         for index in range(desk["num_near"]):
@@ -154,14 +154,6 @@ def _weigh_members(scene: Scene, memory: Memory, track: Record, anchor: Record) 
             if likeness > _JOIN_ODDS:
                 _take(scene, memory, anchor, heard, seen)
     return gains
-
-
-@kernel
-def _find_district(scene: Scene, memory: Memory, anchor: Record, wanted: int) -> None:
-    desk, radii_m = memory.desk, (0.0, REACH * scene.laws["typical_half_range_m"])
-    point = desk["point"]
-    point[0], point[1], point[3] = anchor["x_m"], anchor["y_m"], anchor["time_s"]
-    desk["num_near"] = find_near(scene, anchor["frame"], point, wanted, radii_m, desk["near"])
 
 
 @kernel
@@ -314,7 +306,7 @@ def is_front_likely(memory: Memory) -> bool:
 def note_front(scene: Scene, memory: Memory) -> None:
     """Tell the arrays about the front that was last found when it passes them."""
     front, anchor = memory.drafts[FRONT], at(memory.heard, memory.drafts[FRONT]["members"][0])
-    _find_district(scene, memory, anchor, _TOLD_ARRAYS)
+    find_district(scene, memory.desk, anchor, _TOLD_ARRAYS)
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         listener, source = memory.listeners[post["array"]], front["source"]

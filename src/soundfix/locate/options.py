@@ -67,6 +67,10 @@ class LocatorOptions:
     """Until then it also waits if a known shot's cracks, or a far front, are less than this far behind."""
     first_rifle_share: float = 0.02
     """The chance that a sound is a rifle's on a site that has had none. With 0 its cracks are not weighed."""
+    aircraft_odds: float = 2.0
+    """Against an aircraft that is not yet known: see `aircraft.py`. Infinity rules it out."""
+    aircraft_hint: float = -1.0
+    """Where the other arrays give one more than this, a young track waits for higher odds."""
     crowd_excess: float = 0.3
     """What a fit's variance gains for each unit of crowding, since other sounds' reports may be in it."""
     margin: float = 1.1

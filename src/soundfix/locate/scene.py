@@ -225,6 +225,14 @@ def label_odds(laws: Record, family: int, label: int) -> float:
 
 
 @kernel
+def find_district(scene: Scene, desk: Record, heard: Record, wanted: int) -> None:
+    """Put on the desk about this many of the posts nearest to a report's array."""
+    point, radii_m = desk["point"], (0.0, REACH * scene.laws["typical_half_range_m"])
+    point[0], point[1], point[3] = heard["x_m"], heard["y_m"], heard["time_s"]
+    desk["num_near"] = find_near(scene, heard["frame"], point, wanted, radii_m, desk["near"])
+
+
+@kernel
 def find_near(
     scene: Scene, frame: int, point: Floats, wanted: int, radii_m: tuple[float, float], near: Ints
 ) -> int:

@@ -13,6 +13,7 @@ from soundfix.locate.fuse import remove_member
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import BEAMS, MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.proposal import Sort
+from soundfix.locate.runs.crags import may_be_crag
 from soundfix.locate.runs.fit import aloft_by_loudness, count_arrays, fit_as, move_to
 from soundfix.locate.runs.listen import NEVER, listen
 from soundfix.locate.runs.volley import volley_odds
@@ -144,7 +145,7 @@ def propose(
         return False
     move_to(line, (first_s + last_s) / 2)
     covariance = fit_line(scene, memory, work, line, (first_s, last_s), _is_settled(run))
-    if math.isnan(covariance[0]):
+    if math.isnan(covariance[0]) or may_be_crag(scene, memory, work, run, line):
         return False
     if _is_vague(scene, work, line) and not _needs_vague_line(memory, line):
         return False

@@ -42,7 +42,7 @@ def try_seed(scene: Scene, memory: Memory, work: Record, drafts: Table, seed: Re
     if not range_m:
         return
     draft["serial"], draft["number"], draft["confirmed"], draft["num_kin"] = NOBODY, NOBODY, False, 0
-    draft["frame"], draft["family"] = seed["frame"], seed["family"]
+    draft["frame"], draft["family"], draft["crag_odds"] = seed["frame"], seed["family"], 0.0
     draft["loudness"], draft["rate_hz"], draft["state_s"] = 1.0, USUAL_HZ, desk["now_s"] - LAG_S
     draft["born_s"], draft["heard_s"], draft["listed_s"] = desk["now_s"], ON_TRIAL, desk["now_s"] - span_s
     x_m, y_m = seed["x_m"] + range_m * seed["east"], seed["y_m"] + range_m * seed["north"]

@@ -15,7 +15,7 @@ LAG_S = 1.5
 STATE = 5
 STEPS = 24
 """The places along a seed's ray at which a run is sought."""
-_MOST_RAYS, _MOST_MISTAKEN = 128, 16
+_MOST_RAYS, _MOST_MISTAKEN, _MOST_SOUNDS = 128, 16, 64
 
 _WORK = np.dtype(
     [
@@ -33,6 +33,9 @@ _WORK = np.dtype(
         ("member_mean_s", "f8", MAX_MEMBERS),  # the mean of their times, less its own
         ("mistaken", "i8", _MOST_MISTAKEN),  # the events of bangs that a new run explains better
         ("num_mistaken", "i8"),
+        ("sounds", "i8", _MOST_SOUNDS),  # the tracks that a crag may have echoed: see crags.py
+        ("sound_shares", "f8", _MOST_SOUNDS),
+        ("reached_s", "f8", _MOST_SOUNDS),
         # The rest are by post on the desk.
         ("range", "f8", MAX_NEAR),  # in half ranges of the run's family
         ("odds", "f8", MAX_NEAR),  # on its reports if it hears the run, against not hearing it
