@@ -119,15 +119,19 @@ def test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_a
 
 
 def test_a_ridge_that_stops_most_sound_all_along_is_no_crack():
+    """Whether a ridge draws the checker's notice at all depends on which sounds it stops."""
     world, good = calibrated_site()
     sound = world.events["position_m"][world.origins["event"], :2] @ [1, 1j]
     array, middle = true_xy(world, world.reports["array"]), true_xy(world, calibrated(good)).mean()
-    shadowed = ((sound - middle).real * (array - middle).real < 0) & (world.origins["path"] == DIRECT)
-    shadowed &= np.random.default_rng(0).random(len(array)) < 0.6
-    kept = ~shadowed & (world.reports["received_s"] > world.header.start + START_S - 60)
-    drive = Drive(world, world.reports[kept], good, START_S).until(START_S + 150)
-    assert drive.calibrator._checker._record.entries["num_ridges"].any()
-    assert not faults(drive) and fewest_in_use(drive) > 0.95 * len(calibrated(good))
+    across = ((sound - middle).real * (array - middle).real < 0) & (world.origins["path"] == DIRECT)
+    examined = False
+    for seed in range(6):
+        shadowed = across & (np.random.default_rng(seed).random(len(array)) < 0.6)
+        kept = ~shadowed & (world.reports["received_s"] > world.header.start + START_S - 60)
+        drive = Drive(world, world.reports[kept], good, START_S).until(START_S + 150)
+        examined |= drive.calibrator._checker._record.entries["num_ridges"].any()
+        assert not faults(drive) and fewest_in_use(drive) > 0.95 * len(calibrated(good))
+    assert examined
 
 
 @pytest.mark.xfail(strict=True, reason="it cannot be told from a crack, so the frame is parted")

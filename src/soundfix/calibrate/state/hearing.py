@@ -27,7 +27,7 @@ _SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
 _RANGE_PER_CROWD_RADIUS = 1.3
 
 # Sounds are weighed by their covariances, so these leave out the margins that only a published ellipse needs.
-_OPTIONS = replace(BATCH_OPTIONS, first_rifle_share=0.0, crowd_excess=0.0)
+_OPTIONS = replace(BATCH_OPTIONS, first_rifle_share=0.0, crowd_excess=0.0, aircraft_odds=np.inf)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
