@@ -71,3 +71,12 @@ def test_shots_from_one_spot_do_not_calibrate_a_site_that_has_been_rehung():
     assert not (drive.last.arrays["boot"][calibrated(drive.last)] == 2).any()
     assert len(missed := plain.misses(drive, times_s[10:], places[10:])) == 50 and missed.mean() < 0.2
     assert len(calibrated(drive.until(1020).last)) > 20
+
+
+def test_shots_from_one_spot_calibrate_the_arrays_round_it_after_a_power_cut():
+    plain = mapped_plain(1)
+    plain.put(ARRAYS, list(plain.places.values()), list(plain.headings.values()))
+    for time_s in LATER_S + 10.0 * np.arange(30):
+        plain.sound(time_s, 300 + 200j)
+    found = plain.drive(LATER_S + 300).last
+    assert np.sum(found.arrays["boot"][calibrated(found)] == 2) > 10

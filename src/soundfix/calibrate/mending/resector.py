@@ -30,6 +30,9 @@ _LEAF_LANDMARKS = 64  # the tree is built every round and asked little, so large
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
 # Where this share of the arrays round a sound lack clocks, a doubted one needs so many spots, so far apart.
 _NEIGHBOURS, _DOUBTED_SHARE, _LEAST_SPOTS, _SPOT_M = 9, 0.6, 3, 120.0
+# Or so many arrays, with so many reports each, must point at the one spot within this.
+_FACING_ARRAYS, _FACING_REPORTS, _FACING_RAD = 5, 3, np.radians(5.0)
+_RECEIVED_S = 4.0  # after its sound, by when a near array's live report has come
 _BACKLOG_S = 1.0  # a run that is so far behind its array's live deliveries is mostly a backlog
 # How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
 _MIN_RECEIPT_ARRAYS, _RECEIPT_ARRAYS, _RECEIPT_REPORTS = 4, 60, 30
@@ -145,7 +148,7 @@ class Resector:
         position_m, frame_from_array = placement["position_m"].copy(), placement["frame_from_array"].copy()
         rough = Guess(position_m, frame_from_array, 0.0, sample.rough_offset_s, 0.0)
         found = find_clock(run, rough, blur_of(placement))
-        premature = isinstance(found, Fit) and _is_premature(sample.array, found, self._chart)
+        premature = isinstance(found, Fit) and _is_premature(sample.array, found, self._chart, self._recent)
         return Refusal.FEW_SPOTS if premature else found
 
     def search(
@@ -223,10 +226,11 @@ def hears_poorly(found: Fit) -> bool:
     return found.support < _POOR_SHARE * found.expected
 
 
-def _is_premature(array: int, found: Fit, chart: Chart) -> bool:
+def _is_premature(array: int, found: Fit, chart: Chart, recent: Table) -> bool:
     """Return whether a clock would only repeat the error of sounds that doubted arrays have located.
 
-    Any place for a spot fits some clocks and headings, however often it sounds. Only others can check it.
+    Any place for a spot fits some clocks and headings, however often it sounds. Only others can check it,
+    unless all the arrays point at it by their old headings, and so were not turned.
     """
     rows = chart.arrays["placement"]
     sounds = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
@@ -239,7 +243,23 @@ def _is_premature(array: int, found: Fit, chart: Chart) -> bool:
     places_m = sounds["position_m"][:, :2]
     for _ in range(_LEAST_SPOTS - 1):
         places_m = places_m[np.linalg.norm(places_m - places_m[:1].sum(axis=0), axis=1) > _SPOT_M]
-    return not len(places_m)
+    return not (len(places_m) or _face_as_before(sounds, recent[np.isin(recent["array"], near)], chart))
+
+
+def _face_as_before(sounds: Table, reports: Table, chart: Chart) -> bool:
+    """Return whether several arrays reported some sounds of one spot, and all of them point at it."""
+    after_s = reports["received_s"][:, None] - sounds["time_s"]
+    reports = reports[((after_s > 0) & (after_s < _RECEIVED_S)).any(axis=1) & (reports["reliability"] > 0)]
+    placements = chart.placements[chart.arrays["placement"][reports["array"]]]
+    paths_m = (np.median(sounds["position_m"], axis=0) - placements["position_m"])[:, :2] @ [1, 1j]
+    errors_rad = np.angle(
+        np.matvec(placements["frame_from_array"], reports["doa"])[:, :2] @ [1, 1j] / paths_m
+    )
+    arrays, counts = np.unique(reports["array"], return_counts=True)
+    turns_rad = [
+        np.median(errors_rad[reports["array"] == each]) for each in arrays[counts >= _FACING_REPORTS]
+    ]
+    return bool(len(turns_rad) >= _FACING_ARRAYS and np.abs(turns_rad).max() < _FACING_RAD)
 
 
 def _rough_offset_s(reports: Table) -> float:
