@@ -3,6 +3,8 @@
 - **Found by** our own benchmarks: a median error of 8.4 m against 0.3.0's 4.9 m, on uneven `fernmoor` 7205.
 - **Cause.** A dome. Arrays hang above their sounds, so a solve that holds the two level bends the site: [tied-ellipses.md](../tied-ellipses.md#the-dome).
   With a fitted bowl taken out, 0.3.0, 0.4.0 and the present build have 1.7, 1.4 and 1.7 m on seed 7103; 3.1, 3.3 and 3.5 m on 1; and 1.9, 2.2 and 1.7 m on 2.
+- **The commit** is efe18c4, by a bisection on seed 7103 alone: 3.0 m before a69e563 and 2.9 m with it, 3.4 m from bc9befe to fc3d05c, 5.0 m with efe18c4, and 5.4 m in 0.4.0.
+  We had blamed a69e563, which adds at most 0.6 m on three seeds.
 - **Fix.** 27984a1 holds sounds 3 m below the arrays. One later run of 7205 had 8.2 m and was taken to show no cure, but a single run says little:
   cut at 400 s, that world gives 0.3.0 10.0 m and the present build 7.1 m.
 
