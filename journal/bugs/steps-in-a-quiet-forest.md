@@ -18,8 +18,9 @@
   | 213 | Three clocks that counted from 1970 passed for set ones, which also hid their reboot. | No run is dated 30 days before its bounds end. |
   | 11, 17, 43 | Clocks stayed a fraction of a second apart, so a shot stood twice. | A sweep merges copies. |
 
-- **Result.** Seeds 0 to 39: 3 fail (5, 12, 18). Seeds 100 to 139, which had not been looked at: 3 failed. One of those was then fixed.
-  Seeds 200 to 239, likewise: 2 failed, and both were then fixed. So expect about 1 world in 15 to fail. One of the 80 had 146 shots doubled.
+- **Result.** Seeds 0 to 39: 5 and 12 fail, and 18 does on some commits. Seeds 100 to 139, which had not been looked at: 3 failed. One of those was then fixed.
+  Seeds 200 to 239, likewise: 2 failed, and both were then fixed. Of 240 to 249, 242 fails, and was not traced.
+  So expect about 1 world in 15 to fail. One of those 90 had 146 shots doubled.
 - **Open.** Each of these costs a shot or two.
   - Two steps within seconds, with a shot between them (seed 12). Its reports are late alike by 10 s, as on a slow radio.
   - A step inside a backlog, by an array that has delivered too little on one side of it (159, 165).
