@@ -7,3 +7,6 @@
   them. `test_the_next_init_keeps_the_broker_that_a_machine_got_from_a_backup` is expected to fail.
 - **Test:** `test_a_setting_of_the_backup_that_contradicts_the_new_sites_is_left_out` in
   `tests/cluster/test_lineage.py`.
+- **Options that lost** (reasoned, not built): a second settings file that `init` never writes, or a node that adds the
+  restored tools again. With either, a trial whose `soundfix.toml` names no broker could still take the real site's
+  uplinks, which is the worse loss.

@@ -13,9 +13,11 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, load_untried, note_resumption
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.outlasting import tokens_in_force
+from soundfix.formats.ties import parse_ties
 from soundfix.store.archive_files import read_state
 from soundfix.store.records import Put
-from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.tie_sets import tie_sets
 from tests.cluster.folders import (
     add_reports,
     history_of,
@@ -182,3 +184,41 @@ def test_a_site_whose_settings_are_lost_does_not_begin_again_with_fewer_nodes(th
     (three.dir / SETTINGS_FILE).unlink()
     assert "a site of more nodes" in refusal("init", three.dir, "127.0.0.1", "--data", three.dir)
     assert "a site of more nodes" in refusal("up", "--dir", three.dir)
+
+
+def set_ties(node_dir, lat):
+    ties = parse_ties(b"array,lat,lon,accuracy_m\na1,%d,-2,8" % lat)
+    with writing(node_dir) as store:
+        store.apply(Put(TIES_KEY, store.ledger.setting(TIES_KEY).version, msgspec.msgpack.encode(ties)))
+    return ties
+
+
+def fork(site, tmp_path, limits):
+    """A later backup has some changes. Then the disk is lost, and the earlier one is restored by mistake."""
+    ties = set_ties(site.n1, 54)
+    for array in limits:
+        limit_gateway(site.n1, array)
+    soundfix("backup", later := tmp_path / "tuesday", "--dir", site.dir)
+    shutil.rmtree(site.n1)
+    soundfix(*site.restore)
+    return ties, ("restore", later, "--dir", site.dir, "--replace")
+
+
+def test_ties_that_two_histories_gave_one_version_are_both_kept(one, tmp_path):
+    saved, restore_later = fork(one, tmp_path, [])
+    walked = set_ties(one.n1, 55)
+    for _ in range(2):
+        soundfix(*restore_later)
+        sets = [each.ties for each in tie_sets(history_of(one.n1).settings)]
+        assert (sets[0], sets.count(walked)) == (saved, 1)
+
+
+FEWER_WRITES = pytest.mark.xfail(strict=True, reason="a limit has a count of writes, but no time")
+
+
+@pytest.mark.parametrize("limits", [["oak"], pytest.param(["oak", "elm"], marks=FEWER_WRITES)])
+def test_a_limit_that_was_set_after_a_mistaken_restore_outlasts_the_right_one(one, tmp_path, limits):
+    _, restore_later = fork(one, tmp_path, limits)
+    limit_gateway(one.n1, "ash")
+    soundfix(*restore_later)
+    assert gateways_arrays(one.n1) == {"ash"}

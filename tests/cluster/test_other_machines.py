@@ -150,7 +150,7 @@ def restore_by_a_fast_clock(site, machine, monkeypatch):
 def test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were(apart, monkeypatch):
     seen = restore_by_a_fast_clock(apart, apart.n3.parent, monkeypatch)
     # As when it has been outranked by that restore once, and is run again.
-    Untried(outranked_by=load_origin(apart.n3).generation).save(apart.n1)
+    Untried(outranked_by=load_origin(apart.n3).generation, heard_s=seen.active_s).save(apart.n1)
     soundfix(*apart.restore)
     take_up_the_restore(apart)
     state = history_of(apart.n1).state

@@ -102,7 +102,7 @@ def _with_later(
             is_limit = key.startswith(TOKEN_PREFIX) and key in settings and setting.value
             if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
                 then = settings.get(key, Setting(key))
-                if setting.version > then.version and (then.value or not is_limit):
+                if setting.version >= then.version and (then.value or not is_limit):
                     settings[key] = _fitted(setting, source.state)
     for later in sorted(_newer(source, present), key=_recency, reverse=True):
         for key, setting in later.settings.items():
@@ -156,6 +156,13 @@ def _pass_later_ties(source: History, settings: dict[str, Setting], histories: S
         if each.version > own.version
         or (each.version == own.version and each != own and history.covers(source))
     }
+    # Histories that forked may each have given a version to a set of their own.
+    kept = [each.ties for each in (*tie_sets(settings), *later.values())]
+    for each in (each for history in histories for each in reversed(tie_sets(history.settings))):
+        if each.ties and each.ties not in kept:
+            kept.append(each.ties)
+            version = max([own.version, *later]) + 1
+            later[version] = msgspec.structs.replace(each, version=version, undo=own.version)
     if later:
         again = msgspec.structs.replace(own, version=max(later) + 1)
         for each in (own, *later.values(), again):

@@ -37,7 +37,7 @@ from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.records import decode_entry
-from soundfix.store.state import Changes, Setting, State
+from soundfix.store.state import Changes, Setting, State, fingerprint
 
 RESTORED_POSITION = 1
 """Where a restored archive stands. Its new log begins after it."""
@@ -190,6 +190,7 @@ def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
     ledger = Ledger(archive)
     for position, entry in rest:
         if position > ledger.state.position:
+            ledger.state.last_entry = fingerprint(position, entry)
             for record in decode_entry(entry):
                 ledger.apply(position, record)
     return ledger

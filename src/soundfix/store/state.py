@@ -1,5 +1,6 @@
 """What the ledger knows at one position of the log, and what it hands the archive to store."""
 
+import zlib
 from dataclasses import dataclass, field
 
 import msgspec
@@ -40,11 +41,18 @@ class Seat(msgspec.Struct):
         return b"".join(parts) if last else None
 
 
+def fingerprint(position: int, entry: bytes) -> tuple[int, int]:
+    """Return what tells an entry from another log's at the same position."""
+    return position, zlib.crc32(entry)
+
+
 class State(msgspec.Struct):
     """The small part of the ledger, stored whole with every write to the archive."""
 
     position: int = 0
     """Of the last entry applied."""
+    last_entry: tuple[int, int] = (0, 0)
+    """Its `fingerprint`, unless an earlier release applied it."""
     cursor_base: int = 0
     """The site's first line has the next cursor. 0 until the site is founded."""
     gaps: list[tuple[int, int]] = []

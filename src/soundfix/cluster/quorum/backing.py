@@ -29,13 +29,14 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive, export_archive
+from soundfix.store.archive_files import check_archive, export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
-from soundfix.store.log import Log, Unavailable
+from soundfix.store.log import Log, Trimmed, Unavailable
 from soundfix.store.records import SeatName
 from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.state import fingerprint
 
 _RETRY_S = 0.1
 _LOOK_FOR_COPY_S = 1.0
@@ -304,6 +305,7 @@ class Replicated:
         try:
             if self._folder.archived > await _first_head(log):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
+            await self._check_last_entry(log)
             self._log.set_result(log)
             chores = (
                 (self._keep_trimming(log), self._keep_placing(log), self._disk.run()) if self._voter else ()
@@ -312,6 +314,22 @@ class Replicated:
                 await asyncio.Event().wait()
         finally:
             await log.close()
+
+    async def _check_last_entry(self, log: Log) -> None:
+        """Replicas that went on from old disks have given the archive's last positions to other records."""
+        folder = self._folder
+        if folder.archived <= folder.origin.base:
+            return
+        with contextlib.suppress(ArchiveDamaged, sqlite3.Error, Trimmed):
+            state = await asyncio.to_thread(read_state, folder.archive)
+            if state.last_entry[0] == state.position > folder.origin.base:
+                async with contextlib.aclosing(log.follow(state.position - 1)) as batches:
+                    entry, *_ = await anext(batches)
+                if fingerprint(*entry) != state.last_entry:
+                    raise InputError(
+                        f"{folder.archive} has records that the site has gone on without, or is another "
+                        f"site's: move {folder.path} away. `soundfix restore` can open it in a new folder"
+                    )
 
     async def _is_among_copies(self) -> bool:
         """Whether what this node acknowledges could outlive its disk: the log is no use without its base.

@@ -61,6 +61,8 @@ class Wait:
     """`reason` is for the operator."""
 
     reason: str
+    # If it names the best of the replicas' archives to begin again from: where that ends.
+    archived: int | None = None
 
 
 def majority(num_replicas: int) -> int:
@@ -176,7 +178,8 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
         furthest = max(holdings, key=lambda other: (holdings[other].archived, other))
         return Wait(
             f"only {len(ends)} of {len(holdings)} replicas can use their logs: look for full or failing "
-            f"disks. Only if the others are lost for good, run `soundfix recover --from-archive {furthest}`"
+            f"disks. Only if the others are lost for good, run `soundfix recover --from-archive {furthest}`",
+            holdings[furthest].archived,
         )
     newest = max(ends.values())
     # One that is running keeps its turn, since it may have voted already.

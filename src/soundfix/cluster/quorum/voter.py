@@ -295,7 +295,25 @@ class Voter:
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
         if is_anyone_silent and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
-        return step
+        return await self._with_workers(step) if isinstance(step, Wait) else step
+
+    async def _with_workers(self, wait: Wait) -> Wait:
+        """A node that is no replica may have a better archive than the one that the operator is sent to."""
+        if wait.archived is None:
+            return wait
+        workers = [node for node in self._settings.nodes if not node.replica]
+        ends = {
+            name: each.archived
+            for name, each in (await self._peers.progress(workers)).items()
+            if each and each.origin == self._folder.origin and each.archived > wait.archived
+        }
+        if not ends:
+            return wait
+        best = max(ends, key=ends.__getitem__)
+        return Wait(
+            f"{wait.reason}. But {best}, which is no replica, has a later archive. To keep that, run "
+            f"`soundfix backup FILE --name {best} --incomplete` there instead, and restore that file here"
+        )
 
     async def _heed(self, holdings: Mapping[str, Holding], origin: Origin) -> Wait:
         """The restored node learns from the others' histories, which stay in place until it has."""

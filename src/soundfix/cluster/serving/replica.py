@@ -20,6 +20,7 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
 from soundfix.store.records import Beat, Feed, Record, Reports, decode_entry, encode_record
+from soundfix.store.state import fingerprint
 
 _TIMEOUT_S = 5.0
 # While catching up, the event loop gets a turn this often.
@@ -139,6 +140,7 @@ class Replica:
 
     def _apply(self, position: int, data: bytes) -> None:
         records = decode_entry(data)
+        self.ledger.state.last_entry = fingerprint(position, data)
         if not all(isinstance(record, Beat) for record in records):
             self.archiver.note(position, len(data))
         for record in records:
