@@ -172,6 +172,12 @@ def test_a_survey_comes_back_for_a_site_that_it_says_was_moved(boot):
     assert site.state == (["s1"], 12) and errors_m(found, found.arrays["placement"], there_m).max() < 1
 
 
+def test_a_move_that_is_still_to_come_does_not_bring_the_survey_back():
+    later = [tie(array, PLACES_M[array] + 300, MOVED_S) for array in ALL[-3:]]
+    site = Surveyed(SURVEY + later, from_sounds(ALL))
+    assert site.state == (["f1"], 12)
+
+
 def test_a_survey_does_not_come_back_with_ties_that_sounds_refute():
     swapped = [changed(each, lat=each.lon, lon=each.lat) for each in SURVEY]
     site = Surveyed(swapped, from_sounds(ALL))

@@ -54,6 +54,7 @@ class SurveyedCalibrator:
         """The arrays that the map from sounds has placed or judged, since it took over."""
         self._due_s = -math.inf
         """When the calibrator asked to be run again. The survey's map is attended to more often."""
+        self._now_s = -math.inf
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -69,7 +70,7 @@ class SurveyedCalibrator:
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
-        done, effort = Round(None, 0.0, _PAUSE_S), Effort()
+        done, effort, self._now_s = Round(None, 0.0, _PAUSE_S), Effort(), now_s
         if now_s >= self._due_s:
             done = self._calibrator.run(now_s)
             self._due_s = now_s + done.delay_s + done.pause_s
@@ -111,6 +112,7 @@ class SurveyedCalibrator:
         index, heard_s, ties = self._roster.arrays.index, self._calibrator.heard_s, self._from_sounds.ties
         used = set(ties[ties["rejection"] == NO_ROW][["lat", "lon"]].tolist())
         stays = (stay for stay in self._survey.stays if (stay.tie.lat, stay.tie.lon) not in used)
+        stays = (stay for stay in stays if stay.from_s <= self._now_s)
         moves = ((index.get(stay.tie.array, len(heard_s)), stay.from_s) for stay in stays)
         return {array for array, moved_s in moves if array < len(heard_s) and heard_s[array] < moved_s}
 
