@@ -157,7 +157,8 @@ class LoneSounds:
         late_s, prompt = self._lateness_s(live)[1], np.ones(len(live), bool)
         for sound in np.unique(sounds):
             own_s = np.sort(late_s[(sounds == sound) & np.isfinite(late_s)])
-            if len(own_s) and self._intake.leads.tolerance_s < own_s[:2][-1] < LONGEST_STEADY_DELAY_S:
+            # At the full tolerance, the promptest of a slow gateway would leave the others seeming stepped.
+            if len(own_s) and self._intake.leads.tolerance_s / 2 < own_s[:2][-1] < LONGEST_STEADY_DELAY_S:
                 prompt[sounds == sound] = False
         return prompt
 
@@ -194,6 +195,7 @@ class LoneSounds:
         shown_s = live["received_s"] + clocks["offset_s"]
         early_s = lead_s + chart.radio.usual_s - clocks["offset_s"]
         early_s -= clocks["drift"] * (shown_s - clocks["reference_array_time_s"])
+        early_s += chart.radio.lags_shown_s(live["array"], -early_s)
         stepped = (watched["clock"] != NO_ROW) & (live["boot"] == watched["boot"])
         stepped &= np.abs(early_s) > tolerance_s + _CLOCK_SIGMAS * receipt_sigma_s(clocks, shown_s)
         run = jumps[live["array"]]

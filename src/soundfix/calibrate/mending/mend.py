@@ -4,6 +4,8 @@ This module decides which arrays are worked on, and in which order. Clocks come 
 and a reboot is the commonest change. The rest share a budget, and each failure makes an array wait longer.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from soundfix.calibrate.mending.amend import Amender
@@ -14,7 +16,7 @@ from soundfix.calibrate.mending.handling import end_doubt
 from soundfix.calibrate.mending.lone_sounds import LoneSounds
 from soundfix.calibrate.mending.past_runs import PastRuns
 from soundfix.calibrate.mending.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
-from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, provide_stand_ins
+from soundfix.calibrate.mending.stand_in import STILL_IN_PLACE, last_lags_s, provide_stand_ins
 from soundfix.calibrate.mending.steps import StepFinder
 from soundfix.calibrate.resect.case import Case, Guess
 from soundfix.calibrate.resect.fit import Fit, expected_matches
@@ -170,11 +172,15 @@ class Mender:
     def _retime(self, arrays: Ints, resector: Resector, shared_s: float = 0.0) -> bool:
         """Seek clocks for arrays that may well be where they were. Return whether any was found."""
         chart, frames, live = self._chart, self._chart.frame_of_arrays(), self._intake.leads.live
-        for array in arrays.tolist():
+        for array, lag_s in zip(arrays.tolist(), last_lags_s(arrays, chart).tolist(), strict=True):
             if sample := resector.sample(array, chart.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
                 placement = chart.placements[chart.arrays["placement"][array]]
-                case = resector.case(sample, frames[array], placement["position_m"]).part(sample.run)
-                if isinstance(found := resector.search_clock(case, sample, placement), Fit):
+                # The lag of its link may have ended with its clock.
+                for each in [_less_late(sample, lag_s), sample] if lag_s else [sample]:
+                    case = resector.case(each, frames[array], placement["position_m"]).part(each.run)
+                    if isinstance(found := resector.search_clock(case, each, placement), Fit):
+                        break
+                if isinstance(found, Fit):
                     end_doubt(array, found, chart, self._intake)
                     self._amender.retime(array, found)
                     continue
@@ -218,6 +224,13 @@ class Mender:
             areas += [(frame, None) for frame in chart.frames()]
         searches = ((frame, resector.search(sample, frame, near_m, CARRY_M)) for frame, near_m in areas)
         self._amender.settle_first(array, searches)
+
+
+def _less_late(sample: Sample, lag_s: float) -> Sample:
+    """Return a sample as it would have come by a link without this lag."""
+    reports = sample.reports.copy()
+    reports["received_s"] -= lag_s
+    return replace(sample, reports=reports, live_lead_s=sample.live_lead_s + lag_s)
 
 
 def _is_elsewhere(run: Case, sample: Sample, placement: Table) -> bool:

@@ -23,6 +23,7 @@ STILL_IN_PLACE = (Reason.REBOOTED, Reason.CLOCK_STEPPED)
 # the true clock.
 _WAIT_S = 10.0
 _LONE_FACTOR = 2.0  # on the sigma of a clock that is read from one report
+_LAG_DOUBT = 0.5  # of a link's lag, which may have ended with whatever ended the clock
 _STALE_FACTOR = 1.5  # a stand-in is replaced, which costs an epoch, when its error is this many new sigmas
 _EARLY_SIGMAS = 3.0  # of a stand-in; it is wrong if a delivery seems to come so far ahead of its sound
 
@@ -60,9 +61,17 @@ def clocks_by_receipt(arrays: Ints, chart: Chart, intake: Intake) -> Table:
     clocks["array"], clocks["boot"], clocks["rough"] = arrays, watched["boot"][arrays], True
     clocks["from_array_time_s"], clocks["drift_sigma"] = -np.inf, DRIFT_SIGMA
     clocks["reference_array_time_s"] = holds["last_received_s"] + holds["lead_s"]
-    clocks["offset_s"], counts = holds["lead_s"] + chart.radio.usual_s, holds["count"]
-    clocks["offset_sigma_s"] = chart.radio.sigma_s * np.where(counts > 1, 1.0, _LONE_FACTOR)
+    radio, lags_s = chart.radio, last_lags_s(arrays, chart)
+    clocks["offset_s"] = holds["lead_s"] + radio.usual_s + lags_s
+    sigmas_s = radio.sigma_s * np.where(holds["count"] > 1, 1.0, _LONE_FACTOR)
+    clocks["offset_sigma_s"] = np.maximum(sigmas_s, _LAG_DOUBT * np.abs(lags_s))
     return clocks
+
+
+def last_lags_s(arrays: Ints, chart: Chart) -> Floats:
+    """Return the lags of some arrays that have lost their clocks. A step will have passed for one."""
+    stepped = chart.arrays["reason"][arrays] == Reason.CLOCK_STEPPED
+    return np.where(stepped, 0.0, chart.radio.links.lags_s(arrays, chart.radio.usual_s))
 
 
 def _begin_after_steps(clocks: Table, held: Table, chart: Chart) -> None:

@@ -3,6 +3,7 @@
 import numpy as np
 from scipy import ndimage
 
+from soundfix.calibrate.state.links import Links
 from soundfix.model.arrays import Floats, Ints, Table
 
 _QUANTILES = (0.02, 0.25, 0.5, 0.75, 0.9)  # for a prompt delay, the spread, the usual one and a slow one
@@ -22,6 +23,7 @@ class Radio:
         self._delays_s = np.array(known_s or _FIRST_DELAYS_S)
         self._weight = _SETTLED_WEIGHT if known_s else 0.0
         self._gathered_s = np.zeros(0)
+        self.links = Links()
 
     @property
     def known_s(self) -> tuple[float, ...]:
@@ -59,6 +61,11 @@ class Radio:
             most_s = self.sigma_s if self._weight > _SETTLED_WEIGHT else np.inf
             self._delays_s += errors_s.clip(-most_s, most_s) * weight / self._weight
             self._delays_s.sort()
+
+    def lags_shown_s(self, arrays: Ints, late_s: Floats) -> Floats:
+        """Return the lags of some reports' links, or 0 for those that came nearer to the usual delay."""
+        lags_s = self.links.lags_s(arrays, self.usual_s)
+        return np.where(np.abs(late_s - lags_s) < np.abs(late_s), lags_s, 0.0)
 
     def offsets_s(self, reports: Table, arrays: Ints) -> Floats:
         """Return each array's clock less the site's, by the receipt of its reports among these."""

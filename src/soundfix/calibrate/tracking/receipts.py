@@ -6,6 +6,7 @@ So through any silence a clock is known about as well as the radio's delay, as s
 import numpy as np
 
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
+from soundfix.calibrate.state.links import LEAST_LAG_S
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask, Table
@@ -44,6 +45,11 @@ def read_receipts(
     draining = np.isin(reports["array"], reports["array"][delay_s > LONGEST_DELAY_S])
     radio.learn(delay_s[~rough & ~draining & (chart.arrays["misfit"][reports["array"]] < MISFIT_ALARM)])
     sigma_s = receipt_sigma_s(own, time_s)
+    rows = chart.arrays["clock"]
+    radio.links.follow_clocks(len(rows), chart.clocks.take(rows[rows != NO_ROW]))
+    present = clocks == rows[reports["array"]]
+    sharp = present & ~draining & (sigma_s < LEAST_LAG_S / 2)
+    radio.links.note(reports[sharp], delay_s[sharp])
     late_s = delay_s - radio.usual_s
     vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < _POSSIBLE_SIGMAS * sigma_s)
     vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
@@ -52,7 +58,7 @@ def read_receipts(
     # But a clock has one line for all its past, so what its error cannot account for is left for a step.
     wrong &= late_s > -_POSSIBLE_SIGMAS * sigma_s - _HELD_UP_SIGMAS * radio.sigma_s
     live = np.broadcast_to(live, len(covered))[covered]
-    if (read := live & (vague | wrong) & (clocks == chart.arrays["clock"][reports["array"]])).any():
+    if (read := live & (vague | wrong) & present).any():
         delay_s += reset_clocks(reports[read], chart)[reports["array"]]
     timely = np.abs(delay_s) <= longest_s
     return reports[timely], reports[~timely]
