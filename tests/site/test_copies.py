@@ -1,8 +1,15 @@
 """A sound that two groups of clocks have each located ends as one event, and two sounds stay two."""
 
+from dataclasses import replace
+
+import msgspec
+import numpy as np
 import pytest
 
-from tests.locate.forest import hear, numbered
+from soundfix.model.location import Ellipse
+from soundfix.site.copies import find_copies
+from soundfix.site.history import Revision
+from tests.locate.forest import START_S, blinded, hear, numbered
 from tests.site.stage import GROVE, SPOTS_M, Stage, held_until
 
 
@@ -22,3 +29,44 @@ def test_two_shots_from_one_spot_stay_two(gap_s):
     stage = Stage(held_until(numbered(first, second), 100))
     stage.until(150)
     assert stage.times_s() == [20, 20 + gap_s]
+
+
+def vaguely_tied():
+    placements = GROVE.placements.copy()
+    placements["shared_covariance_m2"] = 60.0**2 * np.eye(2)
+    return replace(GROVE, placements=placements)
+
+
+def two_guns(apart_m):
+    """Each array is deaf after its first report, so it reports only one of them."""
+    x_m, y_m = SPOTS_M[3]
+    reports = numbered(hear(GROVE, x_m, y_m, 20, 18), hear(GROVE, x_m + apart_m, y_m, 20.1, 18))
+    return numbered(reports[np.unique(reports["array"], return_index=True)[1]])
+
+
+@pytest.mark.parametrize("sensed", [np.copy, blinded])
+def test_two_guns_stay_two_although_the_error_of_the_ties_covers_both(sensed):
+    stage = Stage(held_until(sensed(two_guns(200)), 100), calibration=vaguely_tied())
+    stage.until(150)
+    assert stage.times_s() == [20, 20.1]
+
+
+def test_two_guns_stay_two_if_their_own_ellipses_meet_but_the_directions_tell_them_apart():
+    stage = Stage(held_until(two_guns(200), 100))
+    stage.until(150)
+    vague = Ellipse(150.0, 150.0, 0.0)
+    events = [
+        Revision(msgspec.structs.replace(each.location, ellipse=vague), each.report_ids)
+        for each in stage.history.events_between(START_S, START_S + 50)
+    ]
+    stage.history.events_between = lambda *_: events
+    assert len(events) == 2
+    assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(events[0].report_ids))
+
+
+def test_copies_are_still_merged_under_vague_ties():
+    reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=14))
+    reports["array_time_s"][::3] += 0.3
+    stage = Stage(held_until(reports, 100), calibration=vaguely_tied())
+    stage.until(150)
+    assert stage.times_s() == [20] and len(stage.standing("retracted")) == 1

@@ -2,23 +2,34 @@
 
 Clocks that differ by a fraction of a second may never be set right for the past, and their copies share no
 report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
+Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
+by the errors that they do not share and by their directions.
 """
+
+import math
+from functools import cache
 
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.model.arrays import Table
-from soundfix.model.calibration import Calibration
+from soundfix.locate.onsets import FEWEST_AIMED
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.location import Ellipse, Location
+from soundfix.model.noise import with_defaults
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.corrections import Corrections
+from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import History, Revision
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
+from soundfix.site.restating import Survey
 from soundfix.site.second_look import Opener
 
 _APART_S = 2.0  # clocks that differ by more are told apart by their receipts
-_MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' ellipses meet, to within the second
+_MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to within the second
+_MOST_LOG_ODDS, _NUM_SPOTS = 5.0, 11  # of two spots by the directions, against the best of those between them
 _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
@@ -46,10 +57,15 @@ class Copies:
 
 
 def find_copies(
-    opener: Opener, _: Calibration, since_s: float, until_s: float, report_ids: set[int]
+    opener: Opener, calibration: Calibration, since_s: float, until_s: float, report_ids: set[int]
 ) -> list[tuple[Revision, Revision]]:
     """Return each copy in a span of time with the event to keep, if either holds any of these reports."""
     history = opener()
+
+    @cache
+    def epoch(number: int) -> Epoch:
+        return Epoch(*next(history.calibrations(number, number + 1), (0, calibration)))
+
     events = [
         event.outline()
         for event in history.events_between(since_s - _APART_S, until_s + _APART_S)
@@ -72,7 +88,10 @@ def find_copies(
     for one, other in pairs:
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
         apart_s = abs((one.location.time or 0.0) - (other.location.time or 0.0))
-        if len(np.unique(own["array"])) == len(own) and _heard_once(own, apart_s, history):
+        if len(np.unique(own["array"])) < len(own):
+            continue
+        solved = [epoch(each.location.solved_epoch or each.location.epoch) for each in (one, other)]
+        if _at_one_spot(one, other, own, solved) and _heard_once(own, apart_s, history):
             ranks = [
                 ((apart_s > _MISTIMED_S) * (each.location.solved_epoch or 0), len(each.report_ids))
                 for each in (one, other)
@@ -85,6 +104,46 @@ def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
     reach_m = sum(each.location.ellipse.semi_major_m for each in (one, other) if each.location.ellipse)
     enough = len(one.report_ids) + len(other.report_ids) >= _LEAST_ARRAYS
     return enough and one.location.frame == other.location.frame and apart_m < reach_m + _SLACK_M
+
+
+def _at_one_spot(one: Revision, other: Revision, reports: Table, solved: list[Epoch]) -> bool:
+    """Judge two events, given their reports in that order and the epoch that solved each."""
+    lines = one.location, other.location
+    ends_m = np.array([(each.x, each.y, each.z) for each in lines])
+    spots_m = np.linspace(ends_m[0], ends_m[1], _NUM_SPOTS)
+    parts = list(zip(lines, np.split(reports, [len(one.report_ids)]), solved, strict=True))
+    # Without directions, the locator has widened the shared error too, and the rest cannot be told from it.
+    aimed = [(line, each) for line, own, each in parts if np.sum(own["reliability"] > 0) >= FEWEST_AIMED]
+    reach_m = sum(_own_reach_m(line, each.calibration) for line, each in aimed)
+    first, second = (_aim_log_likelihoods(own, spots_m, each) for _, own, each in parts)
+    is_near = math.dist(spots_m[0, :2], spots_m[-1, :2]) < reach_m + _SLACK_M
+    return is_near and bool(first[0] + second[-1] - (first + second).max() < _MOST_LOG_ODDS)
+
+
+def _own_reach_m(line: Location, calibration: Calibration) -> float:
+    """Return its semi-major without the error of the map and the ties, which every event near it shares."""
+    assert line.ellipse and line.frame and line.x is not None and line.y is not None
+    survey, xy_m = Survey(calibration), complex(line.x, line.y)
+    if not len(rows := survey.rows_of_frame(line.frame)):
+        return 0.0
+    row = int(rows[np.abs(survey.xy_m[rows] - xy_m).argmin()])
+    whole_m2 = line.ellipse.covariance(geolocate(survey.frames[survey.frame[row]], line.x, line.y)[2])
+    xx, xy, yy = np.subtract(whole_m2, survey.map_covariance_m2(row, xy_m)).tolist()
+    return Ellipse.from_covariance(max(xx, 0.0), xy, max(yy, 0.0)).semi_major_m
+
+
+def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Floats:
+    """Return how well the azimuths of some reports fit each of (n, 3) spots."""
+    calibration, rows = epoch.calibration, epoch.clock_index.read(reports)[0]
+    reports, noise = reports[rows != NO_ROW], calibration.noise
+    placements = calibration.placements[calibration.clocks["placement"][rows[rows != NO_ROW]]]
+    paths_m = np.vecmat(spots_m[:, None] - placements["position_m"], placements["frame_from_array"])
+    aims, range_m = reports["doa"][:, :2] @ [1, 1j], np.linalg.norm(paths_m, axis=2).mean(axis=0)
+    errors_rad = np.angle(paths_m[..., :2] @ [1, 1j] * aims.conj()) * np.abs(aims)
+    scale = with_defaults(placements, noise)["direction_scale"]
+    sigma_rad = noise.sigmas(reports["reliability"], reports["kind"], range_m, scale)[1]
+    squares = np.square(errors_rad / np.hypot(sigma_rad, placements["heading_sigma_rad"]))
+    return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 
 def _heard_once(reports: Table, apart_s: float, history: History) -> bool:
