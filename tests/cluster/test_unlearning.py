@@ -1,17 +1,21 @@
 """A place that was learned from withdrawn reports is not kept. Over a real archive."""
 
 import math
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.motion import Motion, tied_axes
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
+from soundfix.locate.batch import associate
 from soundfix.model.calibration import State
 from soundfix.model.report import Report
 from soundfix.site.withdrawals import Withdrawn
+from soundfix.store.epochs import pack_calibration
 from soundfix.store.records import CALIBRATOR, CalibrationPart
 from tests.calibrate import plain as plains
 from tests.store.ledgers import START_S, Store
@@ -28,10 +32,10 @@ class Site:
         self.now_s, self._due_s = 0, 0.0
         self.restart([])
 
-    def restart(self, withdrawals):
+    def restart(self, withdrawals, reread=True):
         self.store.flush()
         exclude = Exclude(withdrawals, b"")
-        self._host = CalibratorHost(Prepare(str(self.store.path), CalibratorOptions(), 1, True, exclude))
+        self._host = CalibratorHost(Prepare(str(self.store.path), CalibratorOptions(), 1, reread, exclude))
         self._due_s = 0.0
 
     def until(self, end_s):
@@ -46,10 +50,14 @@ class Site:
                 done = self._host.run(Calibrate(START_S + self.now_s, None))
                 self._due_s = self.now_s + done.pause_s
                 if done.block:
-                    store.apply(CalibrationPart(*store._fence(CALIBRATOR), done.key_frame, True, done.block))
-                    store.publish(epoch=store.state.stored_epoch, published_s=START_S + self.now_s)
+                    self.commit(done.block, done.key_frame)
         store.flush()
         return store.archive.calibration(store.state.stored_epoch)
+
+    def commit(self, block, key_frame=True):
+        store = self.store
+        store.apply(CalibrationPart(*store._fence(CALIBRATOR), key_frame, True, block))
+        store.publish(epoch=store.state.stored_epoch, published_s=START_S + self.now_s)
 
     def number(self, array):
         return self.store.ledger.roster.arrays.index[f"a{array}"]
@@ -103,3 +111,67 @@ def test_only_the_places_that_were_learned_from_withdrawn_reports_are_given_up(s
     assert [np.sum(after.placements["array"] == number) for number in numbers] == [1, 0, 1, 1]
     assert (after.placements["array"][after.clocks["placement"]] == after.clocks["array"]).all()
     assert len(site.until(2 * LATER_S + 40).placements) == len(before.placements) - 2
+
+
+def cancelled(withdrawals):
+    return [
+        msgspec.structs.replace(each, name=each.name + "/cancelled", cancelled=True) for each in withdrawals
+    ]
+
+
+def count_located(site, found, since_s, until_s):
+    """Return how many sounds of a span it locates with most of their reports."""
+    reports = site.store.archive.reports_by_id(0, site.store.state.next_report_id)
+    reports = reports[
+        (START_S + since_s <= reports["received_s"]) & (reports["received_s"] < START_S + until_s)
+    ]
+    return sum(len(sound.report_ids) > 7 for sound in associate(reports, found).proposals())
+
+
+def positions_m(found):
+    return found.placements["position_m"][found.arrays["placement"]]
+
+
+@pytest.mark.parametrize("num_withdrawn", [NUM_ARRAYS, 10])
+def test_cancelling_brings_back_the_places_that_a_withdrawal_took_and_their_sounds(site, num_withdrawn):
+    before = site.until(LATER_S)
+    withdrawals = [site.withdrawn(array, 0) for array in range(num_withdrawn)]
+    site.restart(withdrawals)
+    assert count_calibrated(site.until(LATER_S + 20)) == NUM_ARRAYS - num_withdrawn
+    site.restart(cancelled(withdrawals), reread=False)
+    for end_s in (LATER_S + 21, LATER_S + 60):
+        after = site.until(end_s)
+        assert count_calibrated(after) == NUM_ARRAYS
+        assert np.abs(positions_m(after) - positions_m(before)).max() < 3
+        assert count_located(site, after, 0, 60) > 0.95 * count_located(site, before, 0, 60) > 50
+
+
+def test_a_place_comes_back_only_once_every_withdrawal_that_it_rests_on_is_cancelled(site):
+    site.until(LATER_S)
+    first = site.withdrawn(3, 0)
+    second = msgspec.structs.replace(first, name="again")
+    steps = [[first], [first, second], [*cancelled([first]), second], cancelled([first, second])]
+    missing = []
+    for withdrawals in steps:
+        site.restart(withdrawals, reread=False)
+        missing.append(NUM_ARRAYS - count_calibrated(site.until(site.now_s + 2)))
+    assert missing == [1, 1, 1, 0]
+
+
+def test_places_come_back_in_the_axes_and_the_time_that_their_frame_has_since_taken(site):
+    before = site.until(LATER_S)
+    withdrawals = [site.withdrawn(array, 0) for array in range(10)]
+    site.restart(withdrawals)
+    without = site.until(LATER_S + 1)
+    motion = Motion(1.02, tied_axes((0.01, 0.0), 2.0, False), np.array([300.0, -80.0, 5.0]))
+    without.clocks["offset_s"] -= 0.7
+    frames = tuple(replace(frame, name="f9", tie_scale=1.02) for frame in without.frames)
+    placements, regions = motion.placements(without.placements), motion.air(without.regions)
+    site.commit(
+        pack_calibration(replace(without, frames=frames, placements=placements, regions=regions), None)
+    )
+    site.restart(cancelled(withdrawals), reread=False)
+    after = site.until(LATER_S + 2)
+    assert np.abs(positions_m(after) - motion.apply(positions_m(before))).max() < 0.01
+    offsets_s = [each.clocks["offset_s"][each.arrays["clock"]] for each in (before, after)]
+    assert offsets_s[0] - offsets_s[1] == pytest.approx(0.7, abs=1e-3)

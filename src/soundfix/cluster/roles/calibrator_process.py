@@ -75,7 +75,7 @@ class CalibratorHost:
             self._workers.roster = saved.shortlist.roster
         else:
             self._work = self._begin(unlearned(stored, self._archive, prepare.exclude.withdrawals))
-            self._unsent = len(self._work.newest.placements) < len(stored.placements)
+            self._unsent = self._work.newest is not stored and bool(stored.frames)
         self._base: Calibration | None = None
         self._coarse = set[str]()
         self._num_packed, self._unsaved_s = 0, 0.0
