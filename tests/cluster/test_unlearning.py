@@ -175,3 +175,23 @@ def test_places_come_back_in_the_axes_and_the_time_that_their_frame_has_since_ta
     assert np.abs(positions_m(after) - motion.apply(positions_m(before))).max() < 0.01
     offsets_s = [each.clocks["offset_s"][each.arrays["clock"]] for each in (before, after)]
     assert offsets_s[0] - offsets_s[1] == pytest.approx(0.7, abs=1e-3)
+
+
+MOVED = pytest.mark.xfail(strict=True, reason="an old place does not come back beside a newer, different one")
+
+
+@pytest.mark.parametrize("turn_rad", [0.0, pytest.param(1.0, marks=MOVED)])
+def test_arrays_that_were_placed_again_after_a_reboot_regain_their_old_sounds(site, turn_rad):
+    before = site.until(LATER_S)
+    withdrawals = [site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)]
+    site.restart(withdrawals)
+    arrays = range(NUM_ARRAYS)
+    headings = [site.plain.headings[n] + turn_rad for n in arrays]
+    site.plain.put(arrays, [site.plain.places[n] for n in arrays], headings)
+    site.plain.sounds(LATER_S + 5, 2 * LATER_S, 1.5)
+    again = site.until(2 * LATER_S)
+    assert count_calibrated(again) == NUM_ARRAYS and not count_located(site, again, 0, 60)
+    site.restart(cancelled(withdrawals), reread=False)
+    after = site.until(2 * LATER_S + 20)
+    assert np.abs(positions_m(after) - positions_m(again)).max() < 3
+    assert count_located(site, after, 0, 60) > 0.9 * count_located(site, before, 0, 60)

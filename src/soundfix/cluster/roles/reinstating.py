@@ -9,18 +9,20 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.state.chart import site_time_s
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration, ClockIndex, last_numbers
+from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration, ClockIndex, Frame, last_numbers
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined, recast, renumbering, widened
+from soundfix.site.restating import LEAST_SHARED
 
 _AXIS_M = 100.0  # an array's own axes count as points this far out, so that one array fixes a turn
+_SAME_SPOT_M, _SAME_TURN_RAD = 10.0, 0.1  # two maps of one site agree better than this
 _SHIFT_S = 5.0  # the ends of a placement move with its frame's time
 
 
 def reinstated(stored: Calibration, old: Calibration, taken: Mask, founded: Mask) -> Calibration:
     """Return it with the founded ones of the placements that were taken out of `old`.
 
-    A place that has been learned since comes first.
+    A place that has been learned since comes first. If it is the same one, it gains the old boots' clocks.
     """
     rows = _overlapping(old.placements, stored.placements)
     frames, wanted = old.regions["frame"][old.placements["region"]], taken & founded & (rows == NO_ROW)
@@ -33,7 +35,11 @@ def reinstated(stored: Calibration, old: Calibration, taken: Mask, founded: Mask
             grafted, placements = _with_frame(grafted, old, own, frame)
             found = placements, 0.0
         grafted = _with_placements(grafted, old, own, *found)
-    return _oldest_first(grafted) if wanted.any() else stored
+    placed_again = taken & founded & (rows != NO_ROW)
+    for frame in np.unique(frames[placed_again]).tolist():
+        paired = np.flatnonzero((frames == frame) & (rows != NO_ROW))
+        grafted = _with_old_boots(grafted, old, placed_again, paired, rows[paired])
+    return stored if grafted is stored else _oldest_first(grafted)
 
 
 def _overlapping(old: Table, new: Table) -> Ints:
@@ -51,21 +57,56 @@ def _beside(
     stored: Calibration, old: Calibration, own: Mask, paired: Ints, rows: Ints
 ) -> tuple[Table, float]:
     """Return placements in the frame that their neighbours are in now, and how much later its time is."""
-    frames = stored.regions["frame"][stored.placements["region"][rows]]
-    same = frames == (frame := np.bincount(frames).argmax())
-    then, now, placements = old.placements[paired[same]], stored.placements[rows[same]], old.placements[own]
+    paired, rows = _in_one_frame(stored, paired, rows)
+    then, now, placements = old.placements[paired], stored.placements[rows], old.placements[own]
     nearest = now[KDTree(then["position_m"]).query(placements["position_m"])[1]]
-    old_frame, new_frame = old.frames[old.regions["frame"][then["region"][0]]], stored.frames[frame]
+    old_frame, new_frame = _frame_of(old, then), _frame_of(stored, now)
     if old_frame.name != new_frame.name:
         placements = _motion(then, now, new_frame.tie_scale / old_frame.tie_scale).placements(placements)
         placements["shared_covariance_m2"] += nearest["shared_covariance_m2"]
     placements["region"] = nearest["region"]
-    clocks = old.clocks[np.isin(old.clocks["placement"], paired[same])]
+    return placements, _later_s(stored, old, paired)
+
+
+def _with_old_boots(
+    stored: Calibration, old: Calibration, own: Mask, paired: Ints, rows: Ints
+) -> Calibration:
+    """Add the clocks of boots that are no longer known, for the arrays that stand as they did."""
+    paired, rows = _in_one_frame(stored, paired, rows)
+    then, now = old.placements[paired], stored.placements[rows]
+    carried = _motion(
+        then, now, _frame_of(stored, now).tie_scale / _frame_of(old, then).tie_scale
+    ).placements(then)
+    same = np.linalg.norm(carried["position_m"] - now["position_m"], axis=1) < _SAME_SPOT_M
+    same &= np.abs(carried["frame_from_array"] - now["frame_from_array"]).max(axis=(1, 2)) < _SAME_TURN_RAD
+    successors = np.full(len(old.placements), NO_ROW)
+    successors[paired] = np.where(same & own[paired] & (same.sum() >= LEAST_SHARED), rows, NO_ROW)
+    clocks, known = old.clocks.copy(), set(stored.clocks[["array", "boot"]].tolist())
+    clocks["placement"] = successors[clocks["placement"]]
+    clocks["offset_s"] -= _later_s(stored, old, paired)
+    unknown = np.array([each not in known for each in clocks[["array", "boot"]].tolist()], bool)
+    return replace(stored, clocks=joined(stored.clocks, clocks[unknown & (clocks["placement"] != NO_ROW)]))
+
+
+def _in_one_frame(stored: Calibration, paired: Ints, rows: Ints) -> tuple[Ints, Ints]:
+    """Keep the pairs of old and present placements in the frame that has most of them now."""
+    frames = stored.regions["frame"][stored.placements["region"][rows]]
+    same = frames == np.bincount(frames).argmax()
+    return paired[same], rows[same]
+
+
+def _frame_of(calibration: Calibration, placements: Table) -> Frame:
+    return calibration.frames[int(calibration.regions["frame"][placements["region"][0]])]
+
+
+def _later_s(stored: Calibration, old: Calibration, placements: Ints) -> float:
+    """Return how much later today's clocks date what the arrays showed in some old placements."""
+    clocks = old.clocks[np.isin(old.clocks["placement"], placements)]
     probes = recast(clocks, REPORT)
     probes["id"], probes["array_time_s"] = np.iinfo(np.int64).max, clocks["reference_array_time_s"]
     probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
     later_s = ClockIndex(stored.clocks).read(probes)[1] - probes["received_s"]
-    return placements, float(np.nanmedian(later_s)) if np.isfinite(later_s).any() else 0.0
+    return float(np.nanmedian(later_s)) if np.isfinite(later_s).any() else 0.0
 
 
 def _motion(then: Table, now: Table, scale: float) -> Motion:
