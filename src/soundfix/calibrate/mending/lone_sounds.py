@@ -1,8 +1,8 @@
 """Checks the clocks against the sounds that receipts alone locate.
 
-In a quiet forest an array delivers once in days, so a step looks like a backlog, or like drift. But a backlog
-does not keep the intervals at which the arrays heard a sound. If the receipts of a lone sound locate it, then
-all its reports came live, and each receipt tells its report's time.
+In a quiet forest an array delivers once in days, so a step looks like a backlog, or like drift. If the
+receipts of a lone sound locate it, then its reports were all about equally late. A queue can do that too, so
+they came live only if some of them were not late, or if their clocks are proven to have gone back.
 
 Invariant: such a report is read at its receipt, whatever else becomes of its array's clocks. Where they
 misread it, it gets a pin. Where the present clock misreads its array's last delivery, that has stepped.
@@ -35,8 +35,7 @@ _LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its 
 # Its receipts spread so many times as far as they misfit it. Those of a backlog, sent all at once, do not.
 _LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
 _CLOCK_SIGMAS = 3.0
-LONGEST_STEADY_DELAY_S = 100.0
-"""No radio holds every report for just as long, if that is longer than this."""
+_LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
 
 
 class LoneSounds:
@@ -65,6 +64,7 @@ class LoneSounds:
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
         prompt = self._came_promptly(live, sounds)
+        self._unpin(live[~prompt])
         self._pin(live[prompt])
         return self._stepped(live[prompt], sounds[prompt])
 
@@ -153,14 +153,22 @@ class LoneSounds:
         return clocks
 
     def _came_promptly(self, live: Table, sounds: Ints) -> Mask:
-        """Return the reports of the sounds that no slow radio can have held up all alike."""
+        """Return the reports of the sounds that no radio can have held up all alike, for however long."""
         late_s, prompt = self._lateness_s(live)[1], np.ones(len(live), bool)
+        runs, tolerance_s = self._intake.jumps.rows[live["array"]], self._intake.leads.tolerance_s
+        in_run = np.abs(live["array_time_s"] - live["received_s"] - runs["lead_s"]) < tolerance_s
+        late_s[in_run & runs["reversed"] & (runs["score"] > 0) & (live["id"] >= runs["first_id"])] = 0.0
         for sound in np.unique(sounds):
             own_s = np.sort(late_s[(sounds == sound) & np.isfinite(late_s)])
             # At the full tolerance, the promptest of a slow gateway would leave the others seeming stepped.
-            if len(own_s) and self._intake.leads.tolerance_s / 2 < own_s[:2][-1] < LONGEST_STEADY_DELAY_S:
+            if len(own_s) and own_s[:_LEAST_PROMPT][-1] > tolerance_s / 2:
                 prompt[sounds == sound] = False
         return prompt
+
+    def _unpin(self, held_up: Table) -> None:
+        """Remove the pins that were made before any clock could say that their reports were late."""
+        clocks = self._chart.clocks
+        self._chart.void_clocks(np.flatnonzero(are_pins(clocks) & np.isin(clocks["first_id"], held_up["id"])))
 
     def _pin(self, live: Table) -> None:
         chart, (_, late_s, error_s) = self._chart, self._lateness_s(live)

@@ -18,7 +18,6 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.lone_sounds import LONGEST_STEADY_DELAY_S
 from soundfix.calibrate.mending.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.fit import EARSHOT
@@ -49,6 +48,7 @@ _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes abo
 # A run that nothing has decided in this time, and with a full vote's sounds, is a slow radio's. But it is a
 # step if it is so late that the tracker cannot use it, and this share of the arrays that deliver have one.
 _UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
+_SOUNDED_SHARE = 0.25  # of such runs must have sounds in them, unless all are equally late
 _UNHEARD_SIGMA_S = 0.02  # clocks that stepped alike by their receipts are allowed to differ by this much
 _STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread
 _LEAD_S = 4.0  # a sound's first report is at most this long before any other
@@ -192,14 +192,12 @@ class StepFinder:
     def _straggle(self, arrays: Ints, proven: Mask) -> Mask:
         """Return whose runs are steps even without company, unless sounds acquit them.
 
-        They have lasted, and are proven, or further out than any radio, or follow a silence in which the
-        whole site stepped.
+        They have lasted, and are proven, or follow a silence in which the whole site stepped. Lateness is
+        no proof, however steady: heartbeats that are uploaded in batches each wait just as long.
         """
         jumps = self._intake.jumps
         silent = jumps.rows["usual_received_s"][arrays] < self._whole_at_s + _STRAGGLING_S
-        plain = (np.abs(jumps.shifts_s(arrays)) > LONGEST_STEADY_DELAY_S) | (
-            proven | silent
-        ) & self._are_unusable(arrays)
+        plain = (proven | silent) & self._are_unusable(arrays)
         return np.asarray(plain & jumps.have_lasted(arrays, _UNDECIDED_S / 2))
 
     def _reach_s(self, steps_s: Floats | float) -> Floats:
@@ -292,6 +290,9 @@ class StepFinder:
             as_usual = (jumps.rows["usual_received_s"][kept] > np.median(rows["first_received_s"])).sum()
             whole = len(group) > _WHOLE_SHARE * (len(group) + as_usual)
             lasting = np.median(rows["last_received_s"] - rows["first_received_s"]) > _UNDECIDED_S / 2
+            alike = np.mean(np.abs(shifts_s - usual_s) < jumps.tolerance_s) > _WHOLE_SHARE
+            # Heartbeats that are uploaded in batches each wait as long as the last, but sounds do not.
+            lasting &= alike or np.mean(rows["num_sounded"] > 0) > _SOUNDED_SHARE
             certain = proven.mean() > _PROVEN_SHARE or (whole and lasting and usual_s < -_UNUSABLE_S)
             if not certain or votes.acquitted.mean() > _PROVEN_SHARE:
                 self._acquit(group[votes.acquitted])
@@ -299,7 +300,6 @@ class StepFinder:
             if whole:
                 self._whole_at_s = float(np.median(rows["first_received_s"]))
             # With no other clocks to agree with, it does not matter that receipts tell the step roughly.
-            alike = np.mean(np.abs(shifts_s - usual_s) < jumps.tolerance_s) > _WHOLE_SHARE
             step = _Step(usual_s, _UNHEARD_SIGMA_S, unanimous=True) if whole and alike else _Step()
         return self._act(group, proven, votes, step)
 
