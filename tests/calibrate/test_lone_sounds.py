@@ -5,12 +5,15 @@ import pytest
 
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.pins import are_pins
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.simulator.scenario import SCENARIOS
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.driving import Drive, grove
 from tests.calibrate.outages import Troubles
 from tests.calibrate.test_clock_steps import steps_of
 
 WORLD = grove(1, 1500.0)
+HEARTBEAT_S = SCENARIOS["grove"].heartbeat_s
 WEST = np.argsort(WORLD.placements[np.argsort(WORLD.placements["array"])]["position_m"][:, 0])[:30]
 
 
@@ -19,10 +22,28 @@ def quiet(troubles):
     return troubles.hush(240, but_every_s=200, heartbeats=False)
 
 
-@pytest.mark.parametrize(("arrays", "step_s"), [(None, -400.0), (None, 3.0), (WEST, 3.0), (WEST, -60.0)])
+UNPROVEN = pytest.mark.xfail(
+    strict=True, reason="the counters skip too far to prove that time went back, so it may be a queue"
+)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "step_s"),
+    [pytest.param(None, -400.0, marks=UNPROVEN), (None, 3.0), (WEST, 3.0), (WEST, -60.0)],
+)
 def test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past(arrays, step_s):
     """The rest are stray reports, and those that the radio held up."""
     troubles = quiet(Troubles(WORLD).step(300, step_s, arrays))
+    last = Drive(WORLD, troubles.reports).until(490).last
+    assert troubles.share_right(last, 300, 490) > 0.75 and troubles.share_right(last, 60, 300, 0.5) > 0.97
+
+
+def test_times_that_go_back_while_the_counters_go_on_prove_a_step_by_one_sound():
+    troubles = quiet(Troubles(WORLD).step(300, -400.0))
+    reports, rows = troubles._reports, troubles.order[np.argsort(troubles.made_s[troubles.order])]
+    for array in np.unique(reports["array"]):
+        own = rows[reports["array"][rows] == array]
+        reports["seq"][own] = np.arange(len(own))
     last = Drive(WORLD, troubles.reports).until(490).last
     assert troubles.share_right(last, 300, 490) > 0.75 and troubles.share_right(last, 60, 300, 0.5) > 0.97
 
@@ -46,6 +67,39 @@ def test_a_backlog_of_one_sound_is_no_step():
     troubles = quiet(Troubles(WORLD)).cut_off(300, 620)
     last = Drive(WORLD, troubles.reports).until(635).last
     assert troubles.share_right(last, 300, 600, 0.5) == 1 and not are_pins(last.clocks).any()
+
+
+def assert_no_clock_is_changed(troubles, until_s):
+    drive = Drive(WORLD, troubles.reports).until(until_s)
+    assert troubles.most_misread(drive, 300) == 0 and troubles.share_right(drive.last, 300, until_s, 0.5) == 1
+    assert not len(steps_of(drive.last, 0.5)) and not are_pins(drive.last.clocks).any()
+
+
+@pytest.mark.parametrize("gap_s", [0.08, 0.2])
+def test_a_sound_that_waited_in_a_gateways_queue_keeps_its_time(gap_s):
+    """The queue keeps the order of the reports, and so nearly their intervals."""
+    troubles = quiet(Troubles(WORLD))
+    queued = troubles.order[np.abs(troubles.made_s[troubles.order] - 450) < 150]
+    troubles._reports["received_s"][queued] = WORLD.header.start + 600 + gap_s * np.arange(len(queued))
+    assert_no_clock_is_changed(troubles, 690)
+
+
+def test_a_congested_link_is_no_step():
+    troubles = quiet(Troubles(WORLD))
+    troubles._reports["received_s"] += np.interp(troubles.made_s, [300, 440, 640, 1200], [0, 130, 200, 0])
+    assert_no_clock_is_changed(troubles, 1100)
+
+
+@pytest.mark.parametrize("arrays", [None, WEST])
+def test_an_uplink_that_sends_batches_is_no_step(arrays):
+    """There is a heartbeat from each array in each batch, so they all wait as long as its last."""
+    troubles, every_s = Troubles(WORLD).hush(240, but_every_s=500), 240.0
+    reports, made_s = troubles._reports, troubles.made_s
+    held = troubles._of(arrays) & (made_s > 300)
+    phase_s = (made_s + 97.0 * reports["array"]) % every_s
+    troubles._sent &= ~held | (reports["kind"] != HEARTBEAT_KIND) | (phase_s < HEARTBEAT_S)
+    reports["received_s"][held] = WORLD.header.start + np.ceil(made_s[held] / every_s) * every_s + 0.3
+    assert_no_clock_is_changed(troubles, 1490)
 
 
 def test_a_restarted_calibrator_still_knows_the_radio():
