@@ -5,8 +5,8 @@ like a backlog, a step forward like drift, and each later repair could redraw a 
 
 ## The rule
 
-A backlog does not keep the intervals at which the arrays heard a sound. So if the receipts of a lone sound locate it, with no clock at
-all, its reports came live. One shot then gives each of its arrays the time, to the radio's spread.
+If the receipts of a lone sound locate it, with no clock at all, its reports were all about equally late. If two of them were not late by
+their clocks, or the clocks are proven to have gone back, they all came live. One shot then gives each of its arrays the time, to the radio's spread.
 
 Such a report is read at its receipt, whatever becomes of its clocks. If they misread it, it gets a *pin*: a rough clock row that covers
 that one report. The likeliest row already wins, so no other row has to change, and an old node reads a pin as any other row.
@@ -19,8 +19,7 @@ that one report. The likeliest row already wins, so no other row has to change, 
 | Pins in a table of their own, appended to each epoch | Each new clock would renumber them, and the locators would drop their open tracks. |
 
 It costs nothing while the clocks agree with the receipts: association runs only round three misread reports that are near in place and time.
-It is blind in a volley, on a radio whose spread is over about 0.3 s, and where every report is late alike by under 100 s.
-A link that holds every report for exactly as long, over 100 s, passes for a step.
+It is blind in a volley, on a radio whose spread is over about 0.3 s, and where every report is late alike.
 
 ## Copies
 
@@ -29,6 +28,8 @@ no clock, and is checked after each sweep. It is not checked on the live feed, w
 
 ## Wrong guesses
 
+- **That a backlog does not keep a sound's intervals, and that no radio is steadily late by over 100 s.** A gateway's queue keeps their order,
+  which is nearly as good, and a congested link keeps them exactly. See `bugs/queued-shot-dated-by-its-receipt.md`.
 - **That receipts must spread by twice the radio's sigma.** After a restart that sigma was a default, five times too large, and nothing passed.
   The spread is now set against the sound's own misfit, and the radio is stored.
 - **That an array must have delivered nothing else.** On the simulator a third of the hearers also report an echo.
