@@ -84,6 +84,14 @@ def test_a_sound_that_waited_in_a_gateways_queue_keeps_its_time(gap_s):
     assert_no_clock_is_changed(troubles, 690)
 
 
+@pytest.mark.xfail(strict=True, reason="no clock can say that the first reports of a boot are late")
+def test_a_queued_sound_from_arrays_that_have_all_rebooted_keeps_its_time():
+    troubles = quiet(Troubles(WORLD).reboot(300, shows_s=0.0)).hush(500, 800, heartbeats=False)
+    queued = troubles.order[np.abs(troubles.made_s[troubles.order] - 450) < 150]
+    troubles._reports["received_s"][queued] = WORLD.header.start + 600 + 0.2 * np.arange(len(queued))
+    assert not (np.abs(troubles.errors_s(Drive(WORLD, troubles.reports).until(890).last, 300, 600)) > 1).any()
+
+
 def test_a_congested_link_is_no_step():
     troubles = quiet(Troubles(WORLD))
     troubles._reports["received_s"] += np.interp(troubles.made_s, [300, 440, 640, 1200], [0, 130, 200, 0])
