@@ -36,6 +36,7 @@ _LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its 
 _LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
 _CLOCK_SIGMAS = 3.0
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
+_LONGEST_HELD_S = 365 * 86_400.0  # a clock that says more has started again, and tells nothing
 
 
 class LoneSounds:
@@ -159,7 +160,7 @@ class LoneSounds:
         in_run = np.abs(live["array_time_s"] - live["received_s"] - runs["lead_s"]) < tolerance_s
         late_s[in_run & runs["reversed"] & (runs["score"] > 0) & (live["id"] >= runs["first_id"])] = 0.0
         for sound in np.unique(sounds):
-            own_s = np.sort(late_s[(sounds == sound) & np.isfinite(late_s)])
+            own_s = np.sort(late_s[(sounds == sound) & (late_s < _LONGEST_HELD_S)])
             # At the full tolerance, the promptest of a slow gateway would leave the others seeming stepped.
             if len(own_s) and own_s[:_LEAST_PROMPT][-1] > tolerance_s / 2:
                 prompt[sounds == sound] = False
