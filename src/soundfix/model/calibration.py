@@ -266,8 +266,6 @@ class Calibration:
     ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
-    heeded: tuple[str, ...] = ()
-    """The withdrawals whose reports no placement rests on."""
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

@@ -16,7 +16,6 @@ from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
 from soundfix.cluster.roles.shortlist import Shortlist
-from soundfix.cluster.roles.unlearning import unlearned
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, Calibration
@@ -74,8 +73,7 @@ class CalibratorHost:
             self._work, self._unsent = saved, not _is_among(stored, saved.newest)
             self._workers.roster = saved.shortlist.roster
         else:
-            self._work = self._begin(unlearned(stored, self._archive, prepare.exclude.withdrawals))
-            self._unsent = self._work.newest is not stored and bool(stored.frames)
+            self._work, self._unsent = self._begin(stored), False
         self._base: Calibration | None = None
         self._coarse = set[str]()
         self._num_packed, self._unsaved_s = 0, 0.0
@@ -137,8 +135,7 @@ class CalibratorHost:
             )
             self._coarse |= news
         if outcome.calibration is not None:
-            found = work.shortlist.for_site(outcome.calibration)
-            work.newest = dataclasses.replace(found, heeded=work.newest.heeded)
+            work.newest = work.shortlist.for_site(outcome.calibration)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):
             work.grew_s = request.now_s
         self._unsaved_s += outcome.delay_s
