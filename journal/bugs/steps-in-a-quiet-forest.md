@@ -20,8 +20,14 @@
 
 - **Result.** Seeds 0 to 39: 5 and 12 fail, and 18 does on some commits. Seeds 100 to 139, which had not been looked at: 3 failed. One of those was then fixed.
   Seeds 200 to 239, likewise: 2 failed, and both were then fixed. Of 240 to 249, 242 fails, and was not traced.
-  So expect about 1 world in 15 to fail. One of those 90 had 146 shots doubled.
+  One of those 90 had 146 shots doubled.
+- **Since lateness is no longer taken for a step** (`queued-shot-dated-by-its-receipt.md`), at 7080a3e: of seeds 0 to 39, 5 and 12 fail.
+  Of 100 to 139, 102, 120, 129, 131 and 135 do. That is 7 of 80, and none has over four shots misdated. 120 (one doubled) and 129 (three misdated)
+  passed before that change, and are its price. 135 failed before it too. Those three were not traced, and seeds from 200 on were not run again,
+  but for 213 and 217.
 - **Open.** Each of these costs a shot or two.
+  - A step back of all a shot's arrays looks like a queue, unless their times go back while `seq` goes on by at most 64. That case of
+    `test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past` is expected to fail.
   - Two steps within seconds, with a shot between them (seed 12). Its reports are late alike by 10 s, as on a slow radio.
   - A step inside a backlog, by an array that has delivered too little on one side of it (159, 165).
   - A backlog of one report, late by less than its clock may have drifted, sets that clock (131).
