@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -185,3 +186,12 @@ def test_a_late_shot_is_located_although_its_write_to_the_log_was_slow():
     stage.until(26, writing=False)
     stage.until(60)
     assert [round(line.time - START_S, 1) for line in stage.standing() if line.kind == "gunshot"] == [10]
+
+
+def test_a_sparse_backlog_does_not_wait_for_history_after_each_shot(monkeypatch):
+    stage = Stage(held_until(shots(*range(10, 1200, 60)), 1300))
+    stage.leap(1299)
+    head = stage.history.head
+    monkeypatch.setattr(stage.history, "head", lambda: msgspec.structs.replace(head(), cursor=0))
+    stage.until(1400)
+    assert len(stage.standing()) == 20

@@ -187,6 +187,7 @@ class Backfill:
             if not (yield from self._sweep_window(Window(missed, ids[near], since_s, until_s), runs)):
                 self._debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
             start = stop
+        yield from self._copies.merge(waiting=True)
         yield from self._offer_runs(runs)
 
     def _offer_runs(self, runs: list[_Found]) -> Steps[None]:
@@ -218,7 +219,8 @@ class Backfill:
             yield from self._offer(_Found(bangs, used, epoch, num_gross))
             offered_ids.update(*(each.report_ids for each in bangs))
         if offered_ids:
-            yield from self._copies.merge(window.since_s, window.until_s, offered_ids)
+            self._copies.note(window.since_s, window.until_s, offered_ids)
+        yield from self._copies.merge(waiting=False)
         return not shunned.any()
 
     def _offer(self, found: _Found) -> Steps[None]:

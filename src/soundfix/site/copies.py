@@ -7,6 +7,7 @@ by the errors that they do not share and by their directions.
 """
 
 import math
+from collections import deque
 from functools import cache
 
 import numpy as np
@@ -42,14 +43,21 @@ class Copies:
 
     def __init__(self, pen: Pen, jobs: Jobs, corrections: Corrections) -> None:
         self._pen, self._jobs, self._corrections = pen, jobs, corrections
+        self._unmerged = deque[tuple[int, float, float, set[int]]]()
 
-    def merge(self, since_s: float, until_s: float, report_ids: set[int]) -> Steps[None]:
-        """Leave one event of each sound in a span of time that any of these reports is of."""
-        yield from self._jobs.await_lines(self._pen.cursor)
-        found = yield from self._jobs.run(find_copies, since_s, until_s, report_ids)
-        for copy, kept in found[0] if found else ():
-            if (yield from self._stands(kept)) and (yield from self._stands(copy)):
-                self._pen.retract(copy, merged_into=kept.location.event)
+    def note(self, since_s: float, until_s: float, report_ids: set[int]) -> None:
+        """Say that sounds of a span of time, with these reports, have just been offered."""
+        self._unmerged.append((self._pen.cursor, since_s, until_s, report_ids))
+
+    def merge(self, *, waiting: bool) -> Steps[None]:
+        """Leave one event of each sound that was noted. Unless `waiting`, only as far as history has come."""
+        while self._unmerged and (waiting or self._unmerged[0][0] <= self._jobs.history.head().cursor):
+            cursor, *span = self._unmerged.popleft()
+            yield from self._jobs.await_lines(cursor)
+            found = yield from self._jobs.run(find_copies, *span)
+            for copy, kept in found[0] if found else ():
+                if (yield from self._stands(kept)) and (yield from self._stands(copy)):
+                    self._pen.retract(copy, merged_into=kept.location.event)
 
     def _stands(self, line: Revision) -> Steps[bool]:
         event = yield from self._corrections.standing(line)
