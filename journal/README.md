@@ -42,6 +42,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
 - [The screen, as products of signatures](link-screen.md)
+- [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
 - [The map page](map.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
@@ -108,10 +109,13 @@ The [README](../README.md#known-issues) says which bugs are open.
 
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
+- [A report that a token alters and brings first displaces the true one (open)](bugs/altered-report-displaces-true-one.md)
+- [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
 - [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
 - [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
 - [Shots that rebooted arrays delivered late kept the time of their delivery](bugs/backlog-after-reboot-gets-wrong-times.md)
 - [A backlog of several arrays was sent again for ever, also as uplinks](bugs/backlog-never-drains.md)
+- [The backlog of a boot inside an outage was never located](bugs/backlog-of-past-boot-lost.md)
 - [A backlog from clocks that start at 1970 was never located](bugs/backlog-of-unset-clocks-lost.md)
 - [Resending a backlog after 429 kept its arrays over their limit](bugs/backlog-resends-never-end.md)
 - [After a reboot, a backlog waited for some other sound](bugs/backlog-waits-after-reboot.md)
@@ -119,25 +123,41 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A backup of a ready node lacked acknowledged reports](bugs/backup-misses-acknowledged.md)
 - [A backup of a stopped replica was stale](bugs/backup-of-stopped-replica-is-stale.md)
 - [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
+- [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
+- [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
-- [One array got 20,000 reports through a stated burst of 10,000 (open)](bugs/burst-is-larger-than-stated.md)
+- [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
+- [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
+- [Arrays that were carried off and rebooted put shots at their old site (mostly fixed)](bugs/carried-off-and-rebooted.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
+- [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
+- [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
+- [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
+- [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
+- [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
+- [A correction made again the events that rangers had deleted, and replaced their titles](bugs/correction-undoes-rangers-work.md)
 - [Corrections and retractions waited for a lull](bugs/corrections-wait-for-a-lull.md)
+- [A crag's echoes were published as a running saw](bugs/crag-published-as-a-saw.md)
 - [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
 - [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](bugs/damage-not-recognised.md)
+- [One damaged old block ended a single node's backups](bugs/damaged-block-ends-backups.md)
 - [A flipped bit in `uplinks.sqlite` stopped the node](bugs/damaged-hold-stops-node.md)
+- [Damage to an index hid an event from searches until the daily check](bugs/damaged-index-hides-event.md)
+- [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
 - [A `delayed` line stood for ever while any array was late](bugs/delayed-line-never-settled.md)
 - [A restart forgot the `delayed` lines](bugs/delayed-never-resolved.md)
 - [`--dir` lost to the variables](bugs/dir-option-loses-to-variables.md)
+- [A False that the ranger had discarded landed later, and hid a confirmed shot](bugs/discarded-false-lands-later.md)
 - [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
+- [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
 - [After a power cut that cost one machine, a slow clock beat the right one](bugs/early-clock-wins-after-power-cut.md)
 - [A proxy's 404 passed for a finished retraction](bugs/earthranger-404-drops-retraction.md)
 - [An update changed an EarthRanger event's state](bugs/earthranger-update-changes-state.md)
@@ -149,12 +169,17 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A slow answer left an EarthRanger event active](bugs/failed-update-leaves-event-active.md)
 - [Faint sounds took healthy arrays out of use](bugs/faint-sounds-unplace-sound-arrays.md)
 - [A false mark hid a shot that the ranger had never seen](bugs/false-mark-hides-unseen-shot.md)
+- [A restarted calibrator listed reboots that never happened](bugs/false-reboots-after-restart.md)
 - [One tie at 0,0 crashed a surveyed site's calibrator for good](bugs/far-tie-crashes-survey.md)
 - [A withdrawal until the year 9999 crashed `withdraw` for good](bugs/far-until-breaks-withdraw.md)
+- [A backup from a machine with a fast clock could not be restored](bugs/fast-clock-backup-never-restores.md)
 - [Corrected ties that moved four arrays or fewer were not sent to rangers' tools](bugs/few-corrected-ties-not-sent.md)
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
+- [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
+- [Voters that the settings no longer listed went unnoticed](bugs/forgotten-voter-hides-lost-redundancy.md)
+- [Restoring a later backup over a served restore of an earlier one dropped its ties and limits](bugs/forked-histories-drop-ties-and-limits.md)
 - [Former replicas' logs made a stopped site's backup pass for whole](bugs/former-replicas-vouch-for-backup.md)
 - [After a restart, a new frame got the name of a former one](bugs/frame-name-reused-after-restart.md)
 - [A failed sync stopped a single node, which asked for a restore](bugs/full-disk-at-sync-taken-for-damage.md)
@@ -162,8 +187,9 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A full disk gave a traceback and left part of a file](bugs/full-disk-in-backup-or-restore.md)
 - [After its disk had been full, a replica looked well but had no vote](bugs/full-disk-silent-loss-of-vote.md)
 - [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
+- [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
-- [Open: a leader whose core alone hangs holds the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
+- [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
 - [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
 - [An incident vanished with its marks when its event changed kind](bugs/incident-vanishes-on-change-of-kind.md)
 - [Paging dropped the one incident that was active](bugs/incidents-newest-skips.md)
@@ -179,8 +205,10 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A node that was off during an upgrade lost reports' tokens](bugs/late-old-node-forgets-tokens.md)
 - [A survey was ignored if sounds had already made a small map](bugs/late-survey-ignored.md)
 - [A later clock moved good events to after their reports' receipt](bugs/later-clock-postdates-reports.md)
+- [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
 - [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
+- [After a long outage, live alerts waited until fewer than 4,000 older ones were left](bugs/live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
 - [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
@@ -188,26 +216,38 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Debts were dropped when boot counters went lower](bugs/lower-boot-drops-debts.md)
 - [After a boot number went lower, the first shots were never located](bugs/lower-boot-first-shots-lost.md)
 - [With over 1,000 feed clients, a restarted core or calibrator crashed for ever](bugs/many-clients-crash-new-workers.md)
+- [A mark stayed on a retracted incident whose sound lived on](bugs/mark-left-on-retracted-incident.md)
 - [Marks followed only an incident's first sound](bugs/marks-follow-only-founder.md)
 - [After three crashes of the core, a quiet forest was marked `degraded`](bugs/masked-reports-pass-for-heartbeats.md)
 - [A takeover just after two frames joined lost the sounds between them](bugs/merge-debts-lost-at-takeover.md)
+- [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
+- [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
 - [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
+- [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
 - [A new frame took its scale from air that another had measured long before](bugs/new-frame-borrows-stale-air.md)
 - [New labels turned a known kind into `other`](bugs/new-labels-crowd-out-known-kind.md)
+- [A new shot at the spot of a retracted incident reached the tools up to two minutes late](bugs/new-shot-after-retraction-alerts-late.md)
 - [New ties that moved only arrays which joined later were not sent](bugs/new-ties-not-sent-after-growth.md)
+- [The next page of incidents held up every search after many revisions](bugs/next-page-slows-with-revisions.md)
+- [The way back from an upgrade ended in a traceback](bugs/no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
 - [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
+- [A drill's withdrawals, limits and revocations entered a real restore](bugs/old-drill-overrules-newer-backup.md)
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
 - [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
 - [One device under two names counted as two witnesses](bugs/one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
+- [Shots from one spot confirmed the headings of a site that had been rehung](bugs/one-spot-confirms-rehung-headings.md)
+- [An open shot stayed on the page after it was retracted](bugs/open-incident-outlives-retraction.md)
+- [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](bugs/open-withdrawal-blinds-second-token.md)
 - [A node served another site's archive](bugs/other-sites-archive-accepted.md)
 - [Another site's disk led the log after a restart of all](bugs/other-sites-log-wins-restart.md)
 - [Three nodes that ran out of file descriptors all set their archives aside](bugs/out-of-files-discards-archives.md)
+- [A core that had fallen behind marked an outage late](bugs/outage-marked-late-after-catching-up.md)
 - [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
 - [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
 - [From after Until showed and exported the old span](bugs/page-backward-span.md)
@@ -226,6 +266,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
+- [A False that waited hid a confirmed shot if somebody had since tapped Seen](bugs/queued-false-passes-seen.md)
+- [A shot that waited in a gateway's queue was dated by its receipt](bugs/queued-shot-dated-by-its-receipt.md)
 - [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
 - [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
 - [A burst to several nodes passed a token's quota of names](bugs/quota-passed-by-a-burst.md)
@@ -233,24 +275,30 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Thunder and helicopters were put on the ground (partly open)](bugs/r10-aircraft-on-the-ground.md)
 - [On ridges and slopes, over 5% of ellipses missed](bugs/r11-r12-r22-steep-ground.md)
 - [Over 5% of one kind's ellipses missed, and rain made ghosts](bugs/r13-r18-r19-r21-r45-kinds-that-miss.md)
+- [R16, R35 and R36: slight steps, and the time of a quiet site (partly open)](bugs/r16-r35-r36-slight-steps-and-quiet-time.md)
 - [A noisy park of 20,000 arrays was torn, or stopped growing (not measured again)](bugs/r17-noisy-park.md)
 - [A backup of a killed node lacked its last reports](bugs/r2-backup-of-killed-node.md)
 - [Faint sounds are lost in rain and on islands (partly open)](bugs/r20-r40-faint-sounds-are-lost.md)
 - [A start from a survey missed, with no directions or with wrong headings (fixed, but for recall)](bugs/r23-r24-survey-starts.md)
 - [The final ellipses of a busy camp missed 5.1% on the true map](bugs/r25-crowds-miss.md)
 - [One vehicle is several incidents, and two saws are one (open)](bugs/r26-r27-engines-split-or-merged.md)
-- [A bullet's cracks passed for a bang hundreds of metres from the muzzle (partly open)](bugs/r28-cracks-without-a-blast.md)
+- [A bullet's cracks passed for a bang hundreds of metres from the muzzle (fixed, but for three lone cracks)](bugs/r28-cracks-without-a-blast.md)
 - [Young frames missed, above all when the calibrator restarted](bugs/r29-r31-young-frames-and-restarts.md)
 - [An uplink that was answered 202 was lost if its node stopped](bugs/r3-held-uplinks-only-in-memory.md)
 - [Among few ties, a wrong one drew the map aside unseen (fixed in part)](bugs/r30-few-ties.md)
 - [Two lobes on a strip swing about it, or stay two frames (open; ellipses cover it)](bugs/r32-hinge.md)
 - [Without ties, a wrong scale made ellipses miss (fixed up to 6 °C; no fix beyond)](bugs/r33-untied-scale.md)
 - [A moved array is trusted until it misses sounds, and slight changes go unrecorded (open)](bugs/r34-r38-slight-and-fresh-changes.md)
+- [R37: wild reports or a slow backlog could set the site's time](bugs/r37-slow-backlog-sets-site-time.md)
 - [Where sounds come eighteen times as thick, one in twenty is not located (open)](bugs/r39-crowd.md)
+- [R4: a backlog that drained at its own pace passed for a second device](bugs/r4-backlog-passes-for-a-namesake.md)
 - [A downpour in one district cost a chorus in another its faint shots (partly open)](bugs/r42-surges-in-two-districts.md)
+- [Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (no fix is possible)](bugs/r44-heights.md)
 - [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
+- [A place that was learned from withdrawn reports stays](bugs/r48-place-from-withdrawn-reports.md)
 - [An old copy can vote after a memory snapshot, or after `recover --without` (open)](bugs/r5-r6-an-old-copy-that-votes.md)
 - [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
+- [Slowness on sites far larger than Fernmoor (open)](bugs/r53-r60-sites-past-their-size.md)
 - [The backfill was held for good after six crashes, and a harmful array's half minute was dropped](bugs/r56-backfill-held-for-good.md)
 - [A running saw is located after 4 s, and 2 s are promised (open)](bugs/r62-saws-take-four-seconds.md)
 - [With eight ties, the median ellipse was over 15 m (regression fixed; open for vague ties)](bugs/r63-tied-ellipses-over-15-m.md)
@@ -258,16 +306,20 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A cold start in birdsong leaves arrays on the rim unplaced (open)](bugs/r65-rim-in-birdsong.md)
 - [A standard client with no cursor missed lines](bugs/r67-standard-client-has-no-cursor.md)
 - [Damage to old history in a large archive was found late, or never](bugs/r7-old-damage-found-late.md)
+- [Alerts were given up, or counted as sent, and old ones were never corrected](bugs/r8-alerts-that-never-arrive.md)
 - [One tied site misses 16% (no fault: an unlucky draw of honest ties)](bugs/r9-one-draw-of-ties.md)
+- [A history that a slow clock began was taken for a trial](bugs/real-history-taken-for-trial.md)
 - [A reboot in a radio outage published shots that never happened](bugs/reboot-in-outage-invents-shots.md)
 - [A quick backlog after a reboot gave wrong clocks, doubled shots and false steps](bugs/reboot-in-short-outage-doubles-backlog.md)
 - [A recovery applied the settings of a history that had been replaced](bugs/recover-applies-set-aside-settings.md)
 - [A recovery began from a log that a later one had followed](bugs/recover-from-older-generation.md)
 - [`recover --from-archive` lost the last second](bugs/recover-loses-last-second.md)
 - [Arrays that were all redeployed were never placed again](bugs/redeployed-arrays-never-placed.md)
+- [Arrays that were redeployed on a like layout were never placed again](bugs/redeployed-in-same-order-never-placed.md)
 - [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
+- [After all arrays were rehung, the map turned away from its ties](bugs/rehung-site-turns-off-its-ties.md)
 - [A replica that rejoined waited for a silent peer, though a majority answered](bugs/rejoin-waits-for-silent-peer.md)
 - [A replica that the operator had removed voted again](bugs/removed-replica-takes-its-vote-back.md)
 - [With clocks at 1970, recognising one repeat read the whole history](bugs/repeat-lookup-reads-all-history.md)
@@ -278,15 +330,19 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
 - [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
+- [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
 - [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
 - [A restore wrote settings that nothing could read](bugs/restore-breaks-settings.md)
+- [`restore`, `recover` and `backup` crashed when run as the service's user](bugs/restore-crashes-as-service-user.md)
+- [`restore` refused a backup that lay beside a folder named `origin`](bugs/restore-crashes-beside-origin-folder.md)
 - [A restore to one node overrode the others unasked](bugs/restore-ignores-other-nodes.md)
 - [A restore could leave no admin](bugs/restore-leaves-no-admin.md)
 - [A restore lifted the limit of a first token that was newer than the backup](bugs/restore-lifts-limit-of-first-token.md)
 - [One backup restored on every machine at once gave three feeds](bugs/restore-on-each-machine-splits-site.md)
 - [After a restore, frames' names and ties' versions were given again](bugs/restore-reuses-frame-names.md)
+- [`restore --revoke` refused a token that then came back from another machine](bugs/restore-revoke-refused-token-returns.md)
 - [A restore under a clock that was ahead moved the service's clock for good](bugs/restore-takes-wrong-clock.md)
 - [`init` after a restore left the history behind](bugs/restore-then-init-starts-empty.md)
 - [A history restored to a node that is no replica was ignored](bugs/restore-to-a-worker.md)
@@ -294,14 +350,20 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A rebuilt machine did not get its secret files](bugs/restore-withholds-secret-files.md)
 - [A restored site acknowledged reports while one disk had the only archive](bugs/restored-site-acknowledges-on-one-disk.md)
 - [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
+- [A surveyed site that was moved and surveyed again ignored the survey](bugs/resurvey-ignored.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
+- [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
 - [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
+- [Retired names that returned to several nodes at once passed a token's quota](bugs/returning-names-pass-a-quota.md)
+- [A node that came back after a lossy `recover --without` kept a history of its own](bugs/returning-node-diverges.md)
 - [One reused array kept a new district from calibrating](bugs/reused-array-blocks-new-district.md)
 - [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
 - [A revoked token's feed went on for a quarter of a second](bugs/revoked-stream-lingers.md)
 - [An export outlived its token](bugs/revoked-token-keeps-exporting.md)
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
+- [After a power cut a rifle shot can stand twice (open)](bugs/rifle-after-power-cut-stands-twice.md)
+- [Two backups or exports to one name shared a draft](bugs/same-name-backups-spoil-file.md)
 - [A running saw made a surveyed site throw its true headings away](bugs/saw-discredits-survey-headings.md)
 - [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
@@ -310,26 +372,38 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
+- [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
 - [A client that was behind never heard that a region was degraded](bugs/slow-client-misses-region-changes.md)
 - [A backlog that came while the service's clock was slow was never located](bugs/slow-clock-drops-backlog.md)
 - [A slow create landed after the retraction](bugs/slow-earthranger-keeps-ghost.md)
+- [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
+- [A restore on a machine that was behind undid what the other machines knew](bugs/stale-replica-revives-token.md)
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
-- [Clock steps in a quiet forest misdate shots](bugs/steps-in-a-quiet-forest.md)
+- [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
+- [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
+- [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
+- [Clock steps in a quiet forest misdated shots (partly open)](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
 - [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)
 - [A surveyed site kept a clock row for every boot](bugs/survey-keeps-every-boot.md)
 - [`ties --clear` ended a survey for good](bugs/survey-lost-after-clear-and-undo.md)
 - [A dated tie for a moved array dragged a survey's earlier sounds along](bugs/survey-move-shifts-history.md)
+- [When a survey came back, old shots were published again](bugs/survey-return-doubles-old-shots.md)
+- [A survey that came back dropped the arrays that only sounds had placed](bugs/survey-return-unplaces-the-rest.md)
+- [A survey whose names had slipped a row stayed in force](bugs/survey-with-slipped-names.md)
 - [A busy surveyed site ran full rounds every 1.5 s, not every 8](bugs/surveyed-site-runs-rounds-too-often.md)
+- [A fresh install stopped for a minute at its first calibrated report](bugs/sweep-compiled-while-leading.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
+- [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
 - [A tie taken at an array's new place went to its old place](bugs/tie-of-moved-array-goes-to-old-place.md)
 - [A set of ties lost its author](bugs/tie-set-loses-author.md)
 - [A GPX file of ties, and an EUI in capitals, named no cause](bugs/tie-slips.md)
@@ -339,23 +413,38 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
 - [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
 - [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](bugs/tools-keep-old-release-s-positions.md)
+- [A request that came as a node became ready was cut off, with a traceback](bugs/transport-closed-at-changeover.md)
+- [A trial whose nodes were written by hand got its tools back](bugs/trial-gets-its-tools-back.md)
+- [A trial could not be kept from the real broker](bugs/trial-steals-real-uplinks.md)
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
-- [A report can be in two live events if its clock changes unannounced (partly open)](bugs/unlisted-clock-change-doubles-reports.md)
+- [Two guns 200 m apart were merged as copies of one sound](bugs/two-guns-merged-as-copies.md)
+- [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
+- [Undoing a restore read only one replica's log](bugs/undo-reads-one-log.md)
+- [A copy of the feed kept positions from ties that had been undone](bugs/undone-ties-not-restated.md)
+- [A report could be in two live events if its clock changed unannounced](bugs/unlisted-clock-change-doubles-reports.md)
+- [Another site's disk was not recognised if its archive was unreadable](bugs/unreadable-stranger-not-recognised.md)
 - [On a site with a worker, an upgrade ended after a few seconds' silence](bugs/upgrade-ends-early-with-worker.md)
+- [An upgrade sent a tool that was added under 0.3.0 every incident from before it was added](bugs/upgrade-floods-earthranger.md)
 - [A rolling upgrade stopped all three nodes at once](bugs/upgrade-indexing-stops-site.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
+- [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
 - [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
 - [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
+- [A withdrawal retracted sounds that new ties had moved](bugs/withdrawal-after-new-ties-loses-shots.md)
 - [A withdrawal retracted a shot that five other arrays had reported](bugs/withdrawal-ignores-unlisted-reports.md)
 - [A lost answer made two withdrawals, or two tokens](bugs/withdrawal-made-twice.md)
+- [A withdrawal retracted sounds whose other reports had come late from far-off clocks](bugs/withdrawal-misses-backlog-of-unset-clocks.md)
 - [Withdrawing one array retracted a saw that seven others heard](bugs/withdrawal-retracts-saws.md)
 - [A withdrawal retracted shots of a week before, and blurred the rest](bugs/withdrawal-spoils-old-events.md)
 - [Withdrawn reports ended a retirement that came before their `since`](bugs/withdrawn-reports-end-retirement.md)
 - [Withdrawn reports revived a retired array, and counted in a replay](bugs/withdrawn-reports-still-counted.md)
+- [A write that reached EarthRanger or TAK over five minutes late stood](bugs/write-over-five-minutes-late.md)
+- [A wrong clock let a restore overrule later history, or put cursors back](bugs/wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)
+- [A wrong count in one etcd database spoiled that member's log after a power cut](bugs/wrong-count-in-etcd.md)
 - [A slightly or smoothly wrong map is noticed late, or never (open)](bugs/wrong-map-noticed-late.md)
 - [A trial in a yard kept the forest from calibrating](bugs/yard-trial-blocks-calibration.md)

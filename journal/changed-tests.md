@@ -20,7 +20,7 @@ The old forms of the first four were run on the new code.
 | `connectors/test_uplinks.py`, uplinks come again | The disk is full too. | Needed to reach the broker's resend, now that held uplinks are on disk. Same 1,200 uplinks and assertions. |
 | `cluster/test_released_site.py` | Gains 0.4.0 and its backup, which lacks the last report. | The old cases are as they were. |
 | `store/test_archive.py`, `test_ledger.py` | The unknown format is 3. | Format 2 now exists. |
-| `calibrate/test_founding.py`, birdsong | Says `strict=False`. | It was so by default, and the limit is the same. It cannot fail either way; the test before it sets the floor. |
+| `calibrate/test_founding.py`, birdsong | Says `strict=False`. | It was so by default, and the limit is the same. It has since been made strict: see below. |
 
 ## Stricter
 
@@ -33,3 +33,22 @@ The old forms of the first four were run on the new code.
 ## No change in what is checked
 
 The rest follow a renamed or moved function or a new argument, move shared code, or copy a stand-in's dictionary before reading it.
+
+## Later changes
+
+A second independent check, by another model, read the changes made after the first. It did not run the old forms.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `calibrate/test_checker.py`, a ridge | Six draws for one. The checker must notice the ridge in any of them, and no longer in the first. | The promise is stricter: no fault in six draws, the old one among them. The guard that the case is reached is looser, but still cannot pass idly. The old form fails only that guard. |
+| `calibrate/test_founding.py`, birdsong | A strict expected failure, on three seeds and within 300 s. | Asks more. The floor of 38 arrays is the same. |
+| `calibrate/test_changes.py` | The moved array also lists a step. | Right, as it is given another's clock. The step's size is asserted. |
+| `cluster/test_intake.py`, `test_service.py`, floods and resends | They stop at the burst. | The old forms asserted [the bug](bugs/burst-is-larger-than-stated.md). The upper bound is tighter, and the resend has the same 17 tries. |
+| `cluster/test_recovery.py`, `test_restoring.py`, `test_service.py` | Given `trust_clock`. | Their histories are ahead of the clock, which is now refused. The assertions are the same, and `test_other_machines.py` tests the refusal. |
+| `cluster/test_other_machines.py`, counters | Given `heard_s`. | It is the state that a real second run has. The assertions are the same. A first run within milliseconds of the other history's service is no longer tried. |
+| `connectors/test_outbox.py`, `web/test_restated_history.py` | Failed alerts stay owed, and an old incident is corrected too. | The old forms asserted [the bug](bugs/r8-alerts-that-never-arrive.md). |
+| `site/test_any_order.py` | Seeds 0 to 7, 12, 213 and 217, for 0, 3 and 31. A restart rereads as a node does. | Stricter, with the same checks. Seed 31, which was expected to fail, is no longer run. |
+| An outside script, a revoked token's export | Accepts a reset connection. | As strict. It still searches all that it read for later shots, and a reset is how the download is ended. |
+
+`cluster/test_stalls.py`, `calibrate/test_coarse_times.py`, `site/test_warm.py` and `store/test_archive.py` are stricter. Several tests are no
+longer expected to fail. The rest follow a new argument or module.

@@ -27,4 +27,5 @@
 - **Left.** An aircraft's echoes and a stranger can still fit a bang, and one that comes into hearing can pass for a vehicle.
 - **Test.** `tests/locate/test_sky.py`: `test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing` and
   `test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off`. Expected to fail:
-  `test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle`.
+  `test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle` and
+  `test_a_locator_that_starts_under_a_helicopter_never_puts_it_far_off`.

@@ -16,6 +16,7 @@
   seeds 1 to 6). Recall was 94.6% on average, against 98.2% before; seeds 1 and 2 make most of that, and the cause was not traced beyond
   a district that was withdrawn as doubled. Copies in a volley are not merged, since each array has then heard several shots.
   `test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after` in `test_checker.py` is expected to fail where receipts do not show the step.
+  So is `test_a_step_of_a_second_on_a_slow_radio_doubles_and_loses_no_sounds` in `test_limits.py`, where 35% are published twice and 6% left so.
 - R36. A slight step back of all clocks still gives wrong times until the check, up to eleven minutes. In the second generator's `mixed`
   1002, 59 clocks were lost in rain. 80 s after it 32 were still missing, against 44 before. Their directions are used meanwhile.
   A clock that locks on the wrong shot of a volley after a silent day was not worked on.

@@ -1,6 +1,6 @@
 # Retired names that returned to several nodes at once passed a token's quota
 
-- **Found by** the fixer of [quota-passed-by-a-burst](quota-passed-by-a-burst.md) (a model).
+- **Found by** a model, while it mended [a quota that a burst passed](quota-passed-by-a-burst.md).
 - **How it showed.** Three names came back through three nodes, under a quota of one.
 - **Cause.** The ledger took off only names that were new to the roster. It cannot tell which known ones are absent, since
   that depends on the calibration and the clock.

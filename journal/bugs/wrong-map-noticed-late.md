@@ -34,6 +34,7 @@
 - **Mended on the way:** A lag between two banks was believed without being scored against the map as it stands, as a crack is.
   And clocks that step slightly are solved again from the commonest steps, which puts 92% of the next reports within 25 ms, against 91%.
 - **Tests,** in `tests/calibrate/test_checker.py`, all expected to fail:
+  `test_a_shifted_district_is_taken_out_within_half_a_minute_in_a_downpour`,
   `test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute`,
   `test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after[False]` and
   `test_a_ridge_that_no_sound_crosses_is_no_crack`.

@@ -189,17 +189,35 @@ def test_a_district_that_was_saved_adrift_is_put_back():
     assert np.abs(errors_m(world, last)).max() < 25
 
 
-def test_a_downpour_that_deafens_every_array_alike_withdraws_nothing():
-    world, good = calibrated_site()
+def in_a_downpour(world, since_s, until_s):
+    """The reports, with five drops a second at each array and two in five of the others. From `START_S`."""
     rng, start_s = np.random.default_rng(0), world.header.start + START_S
-    drops = world.reports[rng.integers(len(world.reports), size=5 * 160 * 40)]
-    shift_s = rng.uniform(start_s + 20, start_s + 60, len(drops)) - drops["received_s"]
+    drops = world.reports[rng.integers(len(world.reports), size=5 * 160 * (until_s - since_s))]
+    shift_s = rng.uniform(start_s + since_s, start_s + until_s, len(drops)) - drops["received_s"]
     drops["array_time_s"] += shift_s
     drops["received_s"] += shift_s
     drops["doa"] = rng.permutation(drops["doa"])
-    wet = np.abs(world.reports["received_s"] - start_s - 40) < 20
+    received_s = world.reports["received_s"] - start_s
+    wet = (received_s > since_s) & (received_s < until_s)
     reports = joined(world.reports[~wet | (rng.random(len(wet)) < 0.4)], drops)
     reports = reports[np.argsort(reports["received_s"])]
     reports["id"] = np.arange(len(reports))
+    return reports
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in rain an array's misses are excused")
+def test_a_shifted_district_is_taken_out_within_half_a_minute_in_a_downpour():
+    world, good = calibrated_site()
+    previous, touched = corrupted(good, "shift 200 m", seed=1)
+    reports = in_a_downpour(world, 0, 70)
+    reports = reports[reports["received_s"] > world.header.start + START_S]
+    drive = Drive(world, reports, previous, START_S).until(START_S + 30)
+    published = [previous, *(found for time_s, found in drive.epochs if time_s < START_S + 30)]
+    assert len(judge(world, published[-1], START_S + 30)[0]) < len(touched) / 4
+
+
+def test_a_downpour_that_deafens_every_array_alike_withdraws_nothing():
+    world, good = calibrated_site()
+    reports = in_a_downpour(world, 20, 60)
     drive = Drive(world, reports, good, START_S).until(START_S + 90)
     assert not faults(drive) and fewest_in_use(drive) > 0.9 * len(calibrated(good))

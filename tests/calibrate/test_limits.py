@@ -5,12 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from bench import churn
+from bench import churn, clock_steps
 from bench.third_world import Switches, write_world
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.folder import write_world as write_stage
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
+from soundfix.simulator.truth import make_world
 from tests.calibrate.driving import calibrated, grove
 from tests.calibrate.plain import Plain
 from tests.calibrate.test_georeference import Site
@@ -64,6 +65,14 @@ def test_a_clock_step_of_5_ms_is_recorded():
     trial, stepped = churn.Trial(grove()), np.arange(4)
     trial.shift("", stepped, 0.005)
     assert np.isfinite(churn.relearned_s(trial, churn.calibrate(trial.world, trial.reports))[stepped]).all()
+
+
+@known("r16-r35-r36-slight-steps-and-quiet-time")
+def test_a_step_of_a_second_on_a_slow_radio_doubles_and_loses_no_sounds(tmp_path):
+    world = make_world("quiet", 1, tmp_path, num_arrays=60, duration_s=600, silence_s=0.0)
+    clock_steps.spoil(tmp_path, world, clock_steps.draw_steps(world, 0.5, 1.0, []), [])
+    figures = replay_and_score(tmp_path).figures
+    assert figures["twins.ever"] <= 0.01 and figures["recall.four"] >= 0.995
 
 
 @known("r39-crowd")

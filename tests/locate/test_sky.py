@@ -1,5 +1,6 @@
 """Aircraft and lightning give no wrong place on the ground, and hide no shot."""
 
+import functools
 from dataclasses import replace
 
 import numpy as np
@@ -87,14 +88,24 @@ def test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle():
     assert lines_of_helicopter(among_strays(479, until_s=70)[0], BLURRED) == []
 
 
-def test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off():
+@functools.cache
+def num_far_off_in_200_starts():
     far_off = 0
     for seed in range(30, 230):
         reports, y_m = among_strays(seed, -900.0, 25)
         for line in lines_of_helicopter(numbered(reports[reports["received_s"] > START_S + 12]), BLURRED):
             place_m = -900 + 45 * (line.time_s - START_S), y_m
             far_off += error_m(line, *place_m) > 500 and sigmas2(line, *place_m) > SIGMAS_95**2
-    assert far_off <= 4
+    return far_off
+
+
+def test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off():
+    assert num_far_off_in_200_starts() <= 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r10-aircraft-on-the-ground.md")
+def test_a_locator_that_starts_under_a_helicopter_never_puts_it_far_off():
+    assert num_far_off_in_200_starts() == 0
 
 
 @pytest.mark.parametrize("seed", range(4))
