@@ -381,6 +381,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
+- [A backhaul that turns slower moves the site's time](bugs/slower-backhaul-moves-time.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
 - [A restore on a machine that was behind undid what the other machines knew](bugs/stale-replica-revives-token.md)
@@ -432,6 +433,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
+- [A well region is marked degraded among busy camps](bugs/well-region-degraded-in-camps.md)
 - [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
 - [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
 - [A withdrawal retracted sounds that new ties had moved](bugs/withdrawal-after-new-ties-loses-shots.md)
