@@ -200,17 +200,18 @@ def test_clients_that_are_behind_take_turns(node, monkeypatch):
     assert all(each.cursors_until(lines[-1]) == cursors(lines) for each in behind)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r53-r60-sites-past-their-size.md")
-def test_a_client_that_is_behind_gains_on_a_feed_that_grows_by_300_lines_during_each_read(node, monkeypatch):
+def test_a_client_that_is_behind_catches_a_feed_that_grows_by_300_lines_during_each_read(node, monkeypatch):
     async def lines_after(cursor, limit):
-        behind.append(node.cursor - cursor)
-        if len(behind) < 6:
-            await asyncio.to_thread(node.publish, *(node.line() for _ in range(300)))
+        reads.append(cursor)
+        if len(reads) < 20:
+            lines.extend(await asyncio.to_thread(node.publish, *(node.line() for _ in range(300))))
         return await real_lines_after(cursor, limit)
 
-    behind, real_lines_after = [], node.service.lines_after
-    node.publish(*(node.line() for _ in range(500)))
+    reads, real_lines_after = [], node.service.lines_after
+    lines = list(node.publish(*(node.line() for _ in range(500))))
     monkeypatch.setattr(node.service, "lines_after", lines_after)
-    with node.follow("after=0").response:
-        wait_for(lambda: len(behind) >= 6)
-    assert behind[5] < behind[0]
+    client, heard = node.follow("after=0"), []
+    while heard[-1:] != cursors(lines[-1:]):
+        heard += client.cursors_until(lines[-1])
+    assert heard == cursors(lines)
+    assert len(reads) < 6

@@ -20,6 +20,7 @@ MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
 _KEEPALIVE_S = 1.0
 _MAX_KEEPALIVE_S = 60.0
+_MOST_BATCHES = 20  # in one read: about 2 MB, which a slow client then holds
 
 HUB = web.AppKey("hub", Hub)
 _DROPPED = web.AppKey("dropped", Counter)
@@ -111,9 +112,16 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
 
 
 async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
-    """Send one batch of past lines. Batches end at round numbers, so that clients read the same ones."""
+    """Send one read of past lines. Reads end at round numbers, so that clients make the same ones.
+
+    Each is twice as long as the feed grew during the last, or the client of a busy site would never gain.
+    """
     await asyncio.sleep(0)  # Live clients come first.
-    lines = await service.lines_after(stream.cursor, BATCH_LINES - stream.cursor % BATCH_LINES)
+    newest = service.cursor
+    lines = await service.lines_after(
+        stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
+    )
+    stream.batches = min(1 + 2 * (service.cursor - newest) // BATCH_LINES, _MOST_BATCHES)
     hub.check_tokens()
     if stream.ended:
         return

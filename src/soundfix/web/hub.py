@@ -56,6 +56,8 @@ class Stream:
         self.framing = framing
         self.cursor = 0
         """The last line that it was offered. The hub's own cursor stands for it while it is live."""
+        self.batches = 1
+        """How many it is given by each read of the past."""
         self.regions: dict[str, RegionState] = {}
         """As it last heard of them."""
         self.region_bytes = 0
