@@ -9,4 +9,3 @@
 | 40,000 arrays overwhelm three machines, and 60,000 five. At 20,000, processes pass 2 GB. | The only limit is 200,000 names. | What holds depends on the machines and the traffic. A fixed count would refuse, and so lose, the reports of a quiet site that works. An overwhelmed node does answer 429. | `tests/cluster/test_intake.py`: `test_three_nodes_refuse_a_site_of_the_40_000_arrays_that_overwhelm_them` |
 | Stalls of 1.2 to 1.3 s with two of five nodes silent, or on 13,000 arrays. | A client may wait for two nodes in turn. | It is speed. | None: it would have to time something. |
 | In 2 of 160 failures of etcd's leader, other nodes refused for 0.8 s. | Not known. | | None: it does not repeat. |
-| A node of 0.3.0 may answer 500 to `/v1/calibration` during an upgrade. | Its own code. | It cannot be changed. | None. |

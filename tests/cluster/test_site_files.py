@@ -5,10 +5,12 @@ import contextlib
 import json
 import ssl
 import sys
+from datetime import UTC, datetime, timedelta
 
 import aiohttp
 import pytest
 from click.testing import CliRunner
+from cryptography import x509
 
 from bench.replicas import replicas
 from soundfix.cli.main import main
@@ -154,3 +156,18 @@ def test_only_the_sites_own_certificates_open_a_nodes_private_ports(tmp_path):
                 assert not await answers(port, stranger)
 
     asyncio.run(within_deadline(test()))
+
+
+EXPOSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r50-r51-exposure.md")
+
+
+@EXPOSED
+def test_a_site_that_listens_beyond_its_machine_takes_no_token_in_clear(tmp_path):
+    if run("init", tmp_path, *HOSTS, "--listen", "0.0.0.0").exit_code == 0:
+        assert load_settings(tmp_path / "soundfix.toml").http.certificate
+
+
+@EXPOSED
+def test_a_stolen_key_of_a_node_lapses_within_ten_years(site):
+    certificate = x509.load_pem_x509_certificate((site / "keys" / "n1.pem").read_bytes())
+    assert certificate.not_valid_after_utc < datetime.now(UTC) + timedelta(days=3653)

@@ -247,3 +247,9 @@ def test_a_withdrawal_that_would_take_back_nothing_is_refused_with_the_cause(nod
     node.ask("POST", "/v1/reports", report())
     answer = node.ask("POST", "/v1/withdrawals", json.dumps(wish))
     assert (answer.status, cause in answer.json["error"]) == (400, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r48-any-token-any-array.md")
+def test_a_new_token_cannot_speak_for_another_gateways_array(node):
+    assert bring(node, issue(node), ["oak"]) == {}
+    assert bring(node, issue(node), ["oak"], seq=2).keys() == {"oak"}

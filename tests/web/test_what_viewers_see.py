@@ -60,3 +60,10 @@ def test_no_call_that_a_viewer_may_make_names_an_array(node):
         answer = node.ask("GET", path, token="viewer")
         assert (answer.status, b"hidden" in answer.body) == (200, False), path
     assert "hidden" not in json.dumps(node.follow("after=0").until(line))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r50-r51-exposure.md")
+def test_a_viewer_cannot_tell_where_arrays_are_dense(node):
+    node.publish(node.line(x=100.0, heard_by=3), node.line(x=900.0, heard_by=30))
+    sparse, dense = node.ask("GET", "/v1/events", token="viewer").json["events"]
+    assert sparse.get("heard_by") == dense.get("heard_by")
