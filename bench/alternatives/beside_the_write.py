@@ -19,7 +19,7 @@ from soundfix.cluster.roles.messages import Heard
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.site.repeats import REPEAT
 from soundfix.store.ledger import Ledger, Outcome
-from soundfix.store.records import LEADER, Feed, Record, Reports, unpack_reports
+from soundfix.store.records import LEADER, Feed, Record, Reports, unpack_rows
 
 CALM_S = 2.0
 decode_record = msgspec.msgpack.Decoder(Record).decode
@@ -46,7 +46,7 @@ class Guesser:
                 self.tell_core()
 
     def guess(self, record):
-        roster, state, rows = self.ledger.roster, self.ledger.state, unpack_reports(record)
+        roster, state, rows = self.ledger.roster, self.ledger.state, unpack_rows(record.rows)
         rows["array"] = np.array([roster.arrays.index.get(name, -1) for name in record.arrays])[rows["array"]]
         rows["kind"] = np.array([roster.kinds.index.get(name, 1) for name in record.kinds])[rows["kind"]]
         ahead = [key for _, earlier in self.flying for key in keys_of(earlier)]

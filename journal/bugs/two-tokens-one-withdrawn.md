@@ -9,6 +9,4 @@
   report would vouch for an altered one. Storing each delivery as a report lost: cancelling a withdrawal would then count a
   report twice. Costs: such a repeat waits for the log, and every node reads a token's copies when it is withdrawn and at
   start-up.
-- **Test.** `tests/cluster/test_copies.py`. Still open: the true report does not replace an altered one, since only one of an
-  identity is stored and finished blocks never change. `test_the_true_report_takes_the_place_of_one_that_was_altered` is
-  expected to fail.
+- **Test.** `tests/cluster/test_copies.py`. A delivery that differs is [kept in reserve](altered-report-displaces-true-one.md).

@@ -1,5 +1,6 @@
 """A report that several tokens brought counts until all of them are withdrawn. In virtual time."""
 
+import msgspec
 import pytest
 
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
@@ -114,9 +115,78 @@ def test_a_report_that_was_altered_is_not_saved_by_the_true_one(cluster):
     assert [0.0, 1.0, 0.0] not in altered_then_honest(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="only the first of two reports with one identity is stored")
 def test_the_true_report_takes_the_place_of_one_that_was_altered(cluster):
     assert altered_then_honest(cluster) == [[1.0, 0.0, 0.0]]
+
+
+THIRD = Sender("third")
+
+
+def versions(cluster):
+    """Returns the token and level of each report that counts, on which the nodes must agree."""
+    first, *others = (stored_reports(cluster, node) for node in cluster.nodes)
+    assert others == [first] * 2
+    return [(each["token"], each["level_db"]) for each in first if not each.get("withdrawn")]
+
+
+def at_level(level_db, count=1):
+    return [msgspec.structs.replace(each, level_db=level_db) for each in numbered(count)]
+
+
+def cancel(cluster, withdrawal):
+    node = cluster.nodes[0]
+    cluster.call(node, node.service.cancel_withdrawal(withdrawal.id))
+    cluster.until(lambda: all(done for _, done in cluster.call(node, node.service.withdrawals())))
+
+
+@pytest.mark.parametrize("count", [3, 5000])
+@pytest.mark.parametrize("second", ["at once", "after a restart", "after the withdrawal"])
+def test_exactly_one_version_of_a_report_counts_and_each_is_stored_once(cluster, count, second):
+    bring(cluster, ROGUE, at_level(10.0, count))
+    if second == "after a restart":
+        restart(cluster)
+    if second == "after the withdrawal":
+        withdraw(cluster, ROGUE)
+    for level_db in (20.0, 20.0, 30.0):
+        bring(cluster, HONEST, at_level(level_db, count))
+    if second != "after the withdrawal":
+        assert len(stored_reports(cluster, cluster.nodes[0])) == count
+    withdrawal = withdraw(cluster, ROGUE)
+    assert versions(cluster) == [("honest", 20.0)] * count
+    restart(cluster)
+    assert versions(cluster) == [("honest", 20.0)] * count
+    cancel(cluster, withdrawal)
+    assert versions(cluster) == [("rogue", 10.0)] * count
+    assert cluster.nodes[0].service._state.next_report_id == 2 * count
+
+
+@pytest.mark.parametrize("third_db", [10.0, 20.0, 30.0])
+def test_the_earliest_version_that_is_not_withdrawn_counts(cluster, third_db):
+    bring(cluster, ROGUE, at_level(10.0))
+    withdraw(cluster, ROGUE)
+    bring(cluster, HONEST, at_level(20.0))
+    bring(cluster, THIRD, at_level(third_db))
+    assert versions(cluster) == [("honest", 20.0)]
+    restart(cluster)
+    assert versions(cluster) == [("honest", 20.0)]
+    withdrawal = withdraw(cluster, HONEST)
+    assert [level_db for _, level_db in versions(cluster)] == [third_db]
+    cancel(cluster, withdrawal)
+    assert versions(cluster) == [("honest", 20.0)]
+
+
+@pytest.mark.parametrize("other_node", [0, 1])
+def test_versions_that_come_at_the_same_moment_are_both_kept(cluster, other_node):
+    one, two = cluster.nodes[0], cluster.nodes[other_node]
+    together(
+        cluster,
+        (one, one.service.submit(at_level(10.0), ROGUE)),
+        *((node, node.service.submit(at_level(20.0), HONEST)) for node in (one, two)),
+    )
+    (first,) = versions(cluster)
+    withdraw(cluster, Sender(first[0]))
+    assert sorted([first, *versions(cluster)]) == [("honest", 20.0), ("rogue", 10.0)]
+    assert one.service._state.next_report_id == 2
 
 
 def located(cluster):
@@ -140,6 +210,29 @@ def test_a_shot_stands_for_as_long_as_one_of_its_tokens_does(cluster):
     assert located(cluster) == []
     cluster.call(cluster.nodes[0], cluster.nodes[0].service.cancel_withdrawal(withdrawal.id))
     cluster.until(lambda: located(cluster) == [-300])
+
+
+@pytest.mark.parametrize("change", [{"doa": (0.0, 0.0, 1.0)}, {"kind": "heartbeat"}, {"level_db": 1.0}])
+def test_a_shot_is_located_once_from_whichever_version_counts(cluster, change):
+    def shown():
+        cluster.run(60)
+        return located(cluster)
+
+    send(cluster, heartbeats(), Sender("other"))
+    cluster.run(2)
+    true = shot(*spot(300), cluster.wall_s - 1.5)
+    send(cluster, [each | change for each in true], ROGUE)
+    send(cluster, true, HONEST)
+    altered = shown()
+    assert altered == ([300] if "level_db" in change else [])
+    withdrawal = withdraw(cluster, ROGUE)
+    assert shown() == [300]
+    cancel(cluster, withdrawal)
+    assert shown() == altered
+    withdraw(cluster, ROGUE)
+    assert shown() == [300]
+    withdraw(cluster, HONEST)
+    assert shown() == []
 
 
 TOO_LATE = pytest.mark.xfail(strict=True, reason="the locators wait only 1 s for a copy")

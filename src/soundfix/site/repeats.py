@@ -34,7 +34,7 @@ MARK = np.dtype(
         ("gap_until_s", "f8", 2),
     ]
 )
-_IDENTITY = ["array", "boot", "seq", "array_time_s"]
+IDENTITY = ["array", "boot", "seq", "array_time_s"]
 
 
 class Repeats:
@@ -78,8 +78,8 @@ def among(reports: Table, others: Table) -> Mask:
     near = others[np.isin(others["array_time_s"], reports["array_time_s"])]
     if not len(near):
         return np.zeros(len(reports), np.bool_)
-    known = set(near[_IDENTITY].tolist())
-    return np.array([key in known for key in reports[_IDENTITY].tolist()], np.bool_)
+    known = set(near[IDENTITY].tolist())
+    return np.array([key in known for key in reports[IDENTITY].tolist()], np.bool_)
 
 
 def first_copies(reports: Table) -> Mask:

@@ -40,7 +40,10 @@ class Withdrawn(msgspec.Struct, frozen=True):
     """No earlier report is among them."""
     cancelled: bool = False
     spared: bytes = b""
-    """A bit for each report from `first_id` on, lowest first. It is set if another sender's copy counts."""
+    """A bit for each report from `first_id` on, lowest first.
+
+    It is set if another sender's copy counts, or for a reserve that counts in the place of one of these.
+    """
 
     def spares(self, ids: Ints) -> Mask:
         """Return which of these reports count all the same."""
@@ -50,11 +53,19 @@ class Withdrawn(msgspec.Struct, frozen=True):
         return inside
 
 
+def is_reserve(reports: Table) -> Mask:
+    """Return which are a later sender's version of a stored report. They have its number, negated."""
+    return np.asarray(reports["sender"] < 0)
+
+
 def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
     """Return which `REPORT` rows do not count."""
-    found, received_s = np.zeros(len(reports), np.bool_), reports["received_s"]
-    for each in withdrawals:
-        if not each.cancelled and (own := reports[each.column] == each.number).any():
+    found, received_s = is_reserve(reports), reports["received_s"]
+    in_force = [each for each in withdrawals if not each.cancelled and each.number >= 0]
+    for each in in_force if found.any() else ():
+        found &= ~each.spares(reports["id"])
+    for each in in_force:
+        if (own := reports[each.column] == each.number).any():
             own &= ~each.spares(reports["id"])
             found |= own & (each.since_s <= received_s) & (received_s < each.until_s)
     return found
@@ -62,7 +73,7 @@ def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
 
 def without_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Table:
     """Return the `REPORT` rows that count."""
-    return reports.compress(~is_withdrawn(reports, withdrawals)) if withdrawals else reports
+    return reports.compress(~found) if (found := is_withdrawn(reports, withdrawals)).any() else reports
 
 
 def before_awaited(reports: Table, withdrawals: Sequence[Withdrawn], since_s: float) -> Table:
@@ -71,7 +82,7 @@ def before_awaited(reports: Table, withdrawals: Sequence[Withdrawn], since_s: fl
     Locators and the calibrator take reports only in order, so they cannot be given that one later.
     """
     by_sender = [each for each in withdrawals if each.column == "sender"]
-    awaited = is_withdrawn(reports, by_sender) & (reports["received_s"] > since_s)
+    awaited = is_withdrawn(reports, by_sender) & ~is_reserve(reports) & (reports["received_s"] > since_s)
     return reports[: awaited.argmax()] if awaited.any() else reports
 
 
@@ -101,17 +112,18 @@ class Withdrawals:
         return bool(self._readings)
 
     def take(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> list[Withdrawn]:
-        """Take the present withdrawals. Return those newly cancelled, whose reports are owed a look."""
+        """Take the present withdrawals. Return those newly cancelled, whose reports are owed a look.
+
+        Those are read back too, for events that rest on reserves.
+        """
         self._all = [each for each in withdrawals if not each.cancelled]
-        self._clean_from_id = next_report_id if self._all else 0
+        self._clean_from_id = next_report_id if withdrawals else 0
         undone = [each for each in withdrawals if self.progress.get(each.name) != DONE]
+        cancelled = [each for each in undone if each.cancelled and each.name not in self._readings]
         self._readings = {
             each.name: self._readings.get(each.name) or self._read_back(each, self._pen.cursor)
             for each in undone
-            if not each.cancelled
         }
-        cancelled = [each for each in undone if each.cancelled]
-        self.progress.update((each.name, DONE) for each in cancelled)
         return cancelled
 
     def newly_spared(self, stop_id: int) -> Iterator[range]:

@@ -10,7 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT
 from soundfix.model.report import Report, Roster
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.withdrawals import Withdrawn, is_reserve, is_withdrawn
 from soundfix.store.archive import Archive
 
 # Measurements are stored to 16 bits, which is a little under five digits.
@@ -31,19 +31,20 @@ class StoredReport(Report, frozen=True, omit_defaults=True, kw_only=True, gc=Fal
 def export_reports(
     archive: Archive, first_id: int, stop_id: int, roster: Roster, withdrawals: Sequence[Withdrawn] = ()
 ) -> bytes:
-    """Return the reports with first_id <= id < stop_id."""
+    """Return the reports with first_id <= id < stop_id. A reserve is among them only if it counts."""
     rows = archive.reports_by_id(first_id, stop_id)
+    rows = rows.compress(~(is_reserve(rows) & is_withdrawn(rows, withdrawals)))
     columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
     columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
-    columns.append([roster.senders.names[sender] or None for sender in rows["sender"].tolist()])
+    columns.append([roster.senders.names[sender] or None for sender in np.abs(rows["sender"]).tolist()])
     columns.append(is_withdrawn(rows, withdrawals).tolist())
     also = defaultdict(list)
-    for owner in np.unique(rows["sender"]).tolist():
+    for owner in np.unique(rows["sender"][~is_reserve(rows)]).tolist():
         for copies in archive.copies(owner, first_id, stop_id):
-            for report_id, sender in copies[["id", "sender"]].tolist():
+            for report_id, sender in copies[~copies["differs"]][["id", "sender"]].tolist():
                 also[report_id].append(roster.senders.names[sender])
-    columns.append([also.get(report_id, []) for report_id in range(first_id, stop_id)])
+    columns.append([also.get(report_id, []) for report_id in rows["id"].tolist()])
     arrays, kinds = roster.arrays.names, roster.kinds.names
     return _encode_lines(
         StoredReport(

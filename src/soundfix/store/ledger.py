@@ -1,7 +1,7 @@
 """The state machine that every node runs over the log. The same records always give the same state.
 
 Whether a record counts is decided here and nowhere else. Invariants:
-- A report is stored once, and ids are dense. `received_s` never falls as the id rises.
+- A report is stored once, but for its reserves, and ids are dense. `received_s` never falls as the id rises.
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
 - No guarded record counts after the revocation of the token that it came by.
@@ -21,11 +21,13 @@ from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
-from soundfix.model.report import MAX_ARRAYS, Roster
+from soundfix.model.report import MAX_ARRAYS, REPORT, Roster
 from soundfix.model.tables import recast, widened
 from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
+from soundfix.site.withdrawals import is_reserve
 from soundfix.store.archive import Archive
-from soundfix.store.copies import COPY, originals_of
+from soundfix.store.blocks import join
+from soundfix.store.copies import COPY, Original, not_in_reserve, originals_of
 from soundfix.store.recent import RecentCopies, RecentReports
 from soundfix.store.records import (
     CALIBRATOR,
@@ -33,6 +35,7 @@ from soundfix.store.records import (
     Beat,
     CalibrationPart,
     Claim,
+    Copy,
     Feed,
     GuardedPut,
     GuardedReports,
@@ -46,7 +49,7 @@ from soundfix.store.records import (
     decode_outline,
     decode_step,
     needs_guard,
-    unpack_reports,
+    unpack_rows,
 )
 from soundfix.store.senders import (
     NOT_ITS_ARRAY,
@@ -74,7 +77,7 @@ class Outcome:
     taken: bool = True
     """False if it was void."""
     reports: Table | None = None
-    """Those that were new."""
+    """Those that were new, without any reserves."""
     copies: Table | None = None
     """A `COPY` for each that another sender had brought before."""
     refused_arrays: frozenset[str] = frozenset()
@@ -103,7 +106,8 @@ class Ledger:
         self._marks_id, marks = archive.marks()
         self._repeats = Repeats(marks)
         self._last_heard = np.zeros(0, LAST_HEARD) if marks is None else recast(marks, LAST_HEARD)
-        self._repeats.note(since_marks := archive.reports_by_id(self._marks_id, self.state.next_report_id))
+        since_marks = archive.reports_by_id(self._marks_id, self.state.next_report_id)
+        self._repeats.note(since_marks := since_marks.compress(~is_reserve(since_marks)))
         self._note_heard(since_marks)
         for name in read_all(self.settings, SENDER_PREFIX, str):
             self.roster.senders.add(name)
@@ -200,7 +204,7 @@ class Ledger:
         return {} if token.arrays is None else dict.fromkeys(set(arrays) - token.arrays, NOT_ITS_ARRAY)
 
     def _add_reports(self, record: Reports) -> Outcome:
-        table, outcome = unpack_reports(record), Outcome()
+        table, outcome = unpack_rows(record.rows), Outcome()
         senders, start = table["sender"], 0
         for name, count in record.senders:
             senders[start : (start := start + count)] = self._number_sender(name)
@@ -222,12 +226,8 @@ class Ledger:
         repeated = table[:0]
         if not new.all():
             table, repeated = table[new], table[~new]
-        state = self.state
-        state.received_s = max(state.received_s, record.received_s)
-        table["received_s"] = state.received_s
-        table["id"] = np.arange(state.next_report_id, state.next_report_id + len(table))
-        state.next_report_id += len(table)
-        self.reports.add(table.tobytes())
+        self.state.received_s = max(self.state.received_s, record.received_s)
+        self._append(table)
         self._note_heard(table)
         self._note_returns(arrays)
         outcome.reports = table
@@ -237,23 +237,48 @@ class Ledger:
             outcome.refused_arrays = frozenset(arrays).difference(self.roster.arrays.index)
         return outcome
 
+    def _append(self, table: Table) -> None:
+        state = self.state
+        table["received_s"] = state.received_s
+        table["id"] = np.arange(state.next_report_id, state.next_report_id + len(table))
+        state.next_report_id += len(table)
+        self.reports.add(table.tobytes())
+
     def _note_copies(self, record: GuardedReports, repeated: Table, outcome: Outcome) -> None:
-        now_s, since_checked = (
-            self.state.received_s,
-            self.reports.by_id(record.checked_id, self.state.next_report_id),
-        )
-        rows = [
-            (report_id, owner, repeated["sender"][row], first_s, now_s)
-            for row, report_id, owner, first_s in originals_of(repeated, since_checked)
-        ]
-        brought = defaultdict(list)
-        for each in record.copies:
-            brought[each.sender].append(each)
-        for sender, copies in brought.items():
-            barred, number = self.barred(sender, {each.array for each in copies}), self._number_sender(sender)
-            outcome.barred |= {(sender, array): cause for array, cause in barred.items()}
-            rows += [(c.id, c.owner, number, c.first_s, now_s) for c in copies if c.array not in barred]
-        outcome.copies = np.array(rows, COPY) if rows else None
+        since_checked = self.reports.by_id(record.checked_id, self.state.next_report_id)
+        found = list(originals_of(repeated, since_checked))
+        earlier, originals = self._permitted_copies(record.copies, outcome)
+        deliveries = join([earlier, repeated[[row for row, _ in found]]], REPORT)
+        originals += [original for _, original in found]
+        copies = np.zeros(len(originals), COPY)
+        copies[list(Original._fields)] = originals
+        copies["sender"], copies["received_s"] = deliveries["sender"], self.state.received_s
+        copies["next_id"] = self.state.next_report_id
+        differing = np.flatnonzero(copies["differs"])
+        new = differing[not_in_reserve(deliveries[differing], since_checked)]
+        reserves = deliveries[new]
+        reserves["sender"] *= -1
+        self._append(reserves)
+        copies["next_id"][new] = reserves["id"]
+        copies = join([copies[~copies["differs"]], copies[new]], COPY)
+        outcome.copies = copies if len(copies) else None
+
+    def _permitted_copies(self, copies: list[Copy], outcome: Outcome) -> tuple[Table, list[Original]]:
+        """Return those that their senders may bring. The row of an exact one has only its sender."""
+        brought = defaultdict(set)
+        for each in copies:
+            brought[each.sender].add(each.array)
+        for sender, arrays in brought.items():
+            self._number_sender(sender)
+            outcome.barred |= {(sender, array): cause for array, cause in self.barred(sender, arrays).items()}
+        copies = [each for each in copies if (each.sender, each.array) not in outcome.barred]
+        rows, differing = np.zeros(len(copies), REPORT), [each for each in copies if each.row]
+        whole = unpack_rows(b"".join(each.row for each in differing))
+        whole["array"] = self._numbers_of([each.array for each in differing])
+        whole["kind"] = [self.roster.add_kind(each.kind) for each in differing]
+        rows[np.array([bool(each.row) for each in copies], np.bool_)] = whole
+        rows["sender"] = [self.roster.senders.index[each.sender] for each in copies]
+        return rows, [Original(each.id, each.owner, each.first_s, bool(each.row)) for each in copies]
 
     def _permitted(self, record: GuardedReports, table: Table, outcome: Outcome) -> Table:
         """Return the rows that their senders may bring, and note the others in the outcome."""

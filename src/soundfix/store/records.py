@@ -110,6 +110,10 @@ class Copy(msgspec.Struct, array_like=True, frozen=True, gc=False):
     id: int
     owner: int
     first_s: float
+    row: bytes = b""
+    """The delivery, as `pack_rows` gives it, if it differs from that report."""
+    kind: str = ""
+    """That row's."""
 
 
 class Regained(msgspec.Struct, array_like=True, frozen=True):
@@ -318,21 +322,25 @@ def pack_reports(
     table: Table, names: Roster, received_s: float, checked_id: int, kind: type[Reports] = Reports
 ) -> Reports:
     """Return the record for some rows of a draft."""
-    rows = table[_ROW_FIELDS].astype(_ROW).tobytes()
     runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
     return kind(
         math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
         checked_id,
         names.arrays.names,
         names.kinds.names,
-        rows,
+        pack_rows(table),
         senders=[(names.senders.names[sender], len(list(run))) for sender, run in runs],
     )
 
 
-def unpack_reports(record: Reports) -> Table:
-    """Return the record's `REPORT` rows, still indexing its own names, with no id, sender or receipt."""
-    rows = np.frombuffer(record.rows, _ROW)
+def pack_rows(table: Table) -> bytes:
+    """Return `REPORT` rows as the log holds them."""
+    return table[_ROW_FIELDS].astype(_ROW).tobytes()
+
+
+def unpack_rows(packed: bytes) -> Table:
+    """Return `REPORT` rows, still indexing their record's own names, with no id, sender or receipt."""
+    rows = np.frombuffer(packed, _ROW)
     table = np.zeros(len(rows), REPORT)
     table[_ROW_FIELDS] = rows
     return table

@@ -112,8 +112,8 @@ class ArchiveHistory:
         return self._epochs[epoch]
 
     def _without_withdrawn(self, reports: Table) -> Table:
-        if self.withdrawals:
-            _silence(reports, is_withdrawn(reports, self.withdrawals))
+        if (found := is_withdrawn(reports, self.withdrawals)).any():
+            _silence(reports, found)
         return reports
 
 

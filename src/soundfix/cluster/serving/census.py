@@ -26,6 +26,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.report import MAX_ARRAYS, Report
 from soundfix.site.withdrawals import Withdrawn, is_withdrawn
 from soundfix.store.archive import Archive
+from soundfix.store.copies import standing_in
 from soundfix.store.ledger import Outcome
 from soundfix.store.recent import RecentCopies
 from soundfix.store.records import Put, Record, Regained
@@ -284,7 +285,7 @@ def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
 
 
 def sparing(withdrawn: Withdrawn, ids: range, others: list[Withdrawn], known: RecentCopies) -> Withdrawn:
-    """Return it with those of these reports spared too, of which a copy is not among the `others`."""
+    """Return it with those of these reports, or their reserves, spared too that the `others` leave."""
     if withdrawn.column != "sender" or withdrawn.cancelled or withdrawn.number == _NOBODY:
         return withdrawn
     copies = known.of(withdrawn.number, max(ids.start, withdrawn.first_id), ids.stop, withdrawn.until_s)
@@ -296,7 +297,7 @@ def sparing(withdrawn: Withdrawn, ids: range, others: list[Withdrawn], known: Re
         if other.column == "sender" and (struck := is_withdrawn(copies, [other])).any():
             strikers.append(other.name)
             counts &= ~struck
-    offsets = copies["id"][counts] - withdrawn.first_id
+    offsets = standing_in(copies[counts & (copies["first_s"] >= withdrawn.since_s)]) - withdrawn.first_id
     bits = np.frombuffer(bytearray(withdrawn.spared.ljust(offsets.max(initial=-1) // 8 + 1, b"\0")), np.uint8)
     np.bitwise_or.at(bits, offsets // 8, (1 << offsets % 8).astype(np.uint8))
     return msgspec.structs.replace(

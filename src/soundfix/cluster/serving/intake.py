@@ -28,11 +28,12 @@ from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import REPORT, Report, Roster
 from soundfix.site.repeats import NEW, REPEAT, UNSURE, among
+from soundfix.site.withdrawals import is_reserve
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
-from soundfix.store.copies import originals_of
+from soundfix.store.copies import not_in_reserve, originals_of
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import Copy, GuardedReports, Reports, draft_reports, pack_reports
+from soundfix.store.records import Copy, GuardedReports, Reports, draft_reports, pack_reports, pack_rows
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 
 MAX_REQUEST_REPORTS = 10_000
@@ -306,7 +307,7 @@ class Intake:
         if may_be_copies and (repeats := verdicts == REPEAT).any():
             recent = replica.ledger.reports
             stored = recent.by_id(max(recent.first_id, checked_id - _RECENT_REPORTS), checked_id)
-            verdicts[repeats & ~among(numbered, stored)] = UNSURE
+            verdicts[repeats & ~among(numbered, stored[~is_reserve(stored)])] = UNSURE
         new, unsure = verdicts == NEW, np.flatnonzero(verdicts == UNSURE)
         num_settled = len(draft)
         if len(unsure) and lane is not self._live:
@@ -349,21 +350,26 @@ class Intake:
 
     def _copies(self, repeats: Table, names: Roster, stored: Table) -> list[Copy]:
         """`repeats` have the site's numbers for their arrays, and those of `names` for the rest."""
-        roster, senders = self._replica.ledger.roster, repeats["sender"].tolist()
+        roster, numbered = self._replica.ledger.roster, repeats.copy()
         for column, own, known in (
             ("kind", names.kinds, roster.kinds),
             ("sender", names.senders, roster.senders),
         ):
-            repeats[column] = np.array([known.index.get(name, -1) for name in own.names])[repeats[column]]
+            numbers = [known.index.get(name, len(known) + each) for each, name in enumerate(own.names)]
+            numbered[column] = np.array(numbers)[repeats[column]]
+        is_first = not_in_reserve(numbered, stored)
         return [
             Copy(
-                names.senders.names[senders[row]],
+                names.senders.names[repeats["sender"][row]],
                 roster.arrays.names[repeats["array"][row]],
-                number,
-                owner,
-                first_s,
+                first.id,
+                first.owner,
+                first.first_s,
+                pack_rows(repeats[row : row + 1]) if first.differs else b"",
+                names.kinds.names[repeats["kind"][row]] if first.differs else "",
             )
-            for row, number, owner, first_s in originals_of(repeats, stored)
+            for row, first in originals_of(numbered, stored)
+            if is_first[row]
         ]
 
 
