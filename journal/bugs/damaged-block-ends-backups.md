@@ -3,8 +3,7 @@
 - **Found by** An independent test of the operator's tools (by a model).
 - **How it showed.** The node served on, but every `backup` failed, with `--incomplete` too.
 - **Cause.** A backup is checked whole, and any damage was fatal.
-- **Fix.** In part: `--incomplete` copies the archive with its damaged block, and says so. `restore` still refuses that copy.
-  An archive cannot say that a block is lost, so a node would stop at each read of it, and replicas would not take a copy.
-  That was not built.
-- **Test.** `test_an_archive_with_a_damaged_old_block_can_be_copied_as_it_is` in `tests/cluster/test_archive_faults.py`.
-  `test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored` is expected to fail.
+- **Fix.** `--incomplete` writes a new archive from the blocks that pass their checksums, makes every index anew, and takes in the rest of the log (`store/salvage.py`). A lost report keeps its id as a heartbeat without a time. Lost lines are a hole in the feed, like a restore's. An event whose newest line is lost leaves history, since its older line might show a shot that was retracted.
+- **Options that lost.** A first fix copied the damaged block along, and `restore` refused the copy. Replacing only the bad block does nothing for a bad sector, which breaks SQLite's own pages. Reading lost reports as withdrawn would have retracted their events at the next withdrawal.
+- **Left.** Damage to the state, the roster, the settings or the marks of repeats is refused: a lost setting may be a revocation. A lost block of lines is refused if the index of events is damaged too. Every line is decoded, which was not timed on a large archive.
+- **Test.** `tests/cluster/test_salvage.py`, one of whose tests zeroes each page of an archive in turn, and `test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored` in `tests/cluster/test_archive_faults.py`.

@@ -91,12 +91,11 @@ def back_up_with_a_damaged_old_block(folder):
     return folder / "backup"
 
 
-def test_an_archive_with_a_damaged_old_block_can_be_copied_as_it_is(tmp_path):
+def test_an_archive_with_a_damaged_old_block_can_be_copied(tmp_path):
     with contextlib.closing(Archive(back_up_with_a_damaged_old_block(tmp_path))) as archive:
         assert archive.reports_by_id(4096, 9000)["seq"].tolist() == list(range(4096, 9000))
 
 
-@pytest.mark.xfail(strict=True, reason="an archive has no way to say that a block is lost")
 def test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored(tmp_path):
     soundfix("restore", back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
 

@@ -344,7 +344,7 @@ def test_of_two_backups_to_one_file_the_second_is_refused(one, tmp_path, monkeyp
     collect = backups.collect
     with overlapping(monkeypatch, back_up) as begin:
         monkeypatch.setattr(backups, "collect", lambda folder: (begin(), collect(folder))[1])
-        assert back_up().next_report_id == 3
+        assert back_up()[0].next_report_id == 3
         with pytest.raises(InputError, match="exists already"):
             begin().result()
 

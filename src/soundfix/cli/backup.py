@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from soundfix.cluster.backups import back_up
+from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 
 
 @click.command()
@@ -17,12 +18,22 @@ from soundfix.cluster.backups import back_up
     help="The site's folder: the one with soundfix.toml.",
 )
 @click.option("--name", help="The node to copy. By default the one on this machine that is furthest on.")
-@click.option("--incomplete", is_flag=True, help="Copy the node even if the site may have acknowledged more.")
+@click.option("--incomplete", is_flag=True, help="Copy what the node has, even if it is behind or damaged.")
 def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool) -> None:
     """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
 
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
     for the rangers' tools and the brokers.
     """
-    state = back_up(site_dir, name, file, incomplete)
+    state, lost = back_up(site_dir, name, file, incomplete)
     click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")
+    if lost:
+        click.echo(
+            f"The archive is DAMAGED. The copy is sound, but has lost {lost.reports} of those reports, "
+            f"{lost.lines} more lines, {lost.epochs} epochs, and {lost.blocks_of_copies} blocks that say "
+            "which further tokens brought a report."
+        )
+    if settings_in(site_dir) is None:
+        click.echo(
+            f"{site_dir} has no {SETTINGS_FILE}, so the backup has NO SETTINGS: no alerts, and no brokers."
+        )

@@ -7,6 +7,7 @@ node's own, or the furthest of a majority of the replicas'.
 import contextlib
 import os
 import shutil
+import sqlite3
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -14,17 +15,24 @@ from pathlib import Path
 
 from soundfix.cluster.files.carried import collect
 from soundfix.cluster.files.folder import InUse, locked
-from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_origin, load_untried
-from soundfix.cluster.files.settings import Settings, settings_in
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    EMBEDDED_LOG_FILE,
+    ETCD_FOLDER,
+    load_origin,
+    load_untried,
+)
+from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.flushing import first_to_flush
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.cluster.stopped import UNREADABLE, local_folders, read_survivors, rest_of_log, voters_among
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import OldBlockDamaged, export_archive, read_state
+from soundfix.store.archive_files import export_archive, read_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import exclusive
 from soundfix.store.log import Entry
+from soundfix.store.salvage import Lost, salvage_archive
 from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
@@ -37,10 +45,13 @@ _NO_ANSWER = (
 _ROOM_TO_READ_BYTES = 1 << 20
 
 
-def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bool = False) -> State:
+def back_up(
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool = False
+) -> tuple[State, Lost | None]:
     """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
 
-    With `incomplete`, it is copied even if the site may have acknowledged more.
+    With `incomplete`, it is copied even if the site may have acknowledged more, and so is what can be
+    read of a damaged archive. What was lost of that is returned too.
     """
     destination.parent.mkdir(parents=True, exist_ok=True)
     with exclusive(destination.with_name(f".{destination.name}.lock")):
@@ -49,7 +60,9 @@ def back_up(site_dir: Path, name: str | None, destination: Path, incomplete: boo
         return _back_up(site_dir, name, destination, incomplete)
 
 
-def _back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bool) -> State:
+def _back_up(
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool
+) -> tuple[State, Lost | None]:
     settings = settings_in(site_dir)
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
@@ -80,20 +93,25 @@ def _back_up(site_dir: Path, name: str | None, destination: Path, incomplete: bo
             )
         carried = collect(site_dir) if settings else None
         try:
-            export_archive(
-                readable / ARCHIVE_FILE,
-                destination,
-                whole=True,
-                may_lack_old_blocks=incomplete,
-                enclosure=carried,
-                rest=rest,
-            )
+            export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+            return read_state(destination), None
         except ArchiveDamaged as error:
-            way_out = ", or give --incomplete to copy it as it is" * isinstance(error, OldBlockDamaged)
-            raise InputError(
-                f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node{way_out}"
-            ) from error
-    return read_state(destination)
+            if not incomplete:
+                raise InputError(
+                    f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node, or give --incomplete "
+                    "to copy all that can be read"
+                ) from error
+        spare = scratch.enter_context(
+            tempfile.TemporaryDirectory(prefix=".soundfix-", dir=destination.parent)
+        )
+        try:
+            lost = salvage_archive(readable / ARCHIVE_FILE, sound := Path(spare, ARCHIVE_FILE), rest)
+            export_archive(sound, destination, whole=True, enclosure=carried)
+        except ArchiveDamaged as error:
+            raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
+        except sqlite3.Error as error:
+            raise InputError(f"cannot copy {folder / ARCHIVE_FILE} to {destination}: {error}") from error
+    return read_state(destination), lost
 
 
 @contextlib.contextmanager
@@ -129,6 +147,8 @@ def _rest_of_stopped(
         rest = rest_of_log(readable, voters)
     except UNREADABLE as error:
         return [], f"its log cannot be applied ({error})"
+    if settings is None and (folder / ETCD_FOLDER).exists():
+        return rest, f"it is one of several replicas, and --dir is not the folder with {SETTINGS_FILE}"
     if settings is None or settings.embedded:
         return rest, None
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):

@@ -187,7 +187,10 @@ class _Node:
 
     async def _wait_with(self, fault: str) -> None:
         if self.is_alone:
-            raise InputError(f"{self.folder.path} is unusable, as {fault}: restore the site from a backup")
+            raise InputError(
+                f"{self.folder.path} is unusable, as {fault}: restore the site from a backup. "
+                "`soundfix backup FILE --incomplete` makes one of all that can still be read"
+            )
         await self._rest(f"{fault}, and no node has sent a sound copy. If none has one, restore a backup")
 
     async def _rest(self, trouble: str) -> None:

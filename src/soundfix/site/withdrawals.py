@@ -58,6 +58,11 @@ def is_reserve(reports: Table) -> Mask:
     return np.asarray(reports["sender"] < 0)
 
 
+def is_lost(reports: Table) -> Mask:
+    """Return which rows only keep the id of a report that was lost to damage: heartbeats without a time."""
+    return np.asarray(reports["seq"] < 0)
+
+
 def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
     """Return which `REPORT` rows do not count."""
     found, received_s = is_reserve(reports), reports["received_s"]
@@ -66,14 +71,16 @@ def is_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Mask:
         found &= ~each.spares(reports["id"])
     for each in in_force:
         if (own := reports[each.column] == each.number).any():
-            own &= ~each.spares(reports["id"])
+            # A lost report has array 0, and its event must not be taken to rest on that array.
+            own &= ~each.spares(reports["id"]) if each.column == "sender" else ~is_lost(reports)
             found |= own & (each.since_s <= received_s) & (received_s < each.until_s)
     return found
 
 
 def without_withdrawn(reports: Table, withdrawals: Sequence[Withdrawn]) -> Table:
     """Return the `REPORT` rows that count."""
-    return reports.compress(~found) if (found := is_withdrawn(reports, withdrawals)).any() else reports
+    found = is_withdrawn(reports, withdrawals) | is_lost(reports)
+    return reports.compress(~found) if found.any() else reports
 
 
 def before_awaited(reports: Table, withdrawals: Sequence[Withdrawn], since_s: float) -> Table:

@@ -153,7 +153,9 @@ def _deserted(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident whose events have all gone to others. It is retracted, as of its founder's going."""
     if (founder := founder_of(archive, incident)) is None:
         return None
-    name, (lines,) = make_id("i", incident), revisions_of(archive, [make_id("e", founder)]).values()
+    name, event = make_id("i", incident), make_id("e", founder)
+    if not (lines := revisions_of(archive, [event]).get(event)):
+        return None  # Its newest line was lost to damage.
     steps = itertools.pairwise(line.location for line in lines)
     own, gone = [(before, after) for before, after in steps if before.incident == name][-1]
     ended = msgspec.structs.replace(own, status="retracted", published=gone.published, cursor=gone.cursor)

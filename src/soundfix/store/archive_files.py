@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import logging
 import math
 import operator
 import os
@@ -65,7 +64,6 @@ _UNSEEN_S = 10.0  # how much of a history that has stopped may be missing from a
 _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 
 _Value = TypeVar("_Value")
-_logger = logging.getLogger(__name__)
 
 
 class OldBlockDamaged(ArchiveDamaged):
@@ -163,7 +161,6 @@ def export_archive(
     copy_path: Path,
     *,
     whole: bool = False,
-    may_lack_old_blocks: bool = False,
     enclosure: object = None,
     rest: Sequence[Entry] = (),
 ) -> int:
@@ -176,13 +173,7 @@ def export_archive(
         if enclosure is not None:
             with contextlib.closing(connect(draft)) as db:
                 db.execute("CREATE TABLE enclosure AS SELECT ? AS block", [seal(enclosure)])
-        try:
-            return check_archive(draft, whole=whole)
-        except OldBlockDamaged as damage:
-            if not may_lack_old_blocks:
-                raise
-            _logger.warning("the copy is damaged, like its archive: %s", damage)
-            return read_state(draft).position
+        return check_archive(draft, whole=whole)
 
 
 def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:

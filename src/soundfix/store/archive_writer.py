@@ -217,7 +217,8 @@ class ArchiveWriter:
         chunks = reports["id"] // CHUNK_REPORTS
         for chunk in range(chunks[0], chunks[-1] + 1):
             times_s = [reports[name][chunks == chunk] for name in ("array_time_s", "received_s")]
-            buckets = np.unique(np.concatenate(times_s) // BUCKET_S).astype(np.int64)
+            buckets = np.unique(np.concatenate(times_s) // BUCKET_S)
+            buckets = buckets[~np.isnan(buckets)].astype(np.int64)  # A lost report has no time.
             self._db.execute(_INDEX_TIMES, [chunk, as_json(buckets.tolist())])
         self._index_finished(len(reports) // CHUNK_REPORTS + _OLD_CHUNKS_A_WRITE)
 
@@ -254,7 +255,7 @@ class ArchiveWriter:
         finishes = (first + len(items)) % series.chunk_size == 0
         sql = f"SELECT first, count, block FROM {series.table} WHERE first >= ? ORDER BY first DESC"
         for start, count, block in self._db.execute(sql, [first - first % series.chunk_size]).fetchall():
-            if count > 2 * len(items) and not finishes:
+            if start + count != first or (count > 2 * len(items) and not finishes):
                 break
             first, items = start, series.prepend(block, items)
         self._db.execute(f"DELETE FROM {series.table} WHERE first >= ?", [first])

@@ -77,7 +77,11 @@ class Atlas:
         if at.status != "located" or at.solved_epoch in (None, self.epoch) or self.is_steady(at.frame):
             return line
         assert at.solved_epoch is not None and at.frame is not None
-        if (passage := self.passage(at.solved_epoch, at.frame)) is None:
+        passage = self.passage(at.solved_epoch, at.frame)
+        # If its epoch was lost to damage, the passage is from an earlier one, which may have had other ties.
+        if passage is None or not self._archive.select(
+            "SELECT 1 FROM epochs WHERE epoch = ?", at.solved_epoch
+        ):
             return line
         whole = decode_location(line.json)
         if (restated := passage.restate(whole, self._heard_by(whole))) is whole:

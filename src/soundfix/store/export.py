@@ -10,7 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT
 from soundfix.model.report import Report, Roster
-from soundfix.site.withdrawals import Withdrawn, is_reserve, is_withdrawn
+from soundfix.site.withdrawals import Withdrawn, is_lost, is_reserve, is_withdrawn
 from soundfix.store.archive import Archive
 
 # Measurements are stored to 16 bits, which is a little under five digits.
@@ -33,7 +33,7 @@ def export_reports(
 ) -> bytes:
     """Return the reports with first_id <= id < stop_id. A reserve is among them only if it counts."""
     rows = archive.reports_by_id(first_id, stop_id)
-    rows = rows.compress(~(is_reserve(rows) & is_withdrawn(rows, withdrawals)))
+    rows = rows.compress(~(is_lost(rows) | is_reserve(rows) & is_withdrawn(rows, withdrawals)))
     columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
     columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]

@@ -24,7 +24,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS, REPORT, Roster
 from soundfix.model.tables import recast, widened
 from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
-from soundfix.site.withdrawals import is_reserve
+from soundfix.site.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.copies import COPY, Original, not_in_reserve, originals_of
@@ -107,7 +107,7 @@ class Ledger:
         self._repeats = Repeats(marks)
         self._last_heard = np.zeros(0, LAST_HEARD) if marks is None else recast(marks, LAST_HEARD)
         since_marks = archive.reports_by_id(self._marks_id, self.state.next_report_id)
-        self._repeats.note(since_marks := since_marks.compress(~is_reserve(since_marks)))
+        self._repeats.note(since_marks := without_withdrawn(since_marks, ()))
         self._note_heard(since_marks)
         for name in read_all(self.settings, SENDER_PREFIX, str):
             self.roster.senders.add(name)

@@ -57,6 +57,8 @@ class State(msgspec.Struct):
     """The site's first line has the next cursor. 0 until the site is founded."""
     gaps: list[tuple[int, int]] = []
     """For each restore, (a, b): no line has a < cursor <= b."""
+    lost_lines: list[tuple[int, int]] = []
+    """The same for those that were lost to damage."""
     cursor: int = 0
     epoch: int = 0
     """In force. epoch <= stored_epoch."""
@@ -75,6 +77,11 @@ class State(msgspec.Struct):
         return self.gaps[-1][1] if self.gaps else 0
 
     @property
+    def holes(self) -> list[tuple[int, int]]:
+        """The `gaps` and the `lost_lines`, in order."""
+        return sorted([*self.gaps, *self.lost_lines])
+
+    @property
     def active_s(self) -> float:
         """When the site last published or received anything."""
         return max(self.published_s, self.received_s)
@@ -82,7 +89,7 @@ class State(msgspec.Struct):
     @property
     def num_lines(self) -> int:
         """How many lines the feed has."""
-        return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.gaps)
+        return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.holes)
 
     def head(self) -> Head:
         """Return the end of the feed, as the core sees it."""

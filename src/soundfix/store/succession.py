@@ -57,7 +57,8 @@ def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident])
 
 def _holders(archive: Archive, event: str) -> Iterator[str]:
     """Yield the incident that has an event's sound now, if any has."""
-    lines = revisions_of(archive, [event])[event]
+    if not (lines := revisions_of(archive, [event]).get(event)):
+        return  # Its newest line was lost to damage.
     newest = lines[-1].location
     if newest.merged_into:
         yield from _holders(archive, newest.merged_into)

@@ -65,12 +65,14 @@ class FeedTail:
             raise CursorGone("the cursor comes from another site")
         if any(start < cursor < stop for start, stop in state.gaps):
             raise CursorGone("the site was restored from a backup that is older than the cursor")
+        if any(start < cursor < stop for start, stop in state.lost_lines):
+            raise CursorGone("the site was restored from a backup that had lost the cursor's line to damage")
         return cursor
 
     async def lines_after(self, cursor: int, limit: int) -> list[Line]:
         """Return the next lines; none only if there are none yet."""
         last = self._state.cursor
-        for start, stop in self._state.gaps:
+        for start, stop in self._state.holes:
             if start <= cursor < stop:
                 cursor = stop
             elif cursor < start:
