@@ -6,7 +6,7 @@ import pytest
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 
-from .forest import SPEED_MPS, START_S, drone, error_m, forest, hear, numbered, play, standing
+from .forest import SPEED_MPS, START_S, changed, drone, error_m, forest, hear, numbered, play, standing
 
 SITE = forest()
 CRAG_M = np.array([100.0, -70.0])
@@ -40,3 +40,12 @@ def test_a_saw_among_many_shots_keeps_its_lines(seed):
     assert len(lines) >= (SPAN_S - 10) / 8
     assert lines[0].decided_s < START_S + 15
     assert max(error_m(line, *CRAG_M) for line in lines) < 50
+
+
+@pytest.mark.parametrize("count", [6, 7])
+def test_a_shot_that_is_fired_as_another_s_sound_passes_is_not_taken_for_an_aircraft(count):
+    """It could be an echo, which lowers its odds, but says nothing for an aircraft."""
+    calm, first_m, edge_m = changed(SITE, "placements", clutter_hz=0.004), (-240, -513), (760, -779)
+    time_s = np.hypot(*np.subtract(first_m, edge_m)) / SPEED_MPS
+    reports = numbered(hear(calm, *first_m, 0, 18), hear(calm, *edge_m, time_s, count))
+    assert associate(reports, calm).sounds["support"].tolist() == [18, count]

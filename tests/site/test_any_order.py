@@ -109,7 +109,7 @@ def faults_of(world):
     return dict(faults)
 
 
-ONCE_FAILED = (213, 217)
+ONCE_FAILED = (102, 213, 217)
 OPEN = {
     5: "two shots at nearly one place and time swap reports while the clocks are rough",
     12: "a shot between two steps, 2 s apart, is read by the clocks from before both",

@@ -106,6 +106,12 @@ def test_the_weaker_of_two_real_events_is_located_again_without_the_contested_re
     assert desk.run("offer", sound(0, [7, 10, 11, 12])) == [(1, "located", [10, 11, 12])]
 
 
+def test_a_second_look_that_mixes_two_events_makes_no_third_of_their_unlisted_reports():
+    desk = Desk()
+    desk.run("follow", sound(1, range(12)), sound(2, range(12, 24)))
+    assert desk.run("offer", sound(0, [*range(8, 16), 30, 31, 32])) == []
+
+
 def test_a_backlog_locates_a_delayed_event_once():
     desk = Desk()
     desk.run("follow", sound(1, [0, 1], located=False))

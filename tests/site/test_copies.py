@@ -9,7 +9,7 @@ import pytest
 from soundfix.model.location import Ellipse
 from soundfix.site.copies import find_copies
 from soundfix.site.history import Revision
-from tests.locate.forest import START_S, blinded, hear, numbered
+from tests.locate.forest import START_S, blinded, changed, hear, numbered
 from tests.site.stage import GROVE, SPOTS_M, Stage, held_until
 
 
@@ -70,3 +70,15 @@ def test_copies_are_still_merged_under_vague_ties():
     stage = Stage(held_until(reports, 100), calibration=vaguely_tied())
     stage.until(150)
     assert stage.times_s() == [20] and len(stage.standing("retracted")) == 1
+
+
+ROUGH = changed(GROVE, "clocks", offset_sigma_s=0.08)
+
+
+@pytest.mark.parametrize(("apart_m", "gap_s"), [(0, 0.5), (0, 1.5), (100, 0.8), (500, 0.2)])
+def test_two_shots_stay_two_while_clocks_are_vague(apart_m, gap_s):
+    x_m, y_m = SPOTS_M[3]
+    reports = numbered(hear(GROVE, x_m, y_m, 20, 14), hear(GROVE, x_m + apart_m, y_m, 20 + gap_s, 9))
+    stage = Stage(held_until(reports, 100), calibration=ROUGH)
+    stage.until(150)
+    assert stage.times_s() == [20, 20 + gap_s]

@@ -62,3 +62,17 @@ def test_what_a_sweep_fails_on_stays_outstanding_and_is_tried_ever_more_seldom()
             debtors.end_sweep(spans)
     assert debtors.outstanding() == {3: (10, 12)}
     assert 5 <= len(tries_s) <= 8
+
+
+def test_an_old_debt_is_swept_although_sweeps_of_new_ones_always_overlap():
+    debtors, running, swept = Debtors({}), [], False
+    for now_s in range(1000):
+        debtors.owe(np.array([0]), 100 + now_s, 100 + now_s)
+        if now_s == 100:
+            debtors.owe(np.array([1]), 0, 50)
+        if (spans := debtors.begin_sweep(now_s, np.ones(2, bool))) is not None:
+            running.append((now_s + 18, spans))
+            swept |= len(spans) > 1 and spans["last_id"][1] == 50
+        while running and running[0][0] <= now_s:
+            debtors.end_sweep(running.pop(0)[1])
+    assert swept

@@ -45,4 +45,5 @@ def may_be_sky(scene: Scene, memory: Memory, track: Record) -> bool:
         return True
     aloft = track["source"][2] > track["ground_m"] + ALOFT_M
     doubted = aloft or (few and track["odds"] < _MOST_ODDS_BY_CHANCE)
-    return bool(doubted and track["odds"] < odds_to_beat_aircraft(scene, memory, track, young))
+    # An aircraft's odds are against chance. So is `support`, whereas `odds` also allow for an echo.
+    return bool(doubted and track["support"] < odds_to_beat_aircraft(scene, memory, track, young))

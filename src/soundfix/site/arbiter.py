@@ -67,6 +67,8 @@ class Arbiter:
         if twins and proposal.sort != Sort.BANG:
             # The feed has that stretch of the run, though perhaps cut into other events.
             return
+        if not twins and self._is_mixture(proposal):
+            return
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
@@ -118,6 +120,13 @@ class Arbiter:
             return []
         claims = self._published.owning(proposal.report_ids)
         return [rival for rival, shared in claims if _is_twin(proposal, rival, shared)]
+
+    def _is_mixture(self, proposal: Proposal) -> bool:
+        """Return whether stronger events hold most of its reports. The rest are then of their sounds."""
+        claims = self._published.owning(proposal.report_ids)
+        return 2 * sum(shared for rival, shared in claims if _outweighs(rival, proposal)) > len(
+            proposal.report_ids
+        )
 
     def _same_sound(self, proposal: Proposal) -> Revision | None:
         return next(iter(self._twins(proposal)), None)

@@ -218,8 +218,7 @@ class Backfill:
             bangs = [each for each in sounds if each.sort == Sort.BANG]
             yield from self._offer(_Found(bangs, used, epoch, num_gross))
             offered_ids.update(*(each.report_ids for each in bangs))
-        if offered_ids:
-            self._copies.note(window.since_s, window.until_s, offered_ids)
+        self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
         yield from self._copies.merge(waiting=False)
         return not shunned.any()
 

@@ -4,6 +4,9 @@ Clocks that differ by a fraction of a second may never be set right for the past
 report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
 Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
 by the errors that they do not share and by their directions.
+
+By vague clocks, a shot's cracks and echoes fit a second event beside it, which shares its arrays. That too is
+one sound with it if their own ellipses meet, and few of the arrays have heard two sounds from that way.
 """
 
 import math
@@ -15,7 +18,7 @@ from scipy.spatial import KDTree
 
 from soundfix.locate.onsets import FEWEST_AIMED
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.noise import with_defaults
 from soundfix.model.report import HEARTBEAT_KIND
@@ -26,16 +29,22 @@ from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
 from soundfix.site.restating import Survey
-from soundfix.site.second_look import Opener
+from soundfix.site.second_look import VAGUE_S, Opener
 
 _APART_S = 2.0  # clocks that differ by more are told apart by their receipts
 _MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to within the second
+# Where more events than this are so near in place and time, a vague one may well be a sound of its own.
+_MOST_NEAR, _NEAR_M, _NEAR_S = 3, 1000.0, 6.0
+_CRACKED_SHARE = 0.4  # of a shot's arrays; so many may have a crack or an echo from the muzzle's way
 _MOST_LOG_ODDS, _NUM_SPOTS = 5.0, 11  # of two spots by the directions, against the best of those between them
 _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
 _DELIVERY_S = 4.0  # two such reports are received within this
 _MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
+
+_Part = tuple[Location, Table, Epoch]
+"""An event's line, its reports, and the epoch that solved it."""
 
 
 class Copies:
@@ -46,7 +55,7 @@ class Copies:
         self._unmerged = deque[tuple[int, float, float, set[int]]]()
 
     def note(self, since_s: float, until_s: float, report_ids: set[int]) -> None:
-        """Say that sounds of a span of time, with these reports, have just been offered."""
+        """Say that these reports of a span of time have just had a second look."""
         self._unmerged.append((self._pen.cursor, since_s, until_s, report_ids))
 
     def merge(self, *, waiting: bool) -> Steps[None]:
@@ -76,56 +85,77 @@ def find_copies(
 
     events = [
         event.outline()
-        for event in history.events_between(since_s - _APART_S, until_s + _APART_S)
+        for event in history.events_between(since_s - _NEAR_S, until_s + _NEAR_S)
         if event.location.status == "located" and event.location.sort is None
     ]
     points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
     near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
+    lone = _lone_pairs(points)
     pairs = [
-        (events[k], events[j])
-        for k, j in sorted(near)
+        (events[k], events[j], (k, j) in near, (k, j) in lone)
+        for k, j in sorted(near | lone)
         if not report_ids.isdisjoint(events[k].report_ids + events[j].report_ids)
         and _may_be_one(events[k], events[j], float(np.hypot(*(points[k] - points[j])[:2])))
     ]
     if not pairs:
         return []
     reports = read_reports(
-        sorted({each for pair in pairs for event in pair for each in event.report_ids}), history
+        sorted({each for pair in pairs for event in pair[:2] for each in event.report_ids}), history
     )
     found = []
-    for one, other in pairs:
+    for one, other, is_near, is_lone in pairs:
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
-        apart_s = abs((one.location.time or 0.0) - (other.location.time or 0.0))
-        if len(np.unique(own["array"])) < len(own):
+        lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
+        parts = list(
+            zip(lines, held, [epoch(each.solved_epoch or each.epoch) for each in lines], strict=True)
+        )
+        is_copy = (
+            is_near and _LEAST_ARRAYS <= len(own) == len(np.unique(own["array"])) and _at_one_spot(parts)
+        )
+        is_remnant = is_lone and _has_vague_clocks(min(parts, key=lambda part: len(part[1])))
+        if not ((is_copy or is_remnant) and _own_ellipses_meet(parts)):
             continue
-        solved = [epoch(each.location.solved_epoch or each.location.epoch) for each in (one, other)]
-        if _at_one_spot(one, other, own, solved) and _heard_once(own, apart_s, history):
-            ranks = [
-                ((apart_s > _MISTIMED_S) * (each.location.solved_epoch or 0), len(each.report_ids))
-                for each in (one, other)
-            ]
+        apart_s = abs((one.location.time or 0.0) - (other.location.time or 0.0))
+        if _share_heard_twice(own, apart_s, history) < (_CRACKED_SHARE if is_remnant else _BOTH_SHARE):
+            mistimed = is_copy and apart_s > _MISTIMED_S
+            ranks = [(mistimed * (line.solved_epoch or 0), len(each)) for line, each, _ in parts]
             found.append((one, other) if ranks[0] < ranks[1] else (other, one))
     return found
 
 
+def _lone_pairs(points: Floats) -> set[tuple[int, int]]:
+    """Return the pairs of (n, 3) places and times that nearly coincide, with hardly any other near them."""
+    tree = KDTree(points / (_NEAR_M, _NEAR_M, _NEAR_S))
+    lone = np.flatnonzero(tree.query_ball_point(tree.data, 1.0, np.inf, return_length=True) <= _MOST_NEAR)
+    pairs = KDTree(points[lone] / (_NEAR_M, _NEAR_M, _APART_S)).query_pairs(1.0, np.inf)
+    return {(int(lone[k]), int(lone[j])) for k, j in pairs}
+
+
+def _has_vague_clocks(part: _Part) -> bool:
+    _, reports, epoch = part
+    rows = epoch.clock_index.read(reports)[0]
+    clocks, shown_s = epoch.calibration.clocks[rows[rows != NO_ROW]], reports["array_time_s"][rows != NO_ROW]
+    return bool(2 * np.sum(clock_sigma_s(clocks, shown_s) > VAGUE_S) > len(reports))
+
+
 def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
     reach_m = sum(each.location.ellipse.semi_major_m for each in (one, other) if each.location.ellipse)
-    enough = len(one.report_ids) + len(other.report_ids) >= _LEAST_ARRAYS
-    return enough and one.location.frame == other.location.frame and apart_m < reach_m + _SLACK_M
+    return one.location.frame == other.location.frame and apart_m < reach_m + _SLACK_M
 
 
-def _at_one_spot(one: Revision, other: Revision, reports: Table, solved: list[Epoch]) -> bool:
-    """Judge two events, given their reports in that order and the epoch that solved each."""
-    lines = one.location, other.location
-    ends_m = np.array([(each.x, each.y, each.z) for each in lines])
+def _at_one_spot(parts: list[_Part]) -> bool:
+    """Return whether two events' directions fit one spot between them about as well as their own."""
+    ends_m = np.array([(line.x, line.y, line.z) for line, _, _ in parts])
     spots_m = np.linspace(ends_m[0], ends_m[1], _NUM_SPOTS)
-    parts = list(zip(lines, np.split(reports, [len(one.report_ids)]), solved, strict=True))
+    first, second = (_aim_log_likelihoods(own, spots_m, each) for _, own, each in parts)
+    return bool(first[0] + second[-1] - (first + second).max() < _MOST_LOG_ODDS)
+
+
+def _own_ellipses_meet(parts: list[_Part]) -> bool:
     # Without directions, the locator has widened the shared error too, and the rest cannot be told from it.
     aimed = [(line, each) for line, own, each in parts if np.sum(own["reliability"] > 0) >= FEWEST_AIMED]
     reach_m = sum(_own_reach_m(line, each.calibration) for line, each in aimed)
-    first, second = (_aim_log_likelihoods(own, spots_m, each) for _, own, each in parts)
-    is_near = math.dist(spots_m[0, :2], spots_m[-1, :2]) < reach_m + _SLACK_M
-    return is_near and bool(first[0] + second[-1] - (first + second).max() < _MOST_LOG_ODDS)
+    return math.dist(*((line.x or 0.0, line.y or 0.0) for line, _, _ in parts)) < reach_m + _SLACK_M
 
 
 def _own_reach_m(line: Location, calibration: Calibration) -> float:
@@ -154,8 +184,8 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
     return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 
-def _heard_once(reports: Table, apart_s: float, history: History) -> bool:
-    """Return whether hardly any of these reports' arrays has made another like it, so near in time."""
+def _share_heard_twice(reports: Table, apart_s: float, history: History) -> float:
+    """Return the share of these reports whose array has made another like it, so near in time."""
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
         others = history.reports_around(span_s[0] - _DELIVERY_S, span_s[-1] + _DELIVERY_S)
@@ -165,4 +195,4 @@ def _heard_once(reports: Table, apart_s: float, history: History) -> bool:
         alike &= np.abs(others["array_time_s"] - own["array_time_s"]) < apart_s + _SLACK_S
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
-    return bool(both.mean() < _BOTH_SHARE)
+    return float(both.mean())

@@ -38,6 +38,8 @@ class Debtors:
     def __init__(self, inherited: Debts) -> None:
         self._owed = np.zeros(0, SPAN)
         self._sweeping: list[Table] = []
+        self._leading: Table | None = None
+        """The sweep that older debts wait for. Those begun beside it may follow one another for ever."""
         self._put_off = np.zeros(0, SPAN)
         self._retry_s, self._retry_wait_s = np.inf, _FIRST_RETRY_S
         self._seen_s, self._ripe_s = np.zeros(0), np.zeros(0)
@@ -91,7 +93,7 @@ class Debtors:
         owing = self._owed["last_id"] >= 0
         self._seen_s[owing & np.isnan(self._seen_s)] = now_s
         due = self._due = owing & np.pad(clocked, (0, len(owing)))[: len(owing)]
-        if self._sweeping:
+        if self._leading is not None:
             newer = self._owed["first_id"] > self._newest_id
             due = due & newer & (len(self._sweeping) < _MOST_SWEEPS)
         ripe = self._ripen(due, now_s)
@@ -101,6 +103,7 @@ class Debtors:
         age_s = now_s - self._seen_s
         chosen = due & (age_s <= 2 * age_s[ripe].max())
         self._sweeping.append(spans := np.where(chosen, self._owed, _NO_SPAN))
+        self._leading = spans if self._leading is None else self._leading
         self._newest_id = max(self._newest_id, int(spans["last_id"].max()))
         self._owed[chosen], self._seen_s[chosen], self._ripe_s[chosen] = _NO_SPAN, np.nan, np.nan
         self._swept_s, self._ripe_since_s, self._num_ripe, self._hurried = now_s, None, 0, False
@@ -115,6 +118,7 @@ class Debtors:
     def end_sweep(self, spans: Table) -> None:
         """Say that what a sweep had is on the feed."""
         self._sweeping = [each for each in self._sweeping if each is not spans]
+        self._leading = None if self._leading is spans else self._leading
         if not len(self._put_off):
             self._retry_wait_s = _FIRST_RETRY_S
 

@@ -46,9 +46,9 @@ _WHOLE_WINDOW_SHARE = 0.6  # with more missed, finding the few reports far from 
 # time, which allows for a saw's late onset, and its direction's cosine is this high.
 _AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
 # A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
-_VAGUE_S = 0.03
+VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
-_WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many is the same one
+_WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
 SETTLE_S = Locator.HORIZON_S + 8.0
@@ -255,7 +255,7 @@ class _Past:
         near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
         whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
         near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
-        vague_ids = set(self.reports["id"][near & (self._sigmas_s > _VAGUE_S)].tolist())
+        vague_ids = set(self.reports["id"][near & (self._sigmas_s > VAGUE_S)].tolist())
         return [
             sound
             for sound in self.sounds_with(near, wanted)
@@ -280,7 +280,8 @@ class _Past:
         taken = Counter(self._holders[each] for each in sound.report_ids if each in self._holders)
         events = ((self._located[index], count) for index, count in taken.items())
         return any(
-            count < _WHOLE_SHARE * len(event.report_ids) and not self._had_vaguer_clocks(event)
+            count < min(_WHOLE_SHARE * len(event.report_ids), len(event.report_ids) - 1)
+            and not self._had_vaguer_clocks(event)
             for event, count in events
         )
 
