@@ -91,7 +91,8 @@ groups:
 
       - alert: SoundfixArraysOutOfUse
         expr: >-
-          max(soundfix_arrays_by_state{state="calibrated"}) / max(soundfix_arrays) < 0.9
+          max(soundfix_arrays_by_state{state="calibrated"})
+          / max(sum without (state) (soundfix_arrays_by_state)) < 0.9
         for: 2h
         labels: {severity: ticket}
         annotations:

@@ -1,12 +1,7 @@
 # A later `init` dropped the alerts that a restore had added
 
-- **Found by:** A reading of the operator's tools (by a model).
-- **How it showed:** By reading: the operator's folder never got them, and its copies replace each machine's settings.
-- **Cause:** `restore` named only the other machines.
-- **Fix:** In part: it now names that folder too. Nothing links the two, so an operator who skips the step still loses
-  them. `test_the_next_init_keeps_the_broker_that_a_machine_got_from_a_backup` is expected to fail.
-- **Test:** `test_a_setting_of_the_backup_that_contradicts_the_new_sites_is_left_out` in
-  `tests/cluster/test_lineage.py`.
-- **Options that lost** (reasoned, not built): a second settings file that `init` never writes, or a node that adds the
-  restored tools again. With either, a trial whose `soundfix.toml` names no broker could still take the real site's
-  uplinks, which is the worse loss.
+- **Found by** A reading of the operator's tools (by a model).
+- **How it showed.** The operator's folder never got them, and its copies replace each machine's settings. The site then alerted nobody.
+- **Cause.** Nothing links a machine's folder to the one where `init` is run.
+- **Fix.** On a machine's folder, `restore` also keeps what it adds in `restored/added.toml`. A node refuses to start if its settings were replaced by a file that lacks any of that, and says how to add it or give it up. The note goes once a copy from `init` has it all. Adding them again unasked lost: a trial whose `soundfix.toml` names no broker could then take the real site's uplinks.
+- **Test.** `test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup` in `tests/cluster/test_other_machines.py`.

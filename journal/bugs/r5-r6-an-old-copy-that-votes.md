@@ -13,5 +13,5 @@
 
 ## Also open
 
-- Some damage to [etcd's applied index](wrong-count-in-etcd.md) is not caught.
+- Rare damage to [etcd's applied index](wrong-count-in-etcd.md) is not caught.
 - The order of syncs has not been tested on a disk that drops writes, and etcd 3.6 has not been run.

@@ -5,7 +5,9 @@
   its fellows. The node that read from it hung.
 - **Cause.** Neither number has a checksum, and with no majority running a member resumes from its own disk.
 - **Fix.** Before it does, the revision is compared with its copy, and the last value with the one that the write-ahead log
-  has at that index. A member that fails counts as a lost disk. Only what is certain is judged: a first version also judged
-  an index past the log's known commit, and took a sound member for damaged when a record had been sent twice. So an index
-  that is too high by under 10,000, or lies before the part of the log that is read, still passes.
+  has at that index. A member that fails counts as a lost disk.
+- **A wrong guess.** An index up to 10,000 past the log's end was first let pass, since etcd may apply an entry just before it
+  logs it. But such an entry was committed without that member, so a majority of the others have all that it has, and it can
+  safely count as lost. That costs a wait for the operator if another disk is lost in the same power cut.
+- **Left.** An index that lies before the part of the log that is read passes, and so does one that moves to an equal value.
 - **Test.** `tests/cluster/test_etcd_damage.py`.

@@ -44,7 +44,9 @@ def revision_by(step):
 
 
 @pytest.mark.parametrize(
-    "change", [index_by(-4), index_by(2**20), revision_by(4)], ids=["index low", "index high", "revision"]
+    "change",
+    [index_by(-4), index_by(2**20), index_by(64), revision_by(4)],
+    ids=["index low", "index high", "index a little high", "revision"],
 )
 def test_a_wrong_count_in_one_database_moves_no_record(check, change):
     check(lambda cluster: restart_with(cluster, change))
@@ -76,7 +78,6 @@ def test_no_sound_database_is_taken_for_one_with_a_wrong_count(check):
     check(test)
 
 
-@pytest.mark.xfail(strict=True, reason="etcd may apply entries before its log shows them to be committed")
 def test_an_index_that_is_a_little_too_high_is_noticed(check):
     async def test(cluster):
         await damage(cluster, index_by(1024))

@@ -3,39 +3,99 @@
 import shutil
 import subprocess
 
+import pytest
 from msgspec.structs import replace
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE
+from soundfix.cluster.quorum import etcd_remains
 from soundfix.cluster.quorum.backing import open_backing
+from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
-from tests.cluster.folders import invoke
+from tests.cluster.folders import add_reports, invoke, put_token, reports_for, set_tokens, writing
 from tests.cluster.logs import DEADLINE_S, until_waiting, write
 from tests.cluster.sites import eventually
 from tests.cluster.test_members import with_new_ports
+from tests.store.ledgers import report
 
 
-def test_the_waiting_replicas_name_a_worker_that_has_the_best_archive(check, ports):
+def add_worker(cluster, ports, archived):
+    first = cluster.settings.nodes[0]
+    worker = replace(
+        with_new_ports(first, ports), name="w", port=4, dir=first.dir.with_name("w"), replica=False
+    )
+    cluster.settings = replace(cluster.settings, nodes=[*cluster.settings.nodes, worker])
+    certify(cluster.settings.keys, cluster.settings.nodes)
+    worker.dir.mkdir()
+    return open_backing(cluster.settings, worker, NodeFolder(worker.dir, archived))
+
+
+@pytest.mark.parametrize("past_the_log", [0, 1])
+def test_the_waiting_replicas_name_a_worker_if_it_has_more_than_their_best_log(
+    check, ports, past_the_log, monkeypatch
+):
+    monkeypatch.setattr(etcd_remains, "_requests_only", bytes)  # These entries hold no records.
+
     async def test(cluster):
-        archived = max(await write(cluster, "n1", b"before"))
+        await write(cluster, "n1", b"before")
         await cluster.kill(*cluster.names)
         for name in ("n2", "n3"):
             shutil.rmtree(cluster.folder(name))
-        first = cluster.settings.nodes[0]
-        worker = replace(
-            with_new_ports(first, ports), name="w", port=4, dir=first.dir.with_name("w"), replica=False
-        )
-        cluster.settings = replace(cluster.settings, nodes=[*cluster.settings.nodes, worker])
-        certify(cluster.settings.keys, cluster.settings.nodes)
-        worker.dir.mkdir()
-        async with open_backing(cluster.settings, worker, NodeFolder(worker.dir, archived)):
-            await cluster.start("n1", archived=archived - 5)
+        logged = max(dict(etcd_remains.read_remains(cluster.folder("n1"), 0)))
+        async with add_worker(cluster, ports, logged + past_the_log):
+            await cluster.start("n1", archived=1)
             await cluster.start("n2", "n3")
-            await until_waiting(cluster, "n2", "backup FILE --name w --incomplete")
+            await until_waiting(cluster, "n2", "recover --from-archive n1")
+            named = "backup FILE --name w --incomplete" in cluster.backings["n2"].waiting_for
+            assert named == bool(past_the_log)
 
     check(test)
+
+
+def test_empty_replicas_found_no_site_beside_a_worker_that_has_a_history(check, ports):
+    async def test(cluster):
+        await cluster.kill(*cluster.names)
+        for name in cluster.names:
+            shutil.rmtree(cluster.folder(name))
+        async with add_worker(cluster, ports, 50):
+            await cluster.start(*cluster.names)
+            for name in cluster.names:
+                await until_waiting(cluster, name, "backup FILE --name w --incomplete")
+        await cluster.voting(*cluster.names)
+
+    check(test)
+
+
+OWN_RECORDS = {
+    "nothing": lambda store: None,
+    "a report": lambda store: store.submit([report("own")]),
+    "a line": lambda store: store.publish({"x": 1.0}),
+    "a token": lambda store: store.apply(put_token(store, "own", "viewer")),
+    "a revocation": lambda store: store.apply(put_token(store, "shared")),
+}
+
+
+@pytest.mark.parametrize("own", OWN_RECORDS)
+def test_a_copy_does_not_replace_an_archive_that_has_records_which_it_lacks(tmp_path, own):
+    add_reports(away := tmp_path / "away", 3)
+    set_tokens(away, {"shared": "device"})
+    shutil.copytree(away, other := tmp_path / "other")
+    with writing(away) as store:
+        OWN_RECORDS[own](store)
+    with writing(other) as store:
+        store.apply(reports_for(store, 5))
+        store.publish({}, {})
+    (folder := NodeFolder(away)).inspect_archive()
+    before = read_state(folder.archive)
+    if own == "nothing":
+        folder.take_copy(other / ARCHIVE_FILE)
+        assert read_state(folder.archive).next_report_id == 8
+    else:
+        with pytest.raises(InputError, match="gone on without"):
+            folder.take_copy(other / ARCHIVE_FILE)
+        assert read_state(folder.archive) == before
 
 
 def test_a_node_does_not_rejoin_with_records_that_the_site_has_gone_on_without(site, tmp_path):

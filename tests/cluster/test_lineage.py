@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import ARCHIVE_FILE, load_untried, note_resumption
+from soundfix.cluster.files.origin import ARCHIVE_FILE, Origin, load_untried, note_resumption
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.outlasting import tokens_in_force
 from soundfix.formats.ties import parse_ties
@@ -57,7 +57,7 @@ def three(tmp_path, ports):
 
 def limit_gateway(node_dir, *arrays):
     digest = hash_token("gateway")
-    token = msgspec.structs.replace(new_token(digest, "device", "gateway", 0.0), arrays=frozenset(arrays))
+    token = new_token(digest, "device", "gateway", 0.0).limited(time.time(), arrays=frozenset(arrays))
     with writing(node_dir) as store:
         version = store.ledger.setting(key := TOKEN_PREFIX + digest).version
         store.apply(Put(key, version, msgspec.msgpack.encode(token)))
@@ -213,12 +213,24 @@ def test_ties_that_two_histories_gave_one_version_are_both_kept(one, tmp_path):
         assert (sets[0], sets.count(walked)) == (saved, 1)
 
 
-FEWER_WRITES = pytest.mark.xfail(strict=True, reason="a limit has a count of writes, but no time")
-
-
-@pytest.mark.parametrize("limits", [["oak"], pytest.param(["oak", "elm"], marks=FEWER_WRITES)])
+@pytest.mark.parametrize("limits", [["oak"], ["oak", "elm"]])
 def test_a_limit_that_was_set_after_a_mistaken_restore_outlasts_the_right_one(one, tmp_path, limits):
     _, restore_later = fork(one, tmp_path, limits)
     limit_gateway(one.n1, "ash")
     soundfix(*restore_later)
     assert gateways_arrays(one.n1) == {"ash"}
+
+
+def test_a_limit_that_a_mistaken_restore_never_changed_gives_way_to_the_later_backups(one, tmp_path):
+    _, restore_later = fork(one, tmp_path, ["oak", "elm"])
+    add_reports(one.n1, 1)
+    soundfix(*restore_later)
+    assert gateways_arrays(one.n1) == {"elm"}
+
+
+def test_a_site_that_an_earlier_release_restored_is_not_taken_for_a_trial(one):
+    soundfix(*one.restore)
+    (one.n1 / "origin").write_bytes(Origin(int(time.time()), 1).encode())
+    set_tokens(one.n1, {"gateway": None})
+    soundfix(*one.restore)
+    assert not works(one.n1, "gateway")

@@ -5,17 +5,20 @@ import contextlib
 import fcntl
 import os
 import shutil
+import sqlite3
 import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from soundfix.cluster import backups
+from soundfix.cli import node as node_command
+from soundfix.cluster import backups, stopped
 from soundfix.cluster.files import origin
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, Origin, Untried, load_origin
@@ -102,6 +105,22 @@ def test_what_an_admin_took_away_outlasts_a_restore_on_a_machine_that_missed_it(
     assert not works(apart.n1, "chief") and works(apart.n1, "new chief") and works(apart.n1, "new gateway")
     assert gateways_arrays(apart.n1) == {"oak"}
     assert RETIREMENT_PREFIX + "1" in history_of(apart.n1).settings
+
+
+def test_a_restore_waits_for_a_history_that_cannot_be_read_just_now(apart, monkeypatch):
+    def read_but_for_a_full_disk(path, *rest):
+        if path.parent == apart.n3 and len(refusals) < 5:
+            refusals.append(error := sqlite3.OperationalError("disk I/O error"))
+            error.sqlite_errorcode = sqlite3.SQLITE_IOERR
+            raise error
+        return read_history(path, *rest)
+
+    refusals, read_history = [], stopped.read_history
+    set_tokens(apart.n3, {"gateway": None})
+    soundfix(*apart.restore)
+    monkeypatch.setattr(stopped, "read_history", read_but_for_a_full_disk)
+    take_up_the_restore(apart)
+    assert not works(apart.n1, "gateway")
 
 
 def test_a_token_that_only_another_machine_knows_of_can_be_kept_out(apart):
@@ -258,17 +277,55 @@ def test_a_trial_whose_nodes_are_written_by_hand_does_not_get_the_broker_back(on
     assert not load_settings(new / SETTINGS_FILE).mqtt
 
 
-@pytest.mark.xfail(strict=True, reason="nothing links a machine's folder to the one where `init` is run")
-def test_the_next_init_keeps_the_broker_that_a_machine_got_from_a_backup(one, tmp_path, ports):
+@pytest.fixture
+def with_broker(one, tmp_path):
     with (one.dir / SETTINGS_FILE).open("a") as file:
         file.write(BROKER)
     soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
+    return second
+
+
+@pytest.mark.parametrize("then", ["they are added", "they are not wanted"])
+def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
+    with_broker, tmp_path, ports, then, monkeypatch
+):
+    def copy_out():
+        soundfix("init", new)
+        shutil.copytree(new / "machines/n1", machine, dirs_exist_ok=True)
+
+    def run_node(settings, *_):
+        started.append([each.name for each in settings.mqtt])
+
+    started = []
+    monkeypatch.setattr(node_command, "run_node", run_node)
+    for name in ("run_until_signalled", "log_to_stderr", "WebFront", "os", "resource"):
+        monkeypatch.setattr(node_command, name, mock.MagicMock(**{"getrlimit.return_value": (0, 0)}))
     make_site(new := tmp_path / "new", ports)
     machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")
-    soundfix("restore", second, "--dir", machine)
-    soundfix("init", new)
-    shutil.copytree(new / "machines/n1", machine, dirs_exist_ok=True)
-    assert load_settings(machine / SETTINGS_FILE).mqtt
+    start = ("node", "--settings", machine / SETTINGS_FILE, "--name", "n1")
+    soundfix("restore", with_broker, "--dir", machine)
+    soundfix(*start)
+    copy_out()
+    assert "lacks mqtt `forest`" in refusal(*start)
+    if then == "they are added":
+        own = (new / SETTINGS_FILE).read_text()
+        (new / SETTINGS_FILE).write_text(own + (machine / "restored/added.toml").read_text())
+        copy_out()
+        soundfix(*start)
+        assert started[1] == ["forest"]
+        (new / SETTINGS_FILE).write_text(own)
+        copy_out()
+    else:
+        (machine / "restored/added.toml").unlink()
+    soundfix(*start)
+    assert (started[0], started[-1]) == (["forest"], [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/trial-steals-real-uplinks.md")
+def test_a_trial_whose_settings_are_left_as_they_are_takes_no_uplinks(with_broker, tmp_path):
+    soundfix("restore", with_broker, "--dir", trial := tmp_path / "trial")
+    soundfix("init", trial, "127.0.0.1", "--data", trial)
+    assert not load_settings(trial / SETTINGS_FILE).mqtt
 
 
 @pytest.mark.parametrize("was", ["a replica", "no replica"])

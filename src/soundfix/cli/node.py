@@ -9,6 +9,7 @@ import click
 from msgspec.structs import replace
 
 from soundfix.cli.logs import log_to_stderr
+from soundfix.cluster.files.carried import check_added
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.node import run_node
 from soundfix.cluster.tasks import run_until_signalled
@@ -39,6 +40,7 @@ def node(
     Its data folder may be empty, old or damaged: it catches up before it votes or answers.
     """
     settings = load_settings(path)
+    check_added(path)
     own = settings.node(name)
     settings = replace(
         settings,

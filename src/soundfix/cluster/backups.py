@@ -163,7 +163,7 @@ def _rest_of_stopped(
     untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
     if untried is not None and untried.outranked_by is None:
         word = untried.dated(now_s := time.time())
-        idle = [each for each in read_survivors(replicas) if word.foresaw(each.served_s(), now_s)]
-        if len(idle) >= needed:
-            return rest, None
+        with contextlib.suppress(OSError):
+            if sum(word.foresaw(each.served_s(), now_s) for each in read_survivors(replicas)) >= needed:
+                return rest, None
     return rest, "the node is stopped, and the others may have gone on"

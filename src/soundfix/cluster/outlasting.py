@@ -5,6 +5,7 @@ log survives, as far as the backup or further, and still has it. Gateways' token
 would be lost.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import get_args
@@ -104,6 +105,8 @@ def _with_later(
                 then = settings.get(key, Setting(key))
                 if setting.version >= then.version and (then.value or not is_limit):
                     settings[key] = _fitted(setting, source.state)
+                elif is_limit and not later.shares_log(source) and _limited_s(setting) > _limited_s(then):
+                    settings[key] = Setting(key, then.version + 1, setting.value)
     for later in sorted(_newer(source, present), key=_recency, reverse=True):
         for key, setting in later.settings.items():
             if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in new_roles:
@@ -183,6 +186,11 @@ def _fitted(setting: Setting, saved: State) -> Setting:
 
 def _token(setting: Setting) -> Token | None:
     return None if setting.value is None else msgspec.msgpack.decode(setting.value, type=Token)
+
+
+def _limited_s(setting: Setting) -> float:
+    """A revocation is later than any limit."""
+    return token.limited_s if (token := _token(setting)) else math.inf
 
 
 def _id_of(key: str) -> str:

@@ -21,7 +21,7 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
+from soundfix.store.archive import Archive, may_pass
 from soundfix.store.archive_files import ledger_after, read_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Entry, Trimmed
@@ -118,14 +118,20 @@ async def _read_embedded_log(path: Path, after: int) -> list[Entry]:
 
 
 def read_survivors(folders: Sequence[Path]) -> list[History]:
-    """Return whatever can still be read of these folders' histories."""
+    """Return whatever can still be read of these folders' histories.
+
+    Raises OSError for one that may be readable later, as on a full disk: it may hold a revocation.
+    """
     found = []
     for folder in folders:
-        with contextlib.suppress(*UNREADABLE):
-            found.append(read_history(folder / ARCHIVE_FILE))
-            found[-1] = read_history(
-                folder / ARCHIVE_FILE, rest_of_log(folder, voters_among([folder], folder))
-            )
+        try:
+            found.append(read_history(path := folder / ARCHIVE_FILE))
+            found[-1] = read_history(path, rest_of_log(folder, voters_among([folder], folder)))
+        except UNREADABLE as error:
+            if isinstance(error, sqlite3.Error) and may_pass(error) and path.exists():
+                raise OSError(
+                    f"cannot read {path} ({error}): make room on its disk, or move it away"
+                ) from error
     return found
 
 

@@ -36,6 +36,7 @@ from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.records import decode_entry
+from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
 from soundfix.store.state import Changes, Setting, State, fingerprint
 
 RESTORED_POSITION = 1
@@ -205,6 +206,25 @@ def import_archive(copy_path: Path, path: Path, make_way: Callable[[], None] = l
     make_way()
     install(copy_path, path)
     return position
+
+
+def has_all_of(path: Path, earlier_path: Path) -> bool:
+    """Return whether an archive has the last report and line of another, and its settings or later ones.
+
+    It has, if it is a later state of the same log. The ledger's own settings differ between releases.
+    """
+    with contextlib.closing(Archive(path)) as later, contextlib.closing(Archive(earlier_path)) as earlier:
+        then, now, settings = earlier.state(), later.state(), later.settings()
+        if then.next_report_id > now.next_report_id or then.cursor_base not in (0, now.cursor_base):
+            return False
+        last = max(then.next_report_id - 1, 0), then.next_report_id
+        own, other = (each.reports_by_id(*last)[["boot", "seq", "received_s"]] for each in (earlier, later))
+        lines = [[line.json for line in each.lines_before(then.cursor + 1)[-1:]] for each in (earlier, later)]
+        return (own.tolist(), lines[0]) == (other.tolist(), lines[1]) and all(
+            settings.get(key) == setting or settings.get(key, Setting(key)).version > setting.version
+            for key, setting in earlier.settings().items()
+            if not key.startswith((SENDER_PREFIX, RETURN_PREFIX, REGAINED_PREFIX))
+        )
 
 
 def restore_archive(

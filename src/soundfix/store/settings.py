@@ -42,6 +42,12 @@ class Token(msgspec.Struct, frozen=True):
     arrays: frozenset[str] | None = None
     """The only arrays that it may report for. None for any."""
     max_unplaced: int = MAX_UNPLACED
+    limited_s: float = 0.0
+    """When its limits were last set, which orders them between histories. 0 if that is not known."""
+
+    def limited(self, now_s: float, **limits: object) -> "Token":
+        """Return it with other `arrays` or `max_unplaced`."""
+        return msgspec.structs.replace(self, limited_s=now_s, **limits)
 
     @property
     def sender(self) -> Sender:

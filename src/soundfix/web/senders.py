@@ -146,7 +146,8 @@ def _check_limits(role: Role, limits: TokenLimits) -> None:
 
 def _fields(token: Token, unplaced: dict[str, int]) -> dict[str, Any]:
     arrays = None if token.arrays is None else sorted(token.arrays)
-    return msgspec.structs.asdict(token) | {"arrays": arrays, "unplaced": unplaced.get(token.id, 0)}
+    shown = {name: value for name, value in msgspec.structs.asdict(token).items() if name != "limited_s"}
+    return shown | {"arrays": arrays, "unplaced": unplaced.get(token.id, 0)}
 
 
 @calls.add("POST /v1/withdrawals", "admin", takes=NewWithdrawal, gives=ListedWithdrawal)

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from soundfix.cluster.files.keys import authority_of
+from soundfix.cluster.files.keys import authority_of, has_authority_key
 from soundfix.cluster.files.origin import write_durably
 from soundfix.cluster.files.settings import (
     SETTINGS_FILE,
@@ -32,6 +32,8 @@ from soundfix.model.errors import InputError
 RESTORED_FOLDER = "restored"
 """In a site's folder: the files that restored settings name."""
 _EARLIER_FILE = SETTINGS_FILE + ".before-restore"
+_ADDED_FILE = f"{RESTORED_FOLDER}/added.toml"
+_WRITTEN = "# Written by `soundfix restore`."
 _CONNECTORS = ("alerts", "mqtt")
 
 _logger = logging.getLogger(__name__)
@@ -123,16 +125,14 @@ def put_back(site_dir: Path, carried: Carried | None, is_own: bool) -> PutBack:
             write_durably(site_dir / WAITING_FILE, msgspec.msgpack.encode(replace(carried, table={})))
             table: dict[str, Any] = {}
             added = list(_add_missing(table, carried.table, lambda _: True))
-            head = (
-                "# Written by `soundfix restore`. `up` or `init` will add the nodes to what is here then.\n"
-            )
+            head = f"{_WRITTEN} `up` or `init` will add the nodes to what is here then.\n"
             _write_files(site_dir, carried, text := render_table(table), "")
             write_durably(path, (head + text).encode())
         return PutBack(added, [], [])
     if carried and not (
         is_own or (carried.authority and carried.authority == _authority(load_settings(path)))
     ):
-        added = _add_to_file(site_dir, carried)
+        added = _add_to_file(site_dir, carried, is_copy=not has_authority_key(load_settings(path).keys))
     lacking = {name: file for name, file in named_files(load_settings(path)).items() if not file.exists()}
     for name, file in lacking.items():
         if carried and name in carried.files:
@@ -162,7 +162,40 @@ def put_back_waiting(site_dir: Path) -> None:
         waiting.unlink()
 
 
-def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
+def check_added(path: Path) -> None:
+    """Raise InputError if a copy from `init` has replaced a settings file, without what a restore had added.
+
+    Adding that again would be wrong for a trial, which must not take the real site's uplinks.
+    """
+    text = path.read_text(encoding="utf-8-sig")
+    if (kept := path.parent / _ADDED_FILE).exists() and _WRITTEN not in text:
+        added = tomllib.loads(kept.read_text(encoding="utf-8-sig"))
+        if lacking := list(_add_missing(tomllib.loads(text), added, lambda _: True)):
+            raise InputError(
+                f"{path} lacks {', '.join(lacking)}, which a restore had added. Add what {kept} has to the "
+                f"settings where you run `soundfix init`, with the folder {RESTORED_FOLDER}, and copy them "
+                "here again. If they are not wanted, delete that file"
+            )
+        with contextlib.suppress(OSError):  # A node may not be let write its settings' folder.
+            kept.unlink()
+
+
+def _note_added(site_dir: Path, table: dict[str, Any]) -> None:
+    """Keep what this has and the settings file lacks, beside what an earlier restore added."""
+    before, kept, gained = _read_table(site_dir), site_dir / _ADDED_FILE, dict[str, Any]()
+    for section, content in table.items():
+        if section in _CONNECTORS:
+            gained[section] = [each for each in content if each not in before.get(section, ())]
+        elif isinstance(content, dict):
+            gained[section] = {
+                key: each for key, each in content.items() if key not in before.get(section, {})
+            }
+    earlier = tomllib.loads(kept.read_text(encoding="utf-8-sig")) if kept.exists() else {}
+    list(_add_missing(earlier, gained, lambda _: True))
+    write_durably(kept, render_table(earlier).encode())
+
+
+def _add_to_file(site_dir: Path, carried: Carried, is_copy: bool = False) -> list[str]:
     def is_valid(table: dict[str, Any]) -> bool:
         with contextlib.suppress(InputError):
             return bool(load_settings(site_dir / SETTINGS_FILE, table))
@@ -174,10 +207,10 @@ def _add_to_file(site_dir: Path, carried: Carried) -> list[str]:
         (site_dir / RESTORED_FOLDER).mkdir(mode=0o700, exist_ok=True)
         before = (site_dir / SETTINGS_FILE).read_text(encoding="utf-8-sig")
         _write_files(site_dir, carried, text, before)
+        if is_copy:
+            _note_added(site_dir, table)
         shutil.copy(site_dir / SETTINGS_FILE, site_dir / _EARLIER_FILE)
-        head = (
-            f"# Written by `soundfix restore`. The file as it was, with its comments, is {_EARLIER_FILE}.\n"
-        )
+        head = f"{_WRITTEN} The file as it was, with its comments, is {_EARLIER_FILE}.\n"
         write_durably(site_dir / SETTINGS_FILE, (head + text).encode())
     return added
 

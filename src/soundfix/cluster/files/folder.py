@@ -29,7 +29,7 @@ from soundfix.cluster.files.origin import (
     write_durably,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import OldBlockDamaged, import_archive, read_state, take_over
+from soundfix.store.archive_files import OldBlockDamaged, has_all_of, import_archive, read_state, take_over
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
@@ -170,14 +170,30 @@ class NodeFolder:
             self.untried = None
 
     def take_copy(self, copy: Path) -> None:
-        """Puts a copy in the archive's place, or raises `ArchiveDamaged` and changes nothing. It blocks."""
+        """Puts a copy in the archive's place, or raises `ArchiveDamaged` and changes nothing. It blocks.
+
+        Raises InputError if the archive has records that the copy lacks.
+        """
 
         def make_way() -> None:
+            if self.archived:
+                try:
+                    if not has_all_of(copy, self.archive):
+                        raise self.forked()
+                except ArchiveDamaged as error:
+                    self.damage = str(error)
             if self.damage:
                 _logger.warning("setting the damaged archive aside: %s", self.damage)
                 set_aside(self.path, ARCHIVE_FILE)
 
         self.note_refill(import_archive(copy, self.archive, make_way))
+
+    def forked(self) -> InputError:
+        """Returns the refusal for an archive that is no part of the site's present history."""
+        return InputError(
+            f"{self.archive} has records that the site has gone on without, or is another site's: "
+            f"move {self.path} away. `soundfix restore` can open it in a new folder"
+        )
 
     def note_refill(self, archived: int) -> None:
         self._archived, self._site, self._unread, self.damage = archived, 0, False, None

@@ -38,6 +38,11 @@ def identity_of(keys: Path, name: str) -> Identity:
     return Identity(authority_of(keys), keys / f"{name}.pem", keys / f"{name}.key")
 
 
+def has_authority_key(keys: Path) -> bool:
+    """The folder where `init` is run has, and its copies for the machines do not."""
+    return identity_of(keys, _AUTHORITY).key.exists()
+
+
 def any_identity(settings: Settings) -> Identity:
     """Any node's key will do, and a machine has only its own."""
     for node in settings.nodes:

@@ -32,6 +32,7 @@ _INCOMING_FOLDER = "history.incoming"
 _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
 _GENERATIONS_PER_S = 10**9
+_LEAST_FINE_GENERATION = 10**12  # Releases up to 0.4.0 counted one a second.
 _REPLACED = "replaced"
 _RESUMED_FILE = "resumed"
 _CLOCKS_AGREE_S = 60.0
@@ -47,7 +48,9 @@ class Origin(msgspec.Struct, frozen=True, order=True):
     @property
     def begun_s(self) -> float:
         """No earlier than its command was given, nor than a history on that machine had served. Or 0."""
-        return self.generation and self.generation / _GENERATIONS_PER_S + 1
+        if self.generation < _LEAST_FINE_GENERATION:
+            return self.generation and self.generation + 1.0
+        return self.generation / _GENERATIONS_PER_S + 1
 
     def encode(self) -> bytes:
         text = b"%d %d" % (self.generation, self.base)

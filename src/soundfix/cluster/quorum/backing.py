@@ -326,10 +326,7 @@ class Replicated:
                 async with contextlib.aclosing(log.follow(state.position - 1)) as batches:
                     entry, *_ = await anext(batches)
                 if fingerprint(*entry) != state.last_entry:
-                    raise InputError(
-                        f"{folder.archive} has records that the site has gone on without, or is another "
-                        f"site's: move {folder.path} away. `soundfix restore` can open it in a new folder"
-                    )
+                    raise folder.forked()
 
     async def _is_among_copies(self) -> bool:
         """Whether what this node acknowledges could outlive its disk: the log is no use without its base.

@@ -69,7 +69,7 @@ class Histories(Protocol):
     """The histories in a node's folder. Both calls block."""
 
     def tell(self) -> bytes:
-        """Returns what a restore on another machine must know of them."""
+        """Returns what a restore on another machine must know of them. Raises OSError."""
 
     def heed(self, untried: Untried, answers: Sequence[bytes]) -> None:
         """Amends the restored archive by what the other replicas tell. Raises OSError."""
@@ -99,7 +99,10 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         return web.Response(body=msgspec.json.encode(await answers.holding()))
 
     async def histories(_: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(await answers.histories()))
+        try:
+            return web.Response(body=msgspec.json.encode(await answers.histories()))
+        except OSError as error:
+            raise web.HTTPServiceUnavailable from error
 
     async def archive(request: web.Request) -> web.StreamResponse:
         response = web.StreamResponse()

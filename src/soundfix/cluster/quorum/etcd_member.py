@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator, Mapping
 from typing import IO, Literal, NamedTuple
@@ -19,8 +20,8 @@ from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_last, read_members
-from soundfix.cluster.quorum.etcd_wal import RaftEnd, read_end, read_puts, read_requests
+from soundfix.cluster.quorum.etcd_db import read_database, read_last, read_members
+from soundfix.cluster.quorum.etcd_wal import PUT, RaftEnd, kinds_of, read_end, read_puts, read_requests
 from soundfix.cluster.tasks import running
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
@@ -41,8 +42,6 @@ _MOST_CORES = 2
 _STILL_LOOKS = 20
 
 _ADDRESS_FILE = "address"
-# etcd may apply entries just before it has logged them, but never so many.
-_MOST_UNLOGGED = 10_000
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +58,8 @@ class Stored(NamedTuple):
 
     end: RaftEnd | None = None
     members: list[str] | None = None
+    revision: int = 0
+    """Of the last write in its log."""
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -142,10 +143,12 @@ class EtcdMember:
         if (end := read_end(self._wal_dir)) is not None:
             if not self.running and self._is_miscounted(end):
                 return Stored()
-            with contextlib.suppress(OSError, ValueError):
-                index, members = read_members(self._wal_dir.parent / "snap" / "db")
-                if all(request is not None for request, _ in read_requests(self._wal_dir, index)):
-                    return Stored(end, members)
+            with contextlib.suppress(OSError, ValueError, KeyError, DecodeError):
+                index, members = read_members(database := self._wal_dir.parent / "snap" / "db")
+                requests = [request for request, _ in read_requests(self._wal_dir, index)]
+                revision = 0 if self.running else read_database(database, sys.maxsize)[1]
+                revision += revision and sum(PUT in kinds_of(each) for each in requests if each)
+                return Stored(end, None if None in requests else members, revision)
         return Stored(end)
 
     def _is_miscounted(self, end: RaftEnd) -> bool:
@@ -153,13 +156,16 @@ class EtcdMember:
 
         Its revision and applied index have no checksum. So the first is compared with its copy, and its last
         value with what the write-ahead log has by the second.
+
+        A sound member fails this too if it stopped between applying an entry and logging it. But that entry
+        was committed without it, so a majority of the others have all that it has.
         """
         with contextlib.suppress(OSError, ValueError, KeyError, DecodeError):
             applied, agrees, value = read_last(self._wal_dir.parent / "snap" / "db")
-            commit, puts = read_puts(self._wal_dir)
+            puts = read_puts(self._wal_dir)
             last = max((index for index in puts if index <= applied), default=None)
-            is_another = last is not None and applied <= commit and puts[last] != value
-            return not agrees or applied > end.index_ + _MOST_UNLOGGED or is_another
+            is_another = last is not None and puts[last] != value
+            return not agrees or applied > end.index_ or is_another
         return False
 
     async def reaches(self, index: int) -> bool:

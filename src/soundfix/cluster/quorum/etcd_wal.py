@@ -78,22 +78,20 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     return [(requests[index], index <= commit) for index in range(after + 1, end + 1)]
 
 
-def read_puts(wal_dir: Path) -> tuple[int, dict[int, bytes]]:
-    """Returns the last index that is known to be committed, and by index the last puts' values up to it."""
+def read_puts(wal_dir: Path) -> dict[int, bytes]:
+    """Returns the last puts' values by index. Those past the log's end may have been replaced."""
     requests: dict[int, bytes] = {}
-    commit = snapshot = 0
+    snapshot = 0
     with contextlib.suppress(DecodeError, KeyError, TypeError):
         for kind, data in _intact_records(_last_frames(wal_dir)):
             if kind == _ENTRY:
                 entry = fields_of(data)
                 requests[entry[_ENTRY_INDEX]] = b"" if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
-            elif kind == _STATE:
-                commit = fields_of(data)[_STATE_COMMIT]
             elif kind == _SNAPSHOT:
                 # One that came from the leader may stand for other entries than those before it.
                 snapshot = fields_of(data)[_SNAPSHOT_INDEX]
-    kinds = {index: kinds_of(request) for index, request in requests.items() if snapshot < index <= commit}
-    return commit, {index: fields_of(each[PUT])[PUT_VALUE] for index, each in kinds.items() if PUT in each}
+    kinds = {index: kinds_of(request) for index, request in requests.items() if snapshot < index}
+    return {index: fields_of(each[PUT])[PUT_VALUE] for index, each in kinds.items() if PUT in each}
 
 
 def kinds_of(request: bytes) -> dict[int, Any]:

@@ -48,6 +48,13 @@ class Holding(msgspec.Struct, frozen=True):
     wall_s: float = 0.0
     # It answers `Peers.histories`, as earlier releases do not.
     tells: bool = False
+    # The last position in its stopped member's log, or 0.
+    logged: int = 0
+
+    @property
+    def reach(self) -> int:
+        """How far a recovery from this disk would get: its archive takes in the rest of its log."""
+        return self.archived and max(self.archived, self.logged)
 
 
 class Start(enum.Enum):
@@ -61,8 +68,8 @@ class Wait:
     """`reason` is for the operator."""
 
     reason: str
-    # If it names the best of the replicas' archives to begin again from: where that ends.
-    archived: int | None = None
+    # If it names the best of the replicas' disks to begin again from: how far that reaches.
+    reach: int | None = None
 
 
 def majority(num_replicas: int) -> int:
@@ -175,11 +182,11 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
     ends = {other: holding.end for other, holding in voters.items() if holding.end is not None}
     needed = majority(len(voters))
     if not ends or len(voters) - len(ends) >= needed:
-        furthest = max(holdings, key=lambda other: (holdings[other].archived, other))
+        furthest = max(holdings, key=lambda other: (holdings[other].reach, other))
         return Wait(
             f"only {len(ends)} of {len(holdings)} replicas can use their logs: look for full or failing "
             f"disks. Only if the others are lost for good, run `soundfix recover --from-archive {furthest}`",
-            holdings[furthest].archived,
+            holdings[furthest].reach,
         )
     newest = max(ends.values())
     # One that is running keeps its turn, since it may have voted already.

@@ -37,7 +37,7 @@ from soundfix.cluster.quorum.rejoin import (
 )
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.etcd_log import write_origin
+from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
 from soundfix.store.etcd_quorum import Member
 
 _RETRY_S = 0.1
@@ -116,6 +116,7 @@ class Voter:
             served_s=folder.served_s,
             wall_s=now_s,
             tells=self._histories is not None,
+            logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -293,27 +294,40 @@ class Voter:
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
+        if step is Start.FOUND and (wait := await self._beside_workers()):
+            return wait
         if is_anyone_silent and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return await self._with_workers(step) if isinstance(step, Wait) else step
 
     async def _with_workers(self, wait: Wait) -> Wait:
         """A node that is no replica may have a better archive than the one that the operator is sent to."""
-        if wait.archived is None:
+        if wait.reach is None or (best := await self._worker_past(wait.reach)) is None:
             return wait
-        workers = [node for node in self._settings.nodes if not node.replica]
-        ends = {
-            name: each.archived
-            for name, each in (await self._peers.progress(workers)).items()
-            if each and each.origin == self._folder.origin and each.archived > wait.archived
-        }
-        if not ends:
-            return wait
-        best = max(ends, key=ends.__getitem__)
         return Wait(
             f"{wait.reason}. But {best}, which is no replica, has a later archive. To keep that, run "
             f"`soundfix backup FILE --name {best} --incomplete` there instead, and restore that file here"
         )
+
+    async def _beside_workers(self) -> Wait | None:
+        """A worker that has stayed up would take a new log for the rest of its own."""
+        if (best := await self._worker_past(self._folder.origin.base)) is None:
+            return None
+        return Wait(
+            f"the replicas have no log, but {best}, which is no replica, has a history. To keep that, run "
+            f"`soundfix backup FILE --name {best} --incomplete` there, and restore that file here. "
+            f"To begin afresh, stop {best} and move its data folder away"
+        )
+
+    async def _worker_past(self, position: int) -> str | None:
+        """Returns the running worker whose archive is furthest, if that is past a position of this log."""
+        workers = [node for node in self._settings.nodes if not node.replica]
+        ends = {
+            name: (each.origin, each.archived)
+            for name, each in (await self._peers.progress(workers)).items()
+            if each and each.archived and (each.origin, each.archived) > (self._folder.origin, position)
+        }
+        return max(ends, key=ends.__getitem__, default=None)
 
     async def _heed(self, holdings: Mapping[str, Holding], origin: Origin) -> Wait:
         """The restored node learns from the others' histories, which stay in place until it has."""
@@ -321,10 +335,15 @@ class Voter:
             told = await self._peers.histories(
                 [each for each in self._other_nodes if holdings[each.name].tells]
             )
-            if len(answers := [each for each in told.values() if each is not None]) == len(told):
-                if self._histories:
-                    await asyncio.to_thread(self._histories.heed, untried, answers)
-                self._folder.note_heeded()
+            if silent := [name for name, each in told.items() if each is None]:
+                return Wait(
+                    f"{', '.join(silent)} cannot read its history, which may hold revocations: "
+                    "make room on its disk, or stop it and move its data folder away"
+                )
+            if self._histories:
+                answers = [each for each in told.values() if each is not None]
+                await asyncio.to_thread(self._histories.heed, untried, answers)
+            self._folder.note_heeded()
         return Wait("the restored node has yet to read the other replicas' histories")
 
     async def _keep_voting(self) -> None:

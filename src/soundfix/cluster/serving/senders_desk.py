@@ -34,7 +34,7 @@ class SendersDesk(SettingsDesk):
 
         def decide() -> Change:
             key, token = self._find_token(token_id)
-            return Change(key, _encode(msgspec.structs.replace(token, **limits)))
+            return Change(key, _encode(token.limited(self._presence.now_s(), **limits)))
 
         try:
             return self._read((await write(self._replica, caller, decide)).key, Token)
