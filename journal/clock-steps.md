@@ -99,6 +99,6 @@ With `rain`, `dawn`, `saws` or `flat` on top (seed 5), it was under 1% too. But 
 ## What is left
 
 - A group's step of under about one spread of the radio is found by its sounds alone: see `slumps-and-slight-faults.md`.
-- If every clock steps back by under 4 s and no time is seen to go back, site time is put right by its routine check, within eleven minutes. Positions are not affected.
+- If every clock steps back by under 4 s and no time is seen to go back, it passes for a slower link (`bugs/slower-backhaul-moves-time.md`). Positions are not affected.
 - In a forest with one sound an hour and no heartbeats, a step back of all clocks by less than that passes for a backlog until three sounds have come. Those sounds are published with the wrong time, and then revised.
 - A device that numbers its reports out of order, on a radio that slows at that moment, gives false proof. That costs its clock for some seconds.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test, in `tests/calibrate/` |
 |---|---|---|---|
 | R35: a quiet site that restarted often drifted by seconds a week. | The check of its time began again at each restart. | A restarted calibrator reads 20 reports an array, however old, and counts the wait from the first. | `test_quiet_clocks.py`: `test_a_site_that_restarts_every_two_hours_still_checks_its_time` |
-| R36: all clocks stepped back by under 4 s, and the shots until the next check kept wrong times. | The check shifted the site's time, past and all, and corrected no event. | It is mended as a step, from its own moment. | `test_clock_runs.py`: `test_a_slight_step_back_of_all_clocks_is_mended_from_its_moment_and_leaves_the_past` |
+| R36: all clocks stepped back by under 4 s, and the shots until the next check kept wrong times. | The check shifted the site's time, past and all, and corrected no event. | It is mended as a step, from its own moment, once heartbeats or counters show it. | `test_clock_runs.py`: `test_a_slight_step_back_of_all_clocks_is_mended_from_its_moment_and_leaves_the_past` |
 | R36: clocks that were lost in rain came back minutes after it. | A failed search waited for 15% more reports, and rain had sent thousands. | A clock is sought again every 20 reports. | `test_clock_runs.py`: `test_a_clock_that_was_lost_in_rain_is_found_soon_after_it` |
 | R16: steps too slight for the receipts left sounds published twice. | No report is in both copies. | A sweep merges copies by their arrays. | `../site/test_copies.py` |
 
@@ -17,7 +17,8 @@
   a district that was withdrawn as doubled. Copies in a volley are not merged, since each array has then heard several shots.
   `test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after` in `test_checker.py` is expected to fail where receipts do not show the step.
   So is `test_a_step_of_a_second_on_a_slow_radio_doubles_and_loses_no_sounds` in `test_limits.py`, where 35% are published twice and 6% left so.
-- R36. A slight step back of all clocks still gives wrong times until the check, up to eleven minutes. In the second generator's `mixed`
+- R36. A slight step back of all clocks that neither heartbeats nor counters show passes for a slower link: see `slower-backhaul-moves-time.md`.
+  In the second generator's `mixed`
   1002, 59 clocks were lost in rain. 80 s after it 32 were still missing, against 44 before. Their directions are used meanwhile.
   A clock that locks on the wrong shot of a volley after a silent day was not worked on.
 - R35. With a few sounds a day a time can still be a second out. `bench.slow_sites` was not run again.

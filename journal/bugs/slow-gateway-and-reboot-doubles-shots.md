@@ -10,13 +10,14 @@
 - **Fix:** Each array's last three delays by a sharp clock are kept (`state/links.py`). If they are alike and over 0.5 s from
   the usual, that lag is allowed for when a lost clock is read from receipts. It may have ended with the power cut, so a stand-in is
   unsure by half of it, and the search tries with it and without. No shot is now doubled or misdated with lags of 1, 2, 5 and
-  15 s, whether the lag stays or ends. A lag is not kept through a restart of the service, and needs three sounds to show.
+  15 s, whether the lag stays or ends. A lag needs three sounds to show.
 - **Tried in vain:** Reading the lag from matched reports missed those that came too late to be matched. Reading it from the
   leads failed from 5 s, because the lag itself widens the tolerance that tells leads apart. Taking lags out before a lone
   sound is judged prompt made the arrays whose lags were not yet known seem to have stepped. Wider first hearings for a
   district changed nothing.
-- **Still open:** With two silent days in place of the power cut, 2 of 4 worlds have 8 and 18 of the next 60 shots twice (with no lags known, 3 of 8 have 18 to 31). Site
-  time is set by the median array's heartbeats, so it can move by the lag, and the clocks that have grown vague are then read
-  from receipts. Allowing for the lags in that reading made it 6 of 8, and was taken out. Allowing for them in site time was not
-  tried: a step of all the clocks passes for a lag too.
-- **Test:** `tests/calibrate/test_links.py`, where the silence is expected to fail.
+- **After a silence:** With two silent days in place of the power cut, site time moved by 1.4 to 1.7 s in 4 of 6 worlds. The check took the
+  median delay of a few reports, and half were slow. Links that lag behind the faster quarter now have no say, a measure that no common
+  step or drift can move. That left 0.2 s at most in 8 worlds. After 30 days 5 of 6 were still out, since vague clocks were read without
+  their lags. Allowing for them had once made things worse, but only because site time moved too. All 6 are now within 0.16 s.
+- **After a restart:** The lags were forgotten, and all clocks were found 1.1 s out. Each epoch now has a table of them.
+- **Test:** `tests/calibrate/test_links.py`.

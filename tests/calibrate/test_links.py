@@ -7,6 +7,7 @@ from soundfix.calibrate.state.chart import TRACKED
 from soundfix.calibrate.state.links import Links
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import joined
+from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.driving import Drive, calibrated
 from tests.calibrate.plain import START_S
 from tests.calibrate.test_map_evidence import ARRAYS, calibrated_plain
@@ -29,21 +30,26 @@ def clock_errors_s(plain, found):
     return clocks["offset_s"] - [plain.clocks[array][1] for array in clocks["array"].tolist()]
 
 
-def errors_after_a_power_cut_s(lag_s, until_s=np.inf):
+def errors_after_a_power_cut_s(lag_s, until_s=np.inf, restart_s=None, reread_s=0):
     """The errors of the last clocks of a quiet site, half of which turned slow before all of it rebooted."""
     plain = calibrated_plain()
     plain.shots(200, 12, 60.0)
     plain.put(ARRAYS, list(plain.places.values()), list(plain.headings.values()))
     plain.shots(1200, 30, 30.0)
-    return clock_errors_s(plain, Drive(plain, slowed(plain, plain.reports, lag_s, until_s)).until(2200).last)
+    drive = Drive(plain, slowed(plain, plain.reports, lag_s, until_s))
+    if restart_s:
+        block = pack_calibration(drive.until(restart_s).last, None)
+        reports = drive.reports[drive.reports["received_s"] > START_S + reread_s]
+        drive = Drive(plain, reports, unpack_calibration(block, unpack_tables([block], {})), restart_s)
+    return clock_errors_s(plain, drive.until(2200).last)
 
 
-def errors_after_a_silence_s(lag_s, seed):
-    """As after a power cut, but the site has only been silent for two days, with hourly heartbeats."""
-    plain, again_s = calibrated_plain(seed), 2 * 86_400.0
+def errors_after_a_silence_s(lag_s, seed, days=2):
+    """As after a power cut, but the site has only been silent, with 48 heartbeats from each array."""
+    plain, again_s = calibrated_plain(seed), days * 86_400.0
     plain.shots(200, 20, 60.0)
     plain.shots(again_s, 20, 30.0)
-    hours_s, reports = np.arange(3600.0, again_s, 3600.0), plain.reports
+    hours_s, reports = np.arange(again_s / 48, again_s, again_s / 48), plain.reports
     beats = np.zeros((len(hours_s), len(ARRAYS)), REPORT)
     beats["array"], beats["kind"], beats["boot"], beats["temperature_c"] = ARRAYS, HEARTBEAT_KIND, 1, 20.0
     beats["array_time_s"] = START_S + hours_s[:, None] + [plain.clocks[array][1] for array in ARRAYS]
@@ -62,9 +68,15 @@ def test_the_clocks_behind_a_slow_gateway_are_found_again_after_a_power_cut(lag_
     assert len(errors_s) >= 23 and np.ptp(errors_s) < 0.1 and np.abs(errors_s).max() < 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="Site time follows a slow gateway through a silence.")
-def test_a_slow_gateway_does_not_put_the_clocks_out_in_a_silence():
-    errors_s = errors_after_a_silence_s(2.0, seed=3)
+@pytest.mark.parametrize(("lag_s", "restart_s", "reread_s"), [(0, 1250, 0), (0, 1100, 1000), (2, 1100, 1000)])
+def test_the_clocks_are_found_again_if_the_service_restarts_in_the_power_cut(lag_s, restart_s, reread_s):
+    errors_s = errors_after_a_power_cut_s(lag_s, restart_s=restart_s, reread_s=reread_s)
+    assert len(errors_s) >= 23 and np.ptp(errors_s) < 0.1 and np.abs(errors_s).max() < 0.5
+
+
+@pytest.mark.parametrize("days", [2, 30])
+def test_a_slow_gateway_does_not_put_the_clocks_out_in_a_silence(days):
+    errors_s = errors_after_a_silence_s(2.0, 3, days)
     assert len(errors_s) >= 23 and np.abs(errors_s).max() < 0.5
 
 

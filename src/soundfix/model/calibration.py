@@ -187,6 +187,9 @@ GAP = np.dtype(
     align=True,
 )
 
+# An array whose reports steadily take longer or less long than the site's usual ones. In order of array.
+LAG = np.dtype([("array", "i4"), ("delay_s", "f4")], align=True)
+
 # A tie that is in use or was set aside. One that still waits for a map, or for a second tie, has no row.
 JUDGED_TIE = np.dtype(
     [
@@ -266,6 +269,7 @@ class Calibration:
     ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
+    lags: Table = field(default_factory=lambda: np.zeros(0, LAG))
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

@@ -43,18 +43,21 @@ def anchor(arrays: Ints, first_id: int, chart: Chart, intake: Intake) -> None:
 def live_lag_s(arrays: Mask, reports: Table, chart: Chart, intake: Intake, few: bool = False) -> float | None:
     """Return `lag_s` by those of some arrays' reports that came live, and by their heartbeats.
 
-    None if too few of the arrays deliver live.
+    None if too few of the arrays deliver live. No report is early, so links that lag have no say.
     """
     leads = intake.leads
     steady = arrays & leads.steady
     if steady.sum() <= _LIVE_SHARE * np.count_nonzero(arrays & (leads.holds["count"] > 1)):
         return None
+    num_links = steady.sum()
+    steady[steady] = ~chart.radio.links.are_slow(np.flatnonzero(steady))
+    excess_s = chart.radio.excess_of_s(steady.sum() / num_links)
     reports = reports.compress(leads.are_held(reports) & steady[reports["array"]])
     if _is_draining(reports, chart):
         return None
     if len(np.unique(reports["array"])) > _LIVE_SHARE * steady.sum() or (few and len(reports)):
-        return lag_s(reports, chart, few=few)
-    return lag_s(leads.as_deliveries(np.flatnonzero(steady)), chart, few=True)
+        return lag_s(reports, chart, excess_s=excess_s if few else None)
+    return lag_s(leads.as_deliveries(np.flatnonzero(steady)), chart, excess_s=excess_s)
 
 
 def lag_began(arrays: Mask, shift_s: float, chart: Chart, intake: Intake) -> Table | None:
@@ -70,11 +73,11 @@ def lag_began(arrays: Mask, shift_s: float, chart: Chart, intake: Intake) -> Tab
     return reports[before.argmax() + 1 :][:1] if before.max() > max(_LEAST_BEFORE, before[-1]) else None
 
 
-def lag_s(reports: Table, chart: Chart, *, first: bool = False, few: bool = False) -> float:
+def lag_s(reports: Table, chart: Chart, *, first: bool = False, excess_s: float | None = None) -> float:
     """Return how far the site time of one frame's reports is behind the service's clock; 0 with none.
 
     An array's least delayed report shows that, and the median array ignores backlogs and stepped clocks.
-    Of `few` reports none may be prompt, so their usual delay is set against the radio's.
+    Of few reports none may be prompt, so their usual delay is taken, less the radio's usual `excess_s`.
     Where receipt only echoes the arrays' own clocks, as in a recording without it, their median is used.
     So it is for the `first` setting from a backlog, whose receipts only say how late the sounds could be.
     """
@@ -86,7 +89,7 @@ def lag_s(reports: Table, chart: Chart, *, first: bool = False, few: bool = Fals
     delay_s, least_s = (reports["received_s"] - site_time_s)[read], np.full(len(clocks), np.inf)
     np.minimum.at(least_s, row, delay_s)
     offset_s = chart.clocks["offset_s"][clocks]
-    prompt_s = np.median(delay_s) - chart.radio.excess_s if few else np.median(least_s)
+    prompt_s = np.median(least_s) if excess_s is None else np.median(delay_s) - excess_s
     by_receipt_s, by_clocks_s = float(prompt_s) - _SHORTEST_DELAY_S, float(np.median(offset_s))
     span_s = _SPAN_PER_SPREAD * _spread(site_time_s[read])  # which no absurd time can stretch
     backlog = np.median(delay_s - least_s[row]) > _BACKLOG_SHARE * span_s

@@ -130,7 +130,10 @@ class Mender:
         lost = (due | renewed) & self._clockless() & (sent >= _CLOCK_REPORTS)
         self._sought_reports[lost] = arrays["num_reports"][lost]
         self.behind = False
-        if not len(self._evidence.landmarks) or not len(wanted := np.flatnonzero(alarmed | young | lost)):
+        # A restart may leave no sounds to go by. Lost clocks then have their district's.
+        if not len(self._evidence.landmarks):
+            alarmed[:] = young[:] = False
+        if not len(wanted := np.flatnonzero(alarmed | young | lost)):
             return
         depth = int(np.clip(3 * sent[lost].max(initial=0), _DEPTH_REPORTS, 2 * _SEEK_REPORTS))
         resector = Resector(

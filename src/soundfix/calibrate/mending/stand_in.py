@@ -13,6 +13,7 @@ from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.boots import last_ended_clocks
 from soundfix.calibrate.state.chart import TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.links import LAG_DOUBT
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
@@ -23,7 +24,6 @@ STILL_IN_PLACE = (Reason.REBOOTED, Reason.CLOCK_STEPPED)
 # the true clock.
 _WAIT_S = 10.0
 _LONE_FACTOR = 2.0  # on the sigma of a clock that is read from one report
-_LAG_DOUBT = 0.5  # of a link's lag, which may have ended with whatever ended the clock
 _STALE_FACTOR = 1.5  # a stand-in is replaced, which costs an epoch, when its error is this many new sigmas
 _EARLY_SIGMAS = 3.0  # of a stand-in; it is wrong if a delivery seems to come so far ahead of its sound
 
@@ -64,7 +64,7 @@ def clocks_by_receipt(arrays: Ints, chart: Chart, intake: Intake) -> Table:
     radio, lags_s = chart.radio, last_lags_s(arrays, chart)
     clocks["offset_s"] = holds["lead_s"] + radio.usual_s + lags_s
     sigmas_s = radio.sigma_s * np.where(holds["count"] > 1, 1.0, _LONE_FACTOR)
-    clocks["offset_sigma_s"] = np.maximum(sigmas_s, _LAG_DOUBT * np.abs(lags_s))
+    clocks["offset_sigma_s"] = np.maximum(sigmas_s, LAG_DOUBT * np.abs(lags_s))
     return clocks
 
 

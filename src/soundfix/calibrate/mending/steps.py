@@ -27,6 +27,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.links import LONGEST_LAG_S
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.receipts import reset_clocks
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
@@ -47,7 +48,7 @@ _ACQUITTING_VOTES, _UNUSABLE_VOTES, _UNUSABLE_SHARE = 2, 3, 0.3
 _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes about a quarter of them
 # A run that nothing has decided in this time, and with a full vote's sounds, is a slow radio's. But it is a
 # step if it is so late that the tracker cannot use it, and this share of the arrays that deliver have one.
-_UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, 4.0, 0.75
+_UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, LONGEST_LAG_S, 0.75
 _SOUNDED_SHARE = 0.25  # of such runs must have sounds in them, unless all are equally late
 _UNHEARD_SIGMA_S = 0.02  # clocks that stepped alike by their receipts are allowed to differ by this much
 _STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread

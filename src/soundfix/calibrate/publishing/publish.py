@@ -121,6 +121,7 @@ class Publisher:
             last_numbers(self._last) | numbers,
             ties=tied.ties,
             radio_delays_s=chart.radio.known_s,
+            lags=chart.radio.links.table(chart.radio.usual_s),
         )
         self._last = self._straying.noted(calibration)
         self._placements, self._clocks, self._air = placements, clocks, chart.regions.copy()

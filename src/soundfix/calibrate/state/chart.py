@@ -181,6 +181,8 @@ class Chart:
             np.arange(len(chart.clocks)),
         )
         chart.next_id = max(len(chart.placements), len(chart.clocks))
+        chart.follow_links()
+        chart.radio.links.resume(previous.lags, chart.radio.usual_s)
         chart.placements["shared_covariance_m2"] = 0
         chart.placements["shown"] = chart.placements["inherited"] = True
         chart.clocks["updated_array_time_s"] = chart.clocks["reference_array_time_s"]
@@ -192,6 +194,10 @@ class Chart:
         for index, frame in enumerate(previous.frames):
             chart.transform(index, tying_of(frame).inverse())
         return chart
+
+    def follow_links(self) -> None:
+        rows = self.arrays["clock"]
+        self.radio.links.follow_clocks(len(rows), self.clocks.take(rows[rows != NO_ROW]))
 
     def snapshot(self) -> Calibration:
         """Return everything, shown or not, row for row."""

@@ -163,6 +163,7 @@ def _note(reports: Table, begun: Ints, arrays: Table, temperature_c: Floats, reb
                 array["reason"] = _REBOOTED
         if report["kind"] != HEARTBEAT_KIND:
             array["num_reports"] += 1
+            array["since_reports"] += report["id"] < array["boot_id"]  # it is read again after a restart
         if report["reliability"] > 0:
             count_side(array["sides"], report["doa"][2])
         if not np.isnan(report["temperature_c"]):

@@ -31,6 +31,8 @@ _FIRST_RUNS = (
     2  # a step's run is among the first after the usual lead, since one before may be of a slight one
 )
 _FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
+# Heartbeats are regular if so many gaps in a row keep their period this well. One may span a few periods.
+_REGULAR_GAPS, _ON_BEAT_S, _MOST_BEATS = 3, 0.05, 4
 
 JUMP = np.dtype(
     [
@@ -42,6 +44,10 @@ JUMP = np.dtype(
         ("usual_since_s", "f8"),  # the receipt of the first
         ("newest_seq", "i8"),
         ("newest_array_time_s", "f8"),  # of the delivery with that counter
+        ("beat_array_time_s", "f8"),  # of the last heartbeat
+        ("beat_lead_s", "f8"),
+        ("period_s", "f8"),  # the heartbeats' last gap, or what that was a multiple of
+        ("num_gaps", "i8"),  # in a row that have kept it
         # The run, if its score is above 0.
         ("score", "i4"),
         ("count", "i4"),
@@ -52,7 +58,8 @@ JUMP = np.dtype(
         ("first_array_time_s", "f8"),
         ("first_received_s", "f8"),
         ("last_received_s", "f8"),
-        ("reversed", "?"),  # its times went back while its counter went on, which no radio can cause
+        # Its times went back against its counter or its heartbeats' period, which no radio can cause.
+        ("reversed", "?"),
         ("audited", "?"),
     ],
     align=True,
@@ -147,6 +154,8 @@ def _follow(reports: Table, boots: Ints, jumps: Table, tolerance_s: float) -> No
             # It may only have been held up, so it weakens the run but does not replace it.
             jump["score"] -= 1
         _note_order(jump, report, tolerance_s)
+        if report["kind"] == HEARTBEAT_KIND:
+            _note_beat(jump, report, lead_s, tolerance_s)
 
 
 @kernel
@@ -181,3 +190,23 @@ def _note_order(jump: Table, report: Table, tolerance_s: float) -> None:
         jump["reversed"] |= back_s > max(tolerance_s, (jump["usual_lead_s"] - jump["lead_s"]) / 4)
     if not -_FOLLOWING_SEQS < ahead <= 0:
         jump["newest_seq"], jump["newest_array_time_s"] = report["seq"], report["array_time_s"]
+
+
+@kernel
+def _note_beat(jump: Table, report: Table, lead_s: float, tolerance_s: float) -> None:
+    """A timer runs on through a step back, so one gap between its heartbeats seems short by the step."""
+    gap_s, fall_s = report["array_time_s"] - jump["beat_array_time_s"], jump["beat_lead_s"] - lead_s
+    period_s = float(jump["period_s"])
+    on_beat = _is_on_beat(abs(gap_s), period_s, _ON_BEAT_S)
+    if jump["num_gaps"] >= _REGULAR_GAPS and not on_beat and jump["score"] > 0 and fall_s > tolerance_s:
+        jump["reversed"] |= _is_on_beat(gap_s + fall_s, period_s, min(tolerance_s, fall_s / 2))
+    jump["beat_array_time_s"], jump["beat_lead_s"] = report["array_time_s"], lead_s
+    if not on_beat:
+        jump["period_s"], jump["num_gaps"] = abs(gap_s), 0
+    jump["num_gaps"] += 1
+
+
+@kernel
+def _is_on_beat(gap_s: float, period_s: float, within_s: float) -> bool:
+    num_beats = min(max(np.rint(gap_s / max(period_s, _ON_BEAT_S)), 1), _MOST_BEATS)
+    return bool(abs(gap_s - num_beats * period_s) < within_s)

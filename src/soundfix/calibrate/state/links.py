@@ -5,15 +5,21 @@ The site's quantiles are no guide to the arrays behind a gateway that is seconds
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import LAG
 from soundfix.model.tables import widened
 
 LEAST_LAG_S = 0.5
 """A link that is nearer than this to the site's usual delay has no lag of its own."""
+LONGEST_LAG_S = 4.0
+"""Reports that are later than usual by more than this are not tracked. A whole site's is taken for a step."""
+LAG_DOUBT = 0.5
+"""The share of a lag by which a clock that allows for it is unsure, since it may have ended."""
 
 _KEPT = 3
 _ALIKE_SHARE = 0.5  # of a lag; delays that differ by more are those of reports that were held up
 _STEADY_S = 10.0  # the reports of one stall all come within this
+_FAST_SHARE = 0.25  # of the links; fewer that seem faster than the rest may be clocks that are ahead
 _LINK = np.dtype(
     [
         ("count", "i8"),
@@ -31,6 +37,19 @@ class Links:
 
     def __init__(self) -> None:
         self._rows = np.zeros(0, _LINK)
+
+    def table(self, usual_s: float) -> Table:
+        """Return a `LAG` row for each link that has one."""
+        lags_s = self.lags_s(np.arange(len(self._rows)), usual_s)
+        lags = np.zeros(np.count_nonzero(lags_s), LAG)
+        lags["array"], lags["delay_s"] = np.flatnonzero(lags_s), np.round(usual_s + lags_s[lags_s != 0], 1)
+        return lags
+
+    def resume(self, lags: Table, usual_s: float) -> None:
+        """Carry on from another's `table`, once the clocks are followed. The other links were as usual."""
+        if len(lags):
+            self._rows["count"], self._rows["delays_s"] = _KEPT, usual_s
+            self._rows["delays_s"][lags["array"]] = lags["delay_s"][:, None]
 
     def follow_clocks(self, num_arrays: int, present: Table) -> None:
         """Forget the arrays whose clocks were replaced within a boot. Until then a step passes for a lag."""
@@ -53,9 +72,20 @@ class Links:
         rows["received_s"][arrays, slots] = reports["received_s"][firsts]
         rows["count"][arrays] += 1
 
+    def are_slow(self, arrays: Ints) -> Mask:
+        """Return which of these links lag behind the faster of them, whatever the error of site time."""
+        rows = self._of(arrays)
+        if not len(known := rows[rows["count"] >= _KEPT]):
+            return np.zeros(len(arrays), bool)
+        fast_s = np.quantile(np.median(known["delays_s"], axis=1), _FAST_SHARE, method="higher")
+        return self.lags_s(arrays, float(fast_s)) > 0
+
     def lags_s(self, arrays: Ints, usual_s: float) -> Floats:
         """Return how much longer than usual each link last took; 0 unless that was steady and plain."""
-        rows = widened(self._rows, max(len(self._rows), int(arrays.max(initial=0)) + 1))[arrays]
+        rows = self._of(arrays)
         lags_s = np.median(rows["delays_s"], axis=1) - usual_s
         steady = (rows["count"] >= _KEPT) & (np.ptp(rows["delays_s"], axis=1) < _ALIKE_SHARE * np.abs(lags_s))
         return np.where(steady & (np.abs(lags_s) > LEAST_LAG_S), lags_s, 0.0)
+
+    def _of(self, arrays: Ints) -> Table:
+        return widened(self._rows, max(len(self._rows), int(arrays.max(initial=0)) + 1))[arrays]

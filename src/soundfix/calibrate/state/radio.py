@@ -37,7 +37,11 @@ class Radio:
     @property
     def excess_s(self) -> float:
         """How much longer the usual report takes than a prompt one, whatever the error of site time."""
-        return float(self._delays_s[2] - self._delays_s[0])
+        return self.excess_of_s(1.0)
+
+    def excess_of_s(self, share: float) -> float:
+        """Return `excess_s` for the reports of the fastest links, which are this share of all."""
+        return float(np.interp(share / 2, _QUANTILES, self._delays_s) - self._delays_s[0])
 
     @property
     def slow_s(self) -> float:

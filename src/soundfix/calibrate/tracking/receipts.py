@@ -6,7 +6,7 @@ So through any silence a clock is known about as well as the radio's delay, as s
 import numpy as np
 
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
-from soundfix.calibrate.state.links import LEAST_LAG_S
+from soundfix.calibrate.state.links import LAG_DOUBT, LEAST_LAG_S
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask, Table
@@ -45,9 +45,8 @@ def read_receipts(
     draining = np.isin(reports["array"], reports["array"][delay_s > LONGEST_DELAY_S])
     radio.learn(delay_s[~rough & ~draining & (chart.arrays["misfit"][reports["array"]] < MISFIT_ALARM)])
     sigma_s = receipt_sigma_s(own, time_s)
-    rows = chart.arrays["clock"]
-    radio.links.follow_clocks(len(rows), chart.clocks.take(rows[rows != NO_ROW]))
-    present = clocks == rows[reports["array"]]
+    chart.follow_links()
+    present = clocks == chart.arrays["clock"][reports["array"]]
     sharp = present & ~draining & (sigma_s < LEAST_LAG_S / 2)
     radio.links.note(reports[sharp], delay_s[sharp])
     late_s = delay_s - radio.usual_s
@@ -59,7 +58,7 @@ def read_receipts(
     wrong &= late_s > -_POSSIBLE_SIGMAS * sigma_s - _HELD_UP_SIGMAS * radio.sigma_s
     live = np.broadcast_to(live, len(covered))[covered]
     if (read := live & (vague | wrong) & present).any():
-        delay_s += reset_clocks(reports[read], chart)[reports["array"]]
+        delay_s += reset_clocks(reports[read], chart, lagging=True)[reports["array"]]
     timely = np.abs(delay_s) <= longest_s
     return reports[timely], reports[~timely]
 
@@ -75,17 +74,22 @@ def receipt_sigma_s(clocks: Table, array_time_s: Floats) -> Floats:
     return np.asarray(np.minimum(sigma_s, most_s))
 
 
-def reset_clocks(reports: Table, chart: Chart) -> Floats:
-    """Set some arrays' clocks by live reports. Return, by array, what has been added to its offset."""
+def reset_clocks(reports: Table, chart: Chart, *, lagging: bool = False) -> Floats:
+    """Set some arrays' clocks by live reports. Return, by array, what has been added to its offset.
+
+    If `lagging`, the links' own lags are allowed for. After a step, that will have passed for one.
+    """
     arrays, newest = np.unique(reports["array"][::-1], return_index=True)
     time_s, clocks = reports["array_time_s"][::-1][newest], chart.clocks[chart.arrays["clock"][arrays]]
     since_s, shifts_s = time_s - clocks["reference_array_time_s"], np.zeros(len(chart.arrays))
-    offsets_s = chart.radio.offsets_s(reports, arrays)
+    lags_s = lagging * chart.radio.links.lags_s(arrays, chart.radio.usual_s)
+    offsets_s = chart.radio.offsets_s(reports, arrays) + lags_s
     shifts_s[arrays] = offsets_s - clocks["offset_s"] - clocks["drift"] * since_s
     clocks["drift"] += _drift_steps(clocks, time_s, shifts_s[arrays], chart.radio.sigma_s)
     unheard_s = (time_s - clocks["updated_array_time_s"]).clip(0)
     clocks["drift_sigma"] = np.hypot(clocks["drift_sigma"], clocks["wander"] * np.sqrt(unheard_s))
-    clocks["offset_s"], clocks["offset_sigma_s"] = offsets_s, chart.radio.sigma_s
+    clocks["offset_s"] = offsets_s
+    clocks["offset_sigma_s"] = np.maximum(chart.radio.sigma_s, LAG_DOUBT * np.abs(lags_s))
     clocks["reference_array_time_s"] = clocks["updated_array_time_s"] = time_s
     chart.clocks[chart.arrays["clock"][arrays]] = clocks
     return shifts_s

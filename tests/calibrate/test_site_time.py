@@ -1,0 +1,42 @@
+"""Site time follows clocks that step back or drift, and not a link that turns slower."""
+
+import numpy as np
+import pytest
+
+from soundfix.model.report import HEARTBEAT_KIND
+from tests.calibrate.driving import Drive, grove
+from tests.calibrate.outages import Troubles
+from tests.calibrate.test_clock_steps import steps_of
+
+WORLD = grove(1, 1500.0)
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/slower-backhaul-moves-time.md"
+)
+
+
+def share_right_behind_a_link(lags_s, jitter_s=0.0):
+    """`lags_s` is the link's extra delay by the time, and each heartbeat is up to `jitter_s` off its beat."""
+    troubles = Troubles(WORLD).hush(240, but_every_s=10)
+    reports = troubles._reports
+    off_s = np.random.default_rng(0).uniform(0, jitter_s, len(reports)) * (reports["kind"] == HEARTBEAT_KIND)
+    reports["array_time_s"] += off_s
+    reports["seq"] = 0  # the counters no longer follow the times
+    reports["received_s"] += off_s + lags_s(troubles.made_s)
+    return troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 300, 1490, 0.5)
+
+
+@pytest.mark.parametrize(("lag_s", "jitter_s"), [(1.0, 3.0), (0.6, 0.5), pytest.param(6.0, 0.0, marks=OPEN)])
+def test_a_backhaul_that_turns_slower_moves_no_time(lag_s, jitter_s):
+    assert share_right_behind_a_link(lambda time_s: lag_s * (time_s > 300), jitter_s) > 0.95
+
+
+def test_a_backhaul_that_slows_by_degrees_moves_no_time():
+    assert share_right_behind_a_link(lambda time_s: np.interp(time_s, [100, 1500], [0, 0.95])) > 0.95
+
+
+@pytest.mark.parametrize("heartbeats", [True, pytest.param(False, marks=OPEN)])
+def test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes(heartbeats):
+    troubles = Troubles(WORLD).hush(240, but_every_s=10, heartbeats=heartbeats).step(300, -1.0)
+    troubles._reports["seq"] = 0  # so only the heartbeats' period can show that the times went back
+    last = Drive(WORLD, troubles.reports).until(420).last
+    assert len(steps_of(last, 0.5)) > 50 and troubles.share_right(last, 60, 410, 0.5) > 0.97
