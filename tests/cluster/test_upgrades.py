@@ -128,3 +128,8 @@ def test_a_change_of_ties_that_is_broken_off_keeps_its_author_and_acts_once(mixe
     mixed.call(other, other.service.ties.replace([], "Ben"))
     assert mixed.call(other, other.service.ties.replace(TIES, "Ada", None, caller)).version == 1
     assert mixed.call(other, other.service.ties.in_force()).by == "Ben"
+
+
+def test_a_node_of_the_site_is_listed_as_down_though_it_was_never_heard():
+    (node,) = Peers("n1", 3, 100.0, START_S).health(130.0, ["n3"])
+    assert (node.name, node.alive, node.ready, node.silent_s) == ("n3", False, False, 30.0)

@@ -368,3 +368,44 @@ def test_a_discarded_verdict_whose_first_try_lands_late_overrules_nobody(node, v
     path = f"/v1/incidents/{line.incident}/mark"
     late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
     assert (late.status, words(node, line)) == (409, [("confirmed", "")])
+
+
+def test_a_late_try_does_not_overrule_a_verdict_from_before_the_tap_that_the_page_had_not_shown(node, visit):
+    line, page = opened(node, visit)
+    tries = []
+    page.route(re.compile(r"/v1/(marks|incidents)"), lambda route: route.abort())
+    page.route(MARK, lambda route: (tries.append(route.request), route.abort()))
+    mark(node, line, "confirmed", token="admin")
+    page.click("#verdicts [value=false]")
+    until(page, lambda: tries)
+    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
+    path = f"/v1/incidents/{line.incident}/mark"
+    late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
+    assert (late.status, words(node, line)) == (409, [("confirmed", "")])
+
+
+def test_a_ranger_s_own_verdict_that_waited_hides_no_rival_from_his_next(node, visit):
+    line, page = opened(node, visit)
+    calls = re.compile(r"/v1/incidents/")
+    page.route(calls, lambda route: route.abort())
+    page.click("#verdicts [value=confirmed]")
+    page.click("#verdicts [value=false]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    tapped_s = node.service.now_s()
+    mark(node, line, "confirmed", token="admin")
+    until(page, lambda: node.service.now_s() > tapped_s + 3)
+    page.unroute(calls)
+    expect(page.locator("#unsent")).to_contain_text("marked it confirmed meanwhile")
+    assert words(node, line) == [("confirmed", "")] * 2
+
+
+def test_send_puts_a_verdict_in_force_though_its_first_try_had_landed(node, visit):
+    line, page = opened(node, visit)
+    page.route(MARK, lose_answer)
+    page.click("#verdicts [value=confirmed]")
+    until(page, lambda: words(node, line))
+    mark(node, line, "false", token="admin")
+    expect(page.locator("#unsent")).to_contain_text("marked it false meanwhile")
+    page.unroute(MARK)
+    page.click("#unsent button:text('Send')")
+    wait_for(lambda: [verdict for verdict, _ in words(node, line)] == ["confirmed", "false", "confirmed"])

@@ -204,8 +204,8 @@ class Service(SendersDesk):
         return self._presence.now_s()
 
     def health(self) -> list[NodeHealth]:
-        """Return every node that has been heard lately."""
-        return self._presence.peers.health(time.monotonic())
+        """Return every node of the site, and any other that has been heard lately."""
+        return self._presence.peers.health(time.monotonic(), self._presence.nodes)
 
     def last_heard(self) -> tuple[Floats, list[int]]:
         """Return when each array last reported, and those that the leader last found unreachable."""

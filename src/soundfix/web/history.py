@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.field_notes import Choice
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
@@ -125,7 +126,7 @@ async def put_mark(request: web.Request) -> web.Response:
     incident, by = await _incident(request), request[TOKEN].label
     cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
     mark = Mark(incident.incident, wish.verdict, wish.note, by, round(service.now_s(), 3), str(cursor))
-    return reply(await service.marks.add(mark, request[CALLER], _marked_at(request)))
+    return reply(await service.marks.add(mark, request[CALLER], _choice_of(request)))
 
 
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})
@@ -149,11 +150,14 @@ async def get_regions(request: web.Request) -> web.Response:
     return reply(Regions(service.regions))
 
 
-def _marked_at(request: web.Request) -> float | None:
+def _choice_of(request: web.Request) -> Choice | None:
+    if (made := request.headers.get("Marked-At")) is None:
+        return None
     try:
-        return float(request.headers["Marked-At"]) if "Marked-At" in request.headers else None
+        shown_s, *own_s = map(float, request.headers.get("Marks-Known", made).split())
+        return Choice(float(made), shown_s, own_s)
     except ValueError:
-        raise InputError("`Marked-At` must be a time in seconds since 1970") from None
+        raise InputError("`Marked-At` and `Marks-Known` take times in seconds since 1970") from None
 
 
 async def _incident(request: web.Request) -> StoredIncident:

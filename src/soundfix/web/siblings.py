@@ -23,7 +23,9 @@ def add_siblings(app: web.Application, urls: Sequence[str], paths: Sequence[str]
 async def _answer_preflight(request: web.Request) -> web.Response:
     allowed = {
         hdrs.ACCESS_CONTROL_ALLOW_METHODS: "GET, PUT",
-        hdrs.ACCESS_CONTROL_ALLOW_HEADERS: "Authorization, Content-Type, Idempotency-Key, Marked-At",
+        hdrs.ACCESS_CONTROL_ALLOW_HEADERS: (
+            "Authorization, Content-Type, Idempotency-Key, Marked-At, Marks-Known"
+        ),
         hdrs.ACCESS_CONTROL_MAX_AGE: str(_REMEMBER_S),
     }
     return web.Response(status=204, headers=allowed)

@@ -7,6 +7,7 @@ after a lost answer, takes effect once.
 import contextlib
 import heapq
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -38,6 +39,21 @@ _MAX_TIES_BYTES = 900_000  # they must fit one record
 _encode = msgspec.msgpack.encode
 
 
+class Choice(NamedTuple):
+    """When a ranger chose a verdict that may be held up on its way, and what he knew."""
+
+    made_s: float
+    shown_s: float
+    """The time of the newest mark that he had been shown."""
+    own_s: Sequence[float]
+    """The times of his own marks that have been stored since."""
+
+    def rival(self, marks: Sequence[Mark]) -> Mark | None:
+        """Return the last verdict of others, unless he knew of it."""
+        verdicts = [mark for mark in marks if mark.verdict != "seen" and mark.time not in self.own_s]
+        return verdicts[-1] if verdicts and verdicts[-1].time > self.shown_s else None
+
+
 class Marks:
     """Every coroutine may raise `Unavailable`."""
 
@@ -62,10 +78,10 @@ class Marks:
         await self._replica.barrier()
         return marks_since(self._settings, since_s)
 
-    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF, made_s: float | None = None) -> Mark:
+    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF, choice: Choice | None = None) -> Mark:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
-        One that was made at `made_s`, and held up, raises `Conflict` if it would overrule a later verdict.
+        A `choice` that was held up raises `Conflict` if it would overrule a verdict that it did not know of.
         """
 
         def decide() -> Change | str:
@@ -73,10 +89,10 @@ class Marks:
             for key, last in marks[-1:]:
                 if msgspec.structs.replace(last, time=mark.time) == mark:
                     return key
-            rival = next((each for _, each in reversed(marks) if each.verdict != "seen"), None)
-            is_late = made_s is not None and self._presence.now_s() > made_s + _PROMPT_MARK_S
-            if is_late and rival and rival.verdict != mark.verdict and rival.time > (made_s or 0.0):
-                raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
+            if choice and self._presence.now_s() > choice.made_s + _PROMPT_MARK_S:
+                rival = choice.rival([each for _, each in marks])
+                if rival and rival.verdict != mark.verdict:
+                    raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
             key = next_mark_key(self._settings, mark.incident, self._presence.beside_release_040)

@@ -60,7 +60,7 @@ class Peers:
         self._name = name
         self._num_replicas = num_replicas
         self._peers: dict[str, _Peer] = {}
-        self._steered_s = now_s
+        self._began_s = self._steered_s = now_s
 
     def hear(self, beat: Beat, now_s: float) -> None:
         """Take a beat that was sent a moment ago."""
@@ -122,9 +122,14 @@ class Peers:
         heard_s = {peer.beat.node: max(peer.offsets_s) for peer in self._others(now_s)}
         return heard_s if self.clock_in_use else self.asked_offsets_s | heard_s
 
-    def health(self, now_s: float) -> list[NodeHealth]:
-        """Return the nodes heard in the last day, by name."""
-        return [
+    def health(self, now_s: float, nodes: Collection[str] = ()) -> list[NodeHealth]:
+        """Return the site's `nodes`, and any other that was heard in the last day, by name."""
+        unheard = [
+            NodeHealth(name, False, False, [], round(now_s - self._began_s, 3), 0.0, [])
+            for name in nodes
+            if name not in self._peers
+        ]
+        heard = [
             NodeHealth(
                 name=name,
                 alive=(alive := now_s - peer.heard_s < ALIVE_S),
@@ -134,9 +139,10 @@ class Peers:
                 clock_error_s=round(max(peer.offsets_s) - self.offset_s, 3),
                 faults=peer.beat.faults if alive else [],
             )
-            for name, peer in sorted(self._peers.items())
-            if now_s - peer.heard_s < _FORGET_S
+            for name, peer in self._peers.items()
+            if name in nodes or now_s - peer.heard_s < _FORGET_S
         ]
+        return sorted(unheard + heard, key=lambda node: node.name)
 
     def _holds_last(self, peer: _Peer, seat: SeatName) -> bool:
         """A dead node's last beat names its seats until it has been silent for a while."""

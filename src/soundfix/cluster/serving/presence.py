@@ -59,7 +59,7 @@ class Presence:
         self.ready = False
         """What the other nodes are told."""
         self._alone = num_replicas == 1
-        self._nodes = nodes
+        self.nodes = nodes
         self._replica = replica
         self._wall_clock = wall_clock
         self._ask_clocks = ask_clocks
@@ -160,7 +160,7 @@ class Presence:
             return
         founder = ledger.state.cursor_base == self._cursor_base
         has_listened = self._alone or now_s - since_s >= _LISTEN_S
-        if founder or (has_listened and self.peers.all_know_guards(now_s, since_s, self._nodes)):
+        if founder or (has_listened and self.peers.all_know_guards(now_s, since_s, self.nodes)):
             await self._replica.commit(GuardedPut(GUARDED_KEY, 0, b"1"))
 
     async def _can_set_clock(self) -> bool:

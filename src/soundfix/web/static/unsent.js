@@ -25,11 +25,13 @@ const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringif
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
-async function overtaking({ incident, wish, shown, madeMs }) {
+async function overtaking({ incident, wish, shown, own = [], madeMs }) {
   if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
   const { marks = [] } = await get(`incidents/${incident}`);
-  // Seen gives no verdict on the sound, so it does not take back the one before it.
-  const mark = marks.findLast((each) => each.incident === incident && each.verdict !== "seen");
+  // Seen gives no verdict on the sound, so it does not take back the one before it. Nor does a mark of his own
+  // that waited with this one.
+  const isVerdict = (each) => each.incident === incident && each.verdict !== "seen";
+  const mark = marks.findLast((each) => isVerdict(each) && !own.includes(each.time));
   return mark && mark.verdict !== wish.verdict && !shown.includes(nameOf(mark)) && mark;
 }
 
@@ -53,9 +55,10 @@ export class Sender {
     this.send();
   }
 
-  /** Send a mark with the present token, whatever others have said. */
+  /** Send a mark with the present token, whatever others have said. An earlier try may have landed before them. */
   release(unsent) {
-    keep({ ...unsent, held: undefined, shown: undefined, signIn: signInId() });
+    keep({ ...unsent, key: randomKey(), held: undefined, shown: undefined, signIn: signInId() });
+    discard(unsent);
     this.send();
   }
 
@@ -68,8 +71,10 @@ export class Sender {
     for (let unsent; (unsent = unsentMarks().find((each) => !each.held)); ) {
       const options = { key: unsent.key, keepalive: true, timeoutMs: TIMEOUT_MS };
       // A try may wait in a paused node, and land after the ranger has discarded the mark.
-      if (unsent.shown)
-        options.headers = { "Marked-At": Math.max(unsent.madeS ?? 0, ...unsent.shown.map(parseFloat)) };
+      if (unsent.shown) {
+        const known = [Math.max(0, ...unsent.shown.map(parseFloat)), ...(unsent.own ?? [])];
+        options.headers = { "Marked-At": unsent.madeS, "Marks-Known": known.join(" ") };
+      }
       try {
         const rival = await overtaking(unsent);
         if (rival) {
@@ -78,8 +83,8 @@ export class Sender {
         }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
         discard(unsent);
-        for (const later of unsentMarks().filter((each) => each.shown && !each.held))
-          keep({ ...later, shown: [...later.shown, nameOf(mark)] });
+        for (const later of unsentMarks().filter((each) => each.incident === mark.incident))
+          keep({ ...later, own: [...(later.own ?? []), mark.time] });
         this.failure = "";
         this.#onSaved(mark);
       } catch (error) {
