@@ -176,3 +176,12 @@ def test_of_edits_made_from_one_version_only_one_is_taken(node):
     assert add(winner) == 200, "a request that is sent again has already been done"
     history = node.ask("GET", "/v1/ties/history").json["sets"]
     assert [[tie["array"] for tie in each["ties"]] for each in history] == [["a0", winner], ["a0"], []]
+
+
+@pytest.mark.parametrize("header", ["Marked-At", "Marks-Known"])
+@pytest.mark.parametrize("text", ["1799149999310", "nan", "inf", "noon"])
+def test_a_mark_s_times_must_be_in_seconds(node, header, text):
+    (line,) = node.publish(node.line())
+    path, headers = f"/v1/incidents/{line.incident}/mark", {"Marked-At": "1799149999", header: text}
+    refused = node.ask("PUT", path, '{"verdict":"false"}', headers=headers)
+    assert (refused.status, "in seconds" in refused.json["error"]) == (400, True)

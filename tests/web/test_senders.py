@@ -3,10 +3,13 @@
 import base64
 import json
 import math
+import re
 import time
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
+from prometheus_client.parser import text_string_to_metric_families
 
 from soundfix.cli.main import main
 from soundfix.cluster.files.settings import WebhookSettings
@@ -170,6 +173,16 @@ def test_a_region_is_healthy_again_once_its_removed_arrays_are_retired(tmp_path)
         node.send(heartbeats(NAMES[:4], 100.0))
         assert node.ask("GET", "/v1/retired").json["arrays"] == NAMES[4:14]
         wait_for(lambda: regions() == [("healthy", 14)])
+
+
+def test_the_alert_on_arrays_out_of_use_counts_no_retired_one(tmp_path):
+    rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+    divisor = re.search(r"SoundfixArraysOutOfUse.*?/.*?(soundfix_\w+)", rules, re.DOTALL)[1]
+    with LocatingNode(tmp_path) as node:
+        command(node, "retire", *NAMES[:14])
+        families = text_string_to_metric_families(node.ask("GET", "/metrics").body.decode())
+    (family,) = (each for each in families if each.name == divisor)
+    assert sum(sample.value for sample in family.samples) == 10
 
 
 def test_a_forged_shot_is_retracted_in_the_feed_and_in_the_rangers_tools(tmp_path):

@@ -1,5 +1,6 @@
 """What a viewer may ask: events, incidents, marks, regions and exports. None shows an array's place."""
 
+import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Annotated
@@ -12,6 +13,7 @@ from soundfix.cluster.serving.field_notes import Choice
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
+from soundfix.model.report import MAX_TIME_S
 from soundfix.store.marks import Mark, Verdict, standing_mark
 from soundfix.store.queries import Page, Query, StoredIncident
 from soundfix.web import params
@@ -153,11 +155,11 @@ async def get_regions(request: web.Request) -> web.Response:
 def _choice_of(request: web.Request) -> Choice | None:
     if (made := request.headers.get("Marked-At")) is None:
         return None
-    try:
-        shown_s, *own_s = map(float, request.headers.get("Marks-Known", made).split())
-        return Choice(float(made), shown_s, own_s)
-    except ValueError:
-        raise InputError("`Marked-At` and `Marks-Known` take times in seconds since 1970") from None
+    with contextlib.suppress(ValueError):
+        made_s, shown_s, *own_s = map(float, [made, *request.headers.get("Marks-Known", made).split()])
+        if all(0 <= each <= MAX_TIME_S for each in (made_s, shown_s, *own_s)):
+            return Choice(made_s, shown_s, own_s)
+    raise InputError("`Marked-At` and `Marks-Known` take times in seconds since 1970")
 
 
 async def _incident(request: web.Request) -> StoredIncident:
