@@ -10,7 +10,13 @@ import msgspec
 import pytest
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import ARCHIVE_FILE, Origin, load_untried, note_resumption
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    Origin,
+    archives_set_aside,
+    load_untried,
+    note_resumption,
+)
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.outlasting import tokens_in_force
 from soundfix.formats.ties import parse_ties
@@ -234,3 +240,25 @@ def test_a_site_that_an_earlier_release_restored_is_not_taken_for_a_trial(one):
     set_tokens(one.n1, {"gateway": None})
     soundfix(*one.restore)
     assert not works(one.n1, "gateway")
+
+
+def test_a_gateways_token_outlasts_the_mistaken_restore_of_another_sites_backup(one, tmp_path):
+    with writing(stranger := tmp_path / "stranger" / "n1") as store:
+        store.state.cursor_base = store.state.cursor = store.state.cursor + 2**40
+    set_tokens(one.n1, {"new gateway": "device", "stolen": "device", "new chief": "admin"})
+    set_tokens(one.n1, {"stolen": None})
+    soundfix("restore", stranger / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    soundfix(*one.restore)
+    assert [works(one.n1, each) for each in ("new gateway", "stolen", "new chief")] == [True, False, False]
+
+
+def test_what_an_earlier_release_set_aside_is_older_than_all_that_this_one_has(one):
+    (earlier := one.n1 / "set-aside" / ARCHIVE_FILE).mkdir(parents=True)
+    shutil.copy(one.n1 / ARCHIVE_FILE, earlier)
+    soundfix(*one.restore)
+    assert [path.parent.name for path in archives_set_aside(one.n1)] == [ARCHIVE_FILE, "0001-replaced"]
+
+
+def test_the_folder_above_a_replicas_data_is_not_taken_for_a_new_site(one, tmp_path):
+    (tmp_path / "data/n2/etcd").mkdir(parents=True)
+    assert "no node would use" in refusal("restore", one.backup, "--dir", tmp_path / "data")

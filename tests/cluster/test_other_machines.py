@@ -21,10 +21,13 @@ from soundfix.cli import node as node_command
 from soundfix.cluster import backups, stopped
 from soundfix.cluster.files import origin
 from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, Origin, Untried, load_origin
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.heeding import FolderHistories
-from soundfix.cluster.quorum.backing import open_backing
+from soundfix.cluster.quorum.backing import Replicated, open_backing
+from soundfix.cluster.quorum.channel import Peers, answering
+from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
@@ -121,6 +124,60 @@ def test_a_restore_waits_for_a_history_that_cannot_be_read_just_now(apart, monke
     monkeypatch.setattr(stopped, "read_history", read_but_for_a_full_disk)
     take_up_the_restore(apart)
     assert not works(apart.n1, "gateway")
+
+
+def test_a_running_worker_tells_a_restore_what_no_replica_knows(apart, ports):
+    first = apart.settings.nodes[0]
+    worker = replace(
+        with_new_ports(first, ports), name="w", port=4, dir=apart.n3.with_name("w"), replica=False
+    )
+    set_tokens(apart.n3.rename(worker.dir), {"gateway": None})
+    apart.n3.mkdir()
+    apart.settings = replace(apart.settings, nodes=[worker, *apart.settings.nodes])
+    certify(apart.settings.keys, apart.settings.nodes)
+    soundfix(*apart.restore)
+    take_up_the_restore(apart)
+    assert not works(apart.n1, "gateway")
+
+
+def join_the_others(site, node, settings):
+    """n1 answers by the site's settings, and the node takes up its generation by its own."""
+
+    async def join():
+        async with contextlib.AsyncExitStack() as stack:
+            for each, own in ((site.settings.nodes[0], site.settings), (node, settings)):
+                (folder := NodeFolder(each.dir)).inspect_archive()
+                identity = identity_of(own.keys, each.name)
+                peers = await stack.enter_async_context(contextlib.aclosing(Peers(identity)))
+                members = await stack.enter_async_context(connect(own, identity))
+                backing = Replicated(own, each, folder, members, peers, None)
+                await stack.enter_async_context(answering(each, identity, backing))
+            while await backing._voter.join(load_origin(site.n1)):
+                await asyncio.sleep(0.05)
+
+    asyncio.run(within_deadline(join()))
+    assert load_origin(node.dir) == load_origin(site.n1)
+
+
+def test_a_replica_that_was_removed_before_a_restore_stays_out(apart):
+    soundfix(*apart.restore)
+    before, removed = apart.settings, apart.settings.nodes[2]
+    (apart.n3 / ETCD_FOLDER).mkdir()
+    apart.settings = replace(before, nodes=[*before.nodes[:2], replace(removed, name="n4")])
+    with pytest.raises(InputError, match="was removed"):
+        join_the_others(apart, removed, before)
+    (apart.n3 / ETCD_FOLDER).rmdir()
+    join_the_others(apart, removed, before)
+
+
+@pytest.mark.parametrize("was_carried_out", [False, True])
+def test_a_copy_of_a_disk_from_just_after_an_earlier_restore_rejoins(apart, was_carried_out):
+    soundfix("restore", apart.backup, "--dir", apart.n2.parent, "--replace")
+    if was_carried_out:
+        NodeFolder(apart.n1).join(load_origin(apart.n2))
+    origin.adopt_origin(apart.n1, Origin(load_origin(apart.n2).generation + 1, 1))
+    with contextlib.nullcontext() if was_carried_out else pytest.raises(InputError, match="has not replaced"):
+        join_the_others(apart, apart.settings.nodes[1], apart.settings)
 
 
 def test_a_token_that_only_another_machine_knows_of_can_be_kept_out(apart):

@@ -107,9 +107,13 @@ def _with_later(
                     settings[key] = _fitted(setting, source.state)
                 elif is_limit and not later.shares_log(source) and _limited_s(setting) > _limited_s(then):
                     settings[key] = Setting(key, then.version + 1, setting.value)
-    for later in sorted(_newer(source, present), key=_recency, reverse=True):
+    # If another site's backup was restored by mistake, the gateways' latest tokens have been set aside.
+    newer, roles = (
+        (found, new_roles) if (found := _newer(source, present)) else (_newer(source, set_aside), ["device"])
+    )
+    for later in sorted(newer, key=_recency, reverse=True):
         for key, setting in later.settings.items():
-            if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in new_roles:
+            if key.startswith(TOKEN_PREFIX) and (token := _token(setting)) and token.role in roles:
                 settings.setdefault(key, setting)
     for other in histories:
         for key, setting in other.settings.items():

@@ -21,6 +21,7 @@ from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identity_of, load_first_tokens
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
+    ETCD_FOLDER,
     UNTRIED_FILE,
     Untried,
     declare_origin,
@@ -31,7 +32,7 @@ from soundfix.cluster.files.origin import (
     load_untried,
     machine_uptime,
 )
-from soundfix.cluster.files.settings import NodeSettings, Settings, settings_in
+from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.outlasting import Outlasting, outlast, tokens_in_force
 from soundfix.cluster.quorum.channel import Peers
@@ -147,6 +148,11 @@ def restore(
     """
     settings = settings_in(site_dir)
     target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
+    if not settings and not target.exists() and (other := next(site_dir.glob(f"*/{ETCD_FOLDER}"), None)):
+        raise InputError(
+            f"{other.parent} is a replica's data, and no node would use a history in {target}: "
+            f"give --dir the folder with {SETTINGS_FILE}"
+        )
     try:
         check_archive(backup, whole=True)
         carried, source = read_enclosure(backup, Carried), read_history(backup)

@@ -24,6 +24,7 @@ from soundfix.cluster.files.origin import (
     last_generation,
     load_origin,
     load_untried,
+    origins_set_aside,
     resumed_s,
     set_aside,
     write_durably,
@@ -70,6 +71,7 @@ class NodeFolder:
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
         self.untried = load_untried(path, archived)
+        self._earlier = origins_set_aside(path)
         self.lacks_only_old_blocks = False
         """Whether the damage that the last inspection found can make no answer wrong."""
         self.damage: str | None = None
@@ -90,6 +92,11 @@ class NodeFolder:
     @property
     def synced(self) -> int:
         return self._archived if self._synced is None else max(self._archived, self._synced())
+
+    @property
+    def taken_up(self) -> list[Origin]:
+        """Every generation that it has had, but for one that is untried."""
+        return self._earlier if self.untried else [*self._earlier, self.origin]
 
     @property
     def is_unread(self) -> bool:
@@ -223,7 +230,7 @@ class NodeFolder:
             _logger.info("taking up the log that begins after position %d", origin.base)
             self.note_refill(0)
             adopt_origin(self.path, origin)
-            self.origin = origin
+            self.origin, self._earlier = origin, origins_set_aside(self.path)
         if for_good:
             self.forget_untried()
         self._origin_is_fixed |= for_good

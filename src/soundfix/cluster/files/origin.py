@@ -221,7 +221,14 @@ def set_aside(node_dir: Path, name: str) -> None:
 
 
 def archives_set_aside(node_dir: Path) -> list[Path]:
-    return sorted((node_dir / _ASIDE_FOLDER).glob(f"*/{ARCHIVE_FILE}"))
+    """Returns them oldest first. The folder of a release up to 0.4.0 has no number."""
+    return sorted((node_dir / _ASIDE_FOLDER).glob(f"*/{ARCHIVE_FILE}"), key=lambda path: _number(path.parent))
+
+
+def origins_set_aside(node_dir: Path) -> list[Origin]:
+    """Returns those that this folder had taken up, or served with, before it went on to another."""
+    folders = (node_dir / _ASIDE_FOLDER).glob(f"*-{_REPLACED}")
+    return [load_origin(folder) for folder in folders if not (folder / UNTRIED_FILE).exists()]
 
 
 def _next_aside(node_dir: Path, label: str) -> Path:

@@ -267,7 +267,10 @@ class Replicated:
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
-        return Progress(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time())
+        known = self._folder.taken_up, list(self._named_members)
+        return Progress(
+            self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known
+        )
 
     async def holding(self) -> Holding:
         if self._voter is None:
@@ -298,6 +301,8 @@ class Replicated:
     async def keep_log(self) -> None:
         timeout_s = self._settings.log.election_timeout_s
         while (live := await find_majority(self._members, timeout_s)) is None or live.origin is None:
+            await asyncio.sleep(_RETRY_S)
+        while self._voter and await self._voter.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
         log = EtcdLog(self._members, live.origin.encode(), live.origin.base, timeout_s, self._fit_home)

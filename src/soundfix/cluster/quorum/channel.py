@@ -59,6 +59,10 @@ class Progress(msgspec.Struct, frozen=True):
     site: int = 0
     # The machine's own clock.
     wall_s: float | None = None
+    # As `NodeFolder.taken_up`.
+    taken_up: list[Origin] = []
+    # The names that its settings list. None from an earlier release.
+    replicas: list[str] | None = None
 
 
 class _Listed(msgspec.Struct):

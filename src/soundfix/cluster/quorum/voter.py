@@ -80,6 +80,7 @@ class Voter:
         self._histories = histories
         self._member = EtcdMember(settings, node)
         self._other_nodes = [other for other in settings.replicas if other.name != node.name]
+        self._workers = [other for other in settings.nodes if not other.replica]
         self._urls = {each.name: raft_url(each) for each in settings.replicas}
         self._own = members[node.name]
         self._others = [member for member in members.values() if member is not self._own]
@@ -159,7 +160,8 @@ class Voter:
             if live is None or live.origin is None:
                 return await self._start_from_disk(await self._compare_disks())
             self._given_up.clear()
-            self._folder.join(live.origin)
+            if wait := await self.join(live.origin):
+                return wait
             places = await live.places()
             dismissed = await live.dismissed(self._urls.values())
             await self._check_right_to_join(live, places, dismissed)
@@ -177,6 +179,27 @@ class Voter:
         except OSError as error:
             return Wait(f"cannot prepare etcd's folder: {error}")
 
+    async def join(self, origin: Origin) -> Wait | None:
+        """Takes up a generation. A new log has no record of removals, so the others are asked."""
+        folder = self._folder
+        if origin > folder.origin and (folder.untried or self._member.has_folder):
+            peers = [each for each in (await self._peers.progress(self._other_nodes)).values() if each]
+            if not (lists := [each.replicas for each in peers if each.origin == origin]):
+                return Wait("no replica of the restored site answers")
+            if self._member.has_folder and not any(each is None or self._node.name in each for each in lists):
+                raise self._removed()
+            if any(folder.origin in each.taken_up for each in peers):
+                # This is an old copy of a disk, whose restore has been carried out and since replaced.
+                folder.forget_untried()
+        folder.join(origin)
+        return None
+
+    def _removed(self) -> InputError:
+        return InputError(
+            f"{self._node.name} at this address was removed from the site, or replaced by another machine. "
+            f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
+        )
+
     def _is_mine(self, place: Place) -> bool:
         return place.name == self._node.name or place.url == raft_url(self._node)
 
@@ -186,10 +209,7 @@ class Voter:
         # A disk that joined at the node's later address is that node's own, which has moved back.
         later = {place.url for place in places if place.name == name}
         if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
-            raise InputError(
-                f"{name} at this address was removed from the site, or replaced by another machine. "
-                f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
-            )
+            raise self._removed()
         for url in [place.url for place in places if place.name == name and place.url != own_url]:
             if await self._peers.raft_urls([url]):
                 raise InputError(f"another machine is running as {name}, at {url}: stop one of the two")
@@ -284,7 +304,8 @@ class Voter:
         elif own.origin > origin:
             # It stays, since the others need its answer. Once they run, `join` says what to do.
             return Wait("the other replicas have a history that this node's does not replace")
-        self._folder.join(origin)
+        if wait := await self.join(origin):
+            return wait
         if own.origin != origin:
             answers[self._node.name] = await self.holding()
         if any(is_twin(each, answers, origin) for each in answers.values()):
@@ -321,10 +342,9 @@ class Voter:
 
     async def _worker_past(self, position: int) -> str | None:
         """Returns the running worker whose archive is furthest, if that is past a position of this log."""
-        workers = [node for node in self._settings.nodes if not node.replica]
         ends = {
             name: (each.origin, each.archived)
-            for name, each in (await self._peers.progress(workers)).items()
+            for name, each in (await self._peers.progress(self._workers)).items()
             if each and each.archived and (each.origin, each.archived) > (self._folder.origin, position)
         }
         return max(ends, key=ends.__getitem__, default=None)
@@ -340,8 +360,11 @@ class Voter:
                     f"{', '.join(silent)} cannot read its history, which may hold revocations: "
                     "make room on its disk, or stop it and move its data folder away"
                 )
+            # A worker's history counts too, but none is waited for: it may be gone for good.
+            alive = await self._peers.progress(self._workers)
+            told |= await self._peers.histories([each for each in self._workers if alive[each.name]])
             if self._histories:
-                answers = [each for each in told.values() if each is not None]
+                answers = [each for each in told.values() if each]
                 await asyncio.to_thread(self._histories.heed, untried, answers)
             self._folder.note_heeded()
         return Wait("the restored node has yet to read the other replicas' histories")
