@@ -186,6 +186,12 @@ def test_a_saw_stays_a_saw_when_its_last_event_is_labelled_otherwise():
     assert summarise(lines).kind == "chainsaw"
 
 
+def test_an_incident_does_not_take_its_kind_from_a_sound_that_was_retracted():
+    author = Author()
+    saw, other = (author.line(kind=kind, incident="i1") for kind in ("chainsaw", "other"))
+    assert summarise([other, author.line(revises=saw, status="retracted")]).kind == "other"
+
+
 @pytest.mark.parametrize("is_cut", [False, True])
 def test_an_export_that_is_cut_off_does_not_pass_for_whole_by_http_1_0(node, monkeypatch, is_cut):
     async def reports(*_):

@@ -53,11 +53,12 @@ def summarise(events: Sequence[Location]) -> Incident:
     assert newest.incident is not None
     located = [event for event in events if event.status == "located"]
     times = [event.time for event in located or events if event.time is not None]
+    latest = max(located or events, key=lambda event: int(event.cursor))
     engines = [event for event in located or events if event.sort or event.kind == SAW]
     summary = Incident(
         incident=newest.incident,
         status="located" if located else "retracted",
-        kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=newest).kind,
+        kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind,
         events=len(located),
         first_time=min(times),
         last_time=max(times),
@@ -67,7 +68,6 @@ def summarise(events: Sequence[Location]) -> Incident:
     )
     if not located:
         return summary
-    latest = max(located, key=lambda event: int(event.cursor))
     placed = [event for event in located if event.frame == latest.frame]
     runs = sorted((event for event in placed if event.sort), key=lambda event: event.time or 0.0)
     if not runs:
