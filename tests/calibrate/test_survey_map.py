@@ -163,6 +163,32 @@ def test_a_survey_that_comes_back_keeps_the_arrays_that_only_sounds_have_placed(
     assert site.state[1] == 9, "what was borrowed rested on ties that are gone"
 
 
+def with_loans():
+    """Return a site whose survey has come back and borrowed three places, and its ties."""
+    ties = SURVEY[:6] + SURVEY[9:]
+    site = Surveyed(ties, from_sounds(ALL[:9], ties), ALL[:9])
+    site.beat(ALL)
+    site.run()
+    assert site.state == (["s1"], 12)
+    return site, ties
+
+
+@pytest.mark.parametrize(("apart_m", "count"), [(5, 12), (60, 9)])
+def test_borrowed_places_outlast_a_tie_that_is_taken_again_unless_it_lies_elsewhere(apart_m, count):
+    site, ties = with_loans()
+    for each in (Surveyed(ties, site.last), site):
+        each.run([tie(0, PLACES_M[0] + apart_m), *ties[1:]])
+        assert (
+            each.state[1] == Surveyed([tie(0, PLACES_M[0] + apart_m), *ties[1:]], each.last).state[1] == count
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retaken-tie-unplaces-the-rest.md")
+def test_borrowed_places_return_when_a_wrong_tie_is_undone_after_a_restart():
+    site, ties = with_loans()
+    assert Surveyed(ties, site.run([tie(0, PLACES_M[0] + 60), *ties[1:]])).state[1] == 12
+
+
 @pytest.mark.parametrize("boot", [0, 1], ids=["switched on", "rebooted"])
 def test_a_survey_comes_back_for_a_site_that_it_says_was_moved(boot):
     site, there_m = Surveyed(SURVEY, from_sounds(ALL)), 3000 + np.roll(PLACES_M, 5) * 1.1

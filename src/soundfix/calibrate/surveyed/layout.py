@@ -50,7 +50,7 @@ def read_survey(ties: Sequence[Tie]) -> tuple[list[Stay], dict[Tie, str]]:
     for tie in sorted((tie for tie in ties if tie not in causes), key=_time_s):
         if not (own := stays[tie.array]):
             own.append(Stay(tie, -math.inf))
-        elif _agree(tie, own[-1].tie):
+        elif agree(tie, own[-1].tie):
             own[-1] = own[-1]._replace(tie=tie)
         elif _time_s(tie) == _time_s(own[-1].tie):
             causes[own[-1].tie], own[-1] = _REPLACED, own[-1]._replace(tie=tie)
@@ -63,7 +63,7 @@ def _time_s(tie: Tie) -> float:
     return -math.inf if tie.time is None else tie.time
 
 
-def _agree(one: Tie, other: Tie) -> bool:
+def agree(one: Tie, other: Tie) -> bool:
     """Whether two ties may be of one place and heading."""
     apart_m = math.dist(*earth.points_m([one.lat, other.lat], [one.lon, other.lon]))
     turned_deg = 0.0

@@ -4,12 +4,13 @@ A survey that comes back must not cost the arrays that only sounds have placed.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
 
 from soundfix.calibrate.publishing.georeference import SIGMAS_68
-from soundfix.calibrate.surveyed.layout import SHARED_SHARE, Stay
+from soundfix.calibrate.surveyed.layout import SHARED_SHARE, Stay, agree
 from soundfix.model import earth
 from soundfix.model.calibration import NO_ROW, Calibration, has_heading, position_covariance_m2
 from soundfix.model.report import Roster
@@ -17,11 +18,12 @@ from soundfix.model.tie import Tie
 
 
 class Loans:
-    """They rest on the ties of the map that lent them, and last while all of those stand."""
+    """They rest on the ties of the map that lent them, and last while a tie agrees with each of those."""
 
     def __init__(self, lender: Calibration, roster: Roster, refuted: set[int]) -> None:
         used = lender.ties[lender.ties["rejection"] == NO_ROW]
-        self._ground = set(used[["lat", "lon"]].tolist())
+        fixes = used[["array", "lat", "lon", "accuracy_m"]].tolist()
+        self._ground = [Tie(roster.arrays.names[array], *fix) for array, *fix in fixes]
         self._known = set(lender.ties[["lat", "lon"]].tolist())
         timed = np.flatnonzero(lender.arrays["clock"] != NO_ROW)
         wanting = np.setdiff1d(timed, list(set(used["array"].tolist()) - refuted))
@@ -31,7 +33,10 @@ class Loans:
 
     def granted(self, ties: Sequence[Tie]) -> list[Stay]:
         """Return the borrowed places. An array's own ties go first, unless sounds have refuted them all."""
-        if not self._ground <= {(tie.lat, tie.lon) for tie in ties}:
+        by_array = defaultdict[str, list[Tie]](list)
+        for tie in ties:
+            by_array[tie.array].append(tie)
+        if not all(any(agree(old, new) for new in by_array[old.array]) for old in self._ground):
             return []
         own = {
             tie.array
