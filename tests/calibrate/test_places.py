@@ -11,6 +11,7 @@ from soundfix.calibrate.publishing.pairing import AMBIGUOUS, UNCONFIRMED
 from soundfix.calibrate.publishing.publish import Publisher
 from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.tracking.receipts import reset_clocks
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason
 from soundfix.model.earth import projection
@@ -149,6 +150,17 @@ def test_a_fix_taken_before_a_moved_array_reports_leaves_a_site_of_two_ties_tied
         site.reboot(9, IN_GAP_S + 10)
     found = site.publish([tie(0, PLACES_M[0]), tie(9, PLACES_M[9]), tie(9, CARRIED_M, IN_GAP_S)])
     assert causes(found) == [UNCONFIRMED] and errors_m(found, ALL, PLACES_M).max() < 1
+
+
+def test_a_restart_does_not_take_a_heartbeat_for_a_sound_that_bears_a_held_tie_out():
+    site, beat = Site(), np.zeros(1, REPORT)
+    beat["array"], beat["array_time_s"], beat["received_s"] = 9, HEARD_AGAIN_S, HEARD_AGAIN_S
+    reset_clocks(beat, site.chart)
+    ties = [tie(0, PLACES_M[0]), tie(9, PLACES_M[9]), tie(9, CARRIED_M, IN_GAP_S)]
+    for _ in range(3):
+        found = site.publish(ties)
+        assert causes(found) == [UNCONFIRMED] and errors_m(found, ALL, PLACES_M).max() < 1
+        site = Site(found)
 
 
 def test_ties_taken_before_moved_arrays_first_report_do_not_untie_their_old_map():

@@ -190,6 +190,9 @@ GAP = np.dtype(
 # An array whose reports steadily take longer or less long than the site's usual ones. In order of array.
 LAG = np.dtype([("array", "i4"), ("delay_s", "f4")], align=True)
 
+# An array whose clock has been set by receipts since the last sound that bore its placement out.
+UNHEARD = np.dtype([("array", "i4"), ("since_s", "f8")], align=True)
+
 # A tie that is in use or was set aside. One that still waits for a map, or for a second tie, has no row.
 JUDGED_TIE = np.dtype(
     [
@@ -267,6 +270,7 @@ class Calibration:
     strayed_m: dict[str, float] = field(default_factory=dict)
     """By frame: how far it has ever been from where it was first published, if that is more than a little."""
     ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
+    unheard: Table = field(default_factory=lambda: np.zeros(0, UNHEARD))
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
     lags: Table = field(default_factory=lambda: np.zeros(0, LAG))

@@ -12,7 +12,7 @@ import numpy as np
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.publishing.tying import Tying
-from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart
+from soundfix.calibrate.state.chart import PLACED, TRACKED, Chart, site_time_s
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import (
@@ -75,15 +75,15 @@ class Publisher:
         """Have the next round look at every row."""
         self._checked_s = -np.inf
 
-    def publish(self, now_s: float, hidden: Mask) -> Calibration | None:
-        """Return a new calibration, if one is worth its epoch. It leaves out the `hidden` placements."""
+    def publish(self, now_s: float, hidden: Mask, hidden_clocks: Mask | bool = False) -> Calibration | None:
+        """Return a new calibration, if one is worth its epoch, without the `hidden` placements and clocks."""
         chart = self._chart
         shown = chart.placements["shown"] & ~chart.placements["withheld"] & ~hidden
         sheets = [chart.sheets[frame] for frame in chart.frames()]
         renaming = any(sheet.seamed and sheet.published is None for sheet in sheets)
         if renaming or not (shown.any() or len(self._last.placements)):
             return None
-        timed = shown[chart.clocks["placement"]]
+        timed = shown[chart.clocks["placement"]] & np.logical_not(hidden_clocks)
         arrays = self._arrays(shown, timed, now_s)
         urgent = self._states_changed(arrays, timed)
         urgent |= bool((chart.regions["fault"][: len(self._air)] != self._air["fault"]).any())
@@ -120,6 +120,9 @@ class Publisher:
             chart.gaps.table,
             last_numbers(self._last) | numbers,
             ties=tied.ties,
+            unheard=chart.gaps.unheard(
+                clocks["array"], site_time_s(clocks, clocks["reference_array_time_s"])
+            ),
             radio_delays_s=chart.radio.known_s,
             lags=chart.radio.links.table(chart.radio.usual_s),
         )

@@ -189,6 +189,7 @@ class Chart:
         timed = chart.clocks[~chart.clocks["rough"]]
         heard_s = np.minimum(timed["reference_array_time_s"], timed["until_array_time_s"])
         chart.gaps.confirm(timed["array"], site_time_s(timed, heard_s))
+        chart.gaps.doubt(previous.unheard["array"], previous.unheard["since_s"])
         for name, least in _LEAST_CLOCK_SIGMAS.items():
             chart.clocks[name] = np.maximum(chart.clocks[name], least)
         for index, frame in enumerate(previous.frames):

@@ -6,7 +6,7 @@ An array that has lost its place has an open gap, and its next placement cannot 
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import GAP, Reason
+from soundfix.model.calibration import GAP, UNHEARD, Reason
 from soundfix.model.tables import joined
 
 
@@ -28,6 +28,13 @@ class Gaps:
     def doubt(self, arrays: Ints, since_s: Floats | float) -> None:
         """Take back what these arrays seemed to hear since these times."""
         self.heard_s[arrays] = np.minimum(self.heard_s[arrays], since_s)
+
+    def unheard(self, arrays: Ints, times_s: Floats) -> Table:
+        """Return an `UNHEARD` row for each of these arrays that has heard no sound since its time."""
+        arrays = np.unique(arrays[times_s > self.heard_s[arrays]])
+        rows = np.zeros(len(arrays), UNHEARD)
+        rows["array"], rows["since_s"] = arrays, self.heard_s[arrays]
+        return rows
 
     def open(self, arrays: Ints) -> None:
         """Begin a gap for each of these arrays, which have left their placements."""
