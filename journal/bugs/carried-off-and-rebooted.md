@@ -21,5 +21,23 @@
   Withdrawing them after a sound that fits nothing lets the first shot through, and rain or thunder would take a right site's stand-ins away.
 - **Wrong guess.** The last 8 of 300 looked like unplaced shots passing for a surge of strays. Allowing less for surges changed none of them. In the one that was traced,
   five of seven bearings agreed by chance.
-- **Open.** Those. One line in the replays that began with three reports also grew to 14 and was not retracted; why was not found. Saws and engines are not checked so.
-- **Tests.** `tests/calibrate/test_reboots.py`. Without the fix 40 of 60 shots get a line. `test_not_one_shot_in_a_thousand_is_put_at_the_old_site` is expected to fail.
+
+## Adding the evidence up
+
+The rest were worse than they seemed: a quiet site needs about a hundred shots to be placed again, and each had its chance.
+
+- **Fix.** `checking/bearings.py` places the sounds of arrays with stand-ins by their times alone, and keeps for each array the log-likelihood ratio that its bearings
+  point at them. Where that is against, the stand-ins are left out of the epoch. One shot with seven hearers that bears them out brings them back, and the backfill locates what is owed.
+- **Why silence is still no evidence.** Only a sound that is located counts, and only reports that are 4 s from their array's others and less than 45° steep.
+  That leaves out rain, saws, thunder and busy sites, which were why the second option above lost.
+
+| | Before | After |
+|---|---|---|
+| Replays of 30 arrays carried 3 km, 60 shots each, seeds 1 to 5: shots with a line at the old site | 7, 1, 3, 0, 5 | none |
+| `grove` after a power cut, one sound in 20 kept, plain and with nine effects, from rain and rifles to thunder: sounds that counted against the arrays | | 0 of 702; the lowest was 0.9 nats in favour, and -4 withholds |
+
+- **Wrong guess.** Judging each array by its own evidence left a few with stand-ins, and no neighbours to dissent. An array now goes with the nearest that is decided.
+- **Cost.** One more matching of the lone reports, while stand-ins last. Arrays that are hung back facing any way locate nothing until their clocks are found.
+- **Open.** A shot that comes before the calibrator has judged any, usually the first, still has its chance, of 1 in 20 to 50. So have shots with under six hearers, which times alone seldom place.
+  Saws and engines are stopped only once a shot has been judged. One line that began with three reports grew to 14 and was not retracted; why was not found.
+- **Tests.** `tests/calibrate/test_reboots.py`. Without the first fix 40 of 60 shots get a line. `test_not_one_shot_in_a_thousand_is_put_at_the_old_site` asks it of the locator alone, and is expected to fail.

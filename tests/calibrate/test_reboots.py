@@ -5,7 +5,7 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
-from tests.calibrate.driving import calibrated
+from tests.calibrate.driving import Drive, calibrated
 from tests.calibrate.plain import START_S, Plain
 
 ARRAYS, LATER_S, SHOTS_S = range(25), 200.0, 400.0
@@ -49,6 +49,38 @@ def test_not_one_shot_in_a_thousand_is_put_at_the_old_site():
     plain = mapped_plain(1)
     plain.put(ARRAYS, in_rows(plain))
     assert count_fixes(plain, 1000) == (0, 0)
+
+
+def count_stand_ins(found):
+    return np.sum(found.clocks["rough"] & (found.clocks["until_array_time_s"] == np.inf))
+
+
+def test_a_few_shots_withhold_the_stand_ins_of_arrays_that_were_carried_off_and_a_restart_keeps_them_so():
+    plain = mapped_plain(1)
+    plain.put(ARRAYS, in_rows(plain))
+    plain.false_reports(LATER_S, SHOTS_S - 60, 0.05)
+    plain.shots(SHOTS_S, 2)
+    drive = plain.drive(SHOTS_S - 10)
+    assert count_stand_ins(drive.last) == len(ARRAYS)
+    found, count = drive.until(SHOTS_S + 45).last, len(plain.reports)
+    plain.false_reports(SHOTS_S + 50, SHOTS_S + 150, 0.05)
+    restarted = Drive(plain, plain.reports[count:], found, SHOTS_S + 50).until(SHOTS_S + 180)
+    assert restarted.epochs and not any(count_stand_ins(each) for _, each in restarted.epochs)
+    plain.shots(SHOTS_S + 200, 300)
+    assert not len(associate(plain.reports[count:], found).sounds)
+
+
+def test_a_shot_brings_back_the_stand_ins_that_a_sound_with_wild_bearings_has_withheld():
+    plain = mapped_plain(1)
+    places, headings = list(plain.places.values()), list(plain.headings.values())
+    plain.put(ARRAYS, places)
+    plain.sound(SHOTS_S, 0j)
+    plain.put(ARRAYS, places, headings, reboot=False)
+    plain.sound(SHOTS_S + 100, 100j)
+    drive = plain.drive(SHOTS_S + 90)
+    assert not count_stand_ins(drive.last)
+    shot = plain.reports[plain.reports["received_s"] > START_S + SHOTS_S + 90]
+    assert associate(shot, drive.until(SHOTS_S + 140).last).sounds["support"].tolist() == [len(shot)]
 
 
 @pytest.mark.parametrize("turn_deg", [0, 15])

@@ -15,6 +15,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from soundfix.calibrate.checking.bearings import Bearings
 from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
@@ -103,6 +104,7 @@ class Calibrator:
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
         self._upkeep = Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
         self._checker = Checker(chart, intake, evidence, self._upkeep)
+        self._bearings = Bearings(chart, intake)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, intake, evidence)
@@ -160,8 +162,9 @@ class Calibrator:
         self._filter(now_s, effort)
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         doubt_headings(self._chart)
+        self._bearings.judge(now_s - self._tracker.wait_s, effort)
         coarse = tuple(self._roster.arrays.names[each] for each in self._coarse.explain(self._chart.arrays))
-        calibration = self._publisher.publish(now_s, hidden)
+        calibration = self._publisher.publish(now_s, hidden, self._bearings.refuted())
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), coarse)
 
     def _listen(self, now_s: float, effort: Effort) -> None:

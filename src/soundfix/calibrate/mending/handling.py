@@ -25,7 +25,7 @@ def doubt_headings(chart: Chart) -> None:
     placements, clocks = chart.placements, chart.clocks[chart.stand_ins()]
     doubted = np.zeros(len(placements), bool)
     doubted[clocks["placement"]] = chart.arrays["reason"][clocks["array"]] == Reason.REBOOTED
-    widened, known = _are_widened(placements), placements["heading_sigma_rad"] < _VAGUE_RAD
+    widened, known = are_widened(placements), placements["heading_sigma_rad"] < _VAGUE_RAD
     sign = np.select([doubted & known, ~doubted & widened], [1.0, -1.0])
     for name, rad in (("heading_sigma_rad", _HEADING_RAD), ("tilt_sigma_rad", _TILT_RAD)):
         variance = placements[name][sign != 0].astype(float) ** 2 + sign[sign != 0] * float(rad) ** 2
@@ -35,14 +35,15 @@ def doubt_headings(chart: Chart) -> None:
 def end_doubt(array: int, found: Fit, chart: Chart, intake: Intake) -> None:
     """Measure a doubted heading by the sounds that have given its array a clock."""
     placement = chart.placements[chart.arrays["placement"][array]]
-    if _are_widened(placement):
+    if are_widened(placement):
         free, blur = found.sigmas + sigmas(heading_rad=np.pi), blur_of(placement)
         faced = fit(found.case, found.guess, free, found.sigmas + blur, blur)
         sigmas_rad = float(faced.sigmas[TURN][2]), float(placement["tilt_sigma_rad"])
         rehang(array, faced.guess.frame_from_array, sigmas_rad, chart, intake)
 
 
-def _are_widened(placements: Table) -> Mask:
+def are_widened(placements: Table) -> Mask:
+    """Return the placements whose headings are doubted."""
     heading_rad = placements["heading_sigma_rad"]
     widened = (heading_rad >= _HEADING_RAD) & (heading_rad < np.hypot(_HEADING_RAD, _VAGUE_RAD))
     return np.asarray(widened & (placements["tilt_sigma_rad"] >= _TILT_RAD))
