@@ -97,6 +97,25 @@ def test_a_slit_is_found_and_carried_on_until_its_banks_are_apart():
     assert len(set(group)) == 2 and set(group[banks.smaller]).isdisjoint(group[banks.larger])
 
 
+_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/well-region-degraded-in-camps.md"
+)
+
+
+@pytest.mark.parametrize(("num_sounds", "warped"), [pytest.param(1, False, marks=_OPEN), (4, True)])
+def test_a_district_is_not_taken_to_be_warped_for_one_sound_that_it_hears_off_time(num_sounds, warped):
+    rest, inside = lattice(whole), np.flatnonzero(np.abs(ARRAYS - MIDDLE) < NEAR_M + 30)
+    rest_trials = rest.trials[np.abs(ARRAYS[rest.row] - MIDDLE) > 1200]
+    trials = np.zeros((num_sounds, len(inside)), TRIAL)
+    trials["sound"] = rest.trials["sound"][-1] + 1 + np.arange(num_sounds)[:, None]
+    trials["position_m"] = MIDDLE.real + 70 * np.arange(num_sounds)[:, None, None]
+    trials["placement_id"], trials["near"], trials["heard"] = inside, True, True
+    trials = np.concatenate([rest_trials, trials.ravel()], dtype=TRIAL)
+    trials["sound"] = np.unique(trials["sound"], return_inverse=True)[1]
+    found = Findings(trials, trials["placement_id"], rest.places_m, rest.miss_weights)
+    assert found.warped()[inside].all() == found.warped().any() == warped
+
+
 def test_a_window_keeps_the_newest_sounds_of_each_array_however_old():
     trials, window = lattice(whole).trials, Window(7)
     west = trials["position_m"][:, 0] < MIDDLE.real

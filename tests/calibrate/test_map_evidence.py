@@ -8,7 +8,7 @@ from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.model.calibration import Reason
-from tests.calibrate.driving import calibrated
+from tests.calibrate.driving import calibrated, present
 from tests.calibrate.plain import GUNSHOT, OTHER, Plain
 
 ARRAYS, NEW_ARRAYS = range(25), range(25, 50)
@@ -52,6 +52,27 @@ def test_arrays_that_are_redeployed_in_the_same_order_on_a_like_layout_are_place
     plain.sounds(LATER_S, LATER_S + 150, 1.5)
     drive = plain.drive(LATER_S + 150)
     assert is_mapped(plain, drive, ARRAYS) and len(changed(drive, Reason.MOVED)) > 20
+
+
+def test_a_busy_site_that_is_moved_with_no_reboot_is_out_of_use_within_a_minute_and_gets_a_new_frame():
+    plain = calibrated_plain()
+    plain.put(ARRAYS, plain.grid(middle=3000), reboot=False)
+    plain.sounds(CALIBRATED_S, LATER_S + 60, 4, 3000)
+    drive = plain.drive(LATER_S + 60)
+    for _, found in (each for each in drive.epochs if each[0] > CALIBRATED_S + 60):
+        frames = found.regions["frame"][present(found, calibrated(found))["region"]]
+        assert "f1" not in {found.frames[frame].name for frame in frames}
+    assert is_mapped(plain, drive, ARRAYS)
+
+
+def test_far_shots_from_one_side_calibrate_no_array_of_a_rehung_site_at_a_wrong_place():
+    plain = calibrated_plain()
+    plain.put(ARRAYS, list(plain.places.values()))
+    for time_s in np.arange(LATER_S, 1200, 6):
+        time_s, range_m = time_s + plain.rng.uniform(0, 3), 900 * plain.rng.uniform(0.8, 1.2)
+        plain.sound(time_s, range_m * np.exp(1j * plain.rng.uniform(0, 0.6)), half_range_m=1260)
+    epochs = [found for _, found in plain.drive(780).epochs if len(calibrated(found)) > 1]
+    assert max(plain.map_errors_m(found, ARRAYS).max() for found in epochs) < 15
 
 
 def test_arrays_that_are_all_hung_back_facing_any_way_keep_their_frame():

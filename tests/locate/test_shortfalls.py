@@ -43,6 +43,13 @@ def test_99_sounds_in_100_are_found_on_a_site_of_islands(tmp_path):
     assert figures(world, judged)["recall3"] >= 99
 
 
+@falls_short("three reports now and then agree by chance; see journal/bugs/ghosts-on-islands.md")
+def test_at_most_one_event_in_200_is_a_ghost_on_a_site_of_islands(tmp_path):
+    world = second_world(tmp_path, "islands", 31002)
+    judged = judge(world, stream(world, learned_calibration(world), LocatorOptions())[0])
+    assert figures(world, judged)["ghost"] <= 0.5
+
+
 @falls_short("the directions to two saws this close are taken for those to one")
 def test_two_saws_60_m_apart_are_each_located():
     for seed in range(6):
