@@ -22,6 +22,9 @@ from soundfix.model.tables import widened
 # it. Beyond the second it is decided.
 _MOST_NATS, _DECIDED_NATS = 6.0, 4.0
 _WILD_SHARE = 0.2  # of the bearings of arrays that are in place: echoes, cracks and chance reports
+# False reports meet in a sound with up to these odds every few hours, and point anywhere. So a sound counts
+# against its arrays by no more than its odds exceed these.
+_CHANCE_LOG_ODDS = 8.0
 _LONE_S = 4.0  # rain, saws and a busy site make reports closer than this, whose rough times prove nothing
 _LEAST_LEVEL = 0.7  # of a direction's length; steeper ones are of thunder or aircraft
 _MOST_REPORTS = 2000  # in one round
@@ -95,4 +98,5 @@ def _nats(heard: Hearing, chart: Chart) -> Floats:
     ratio = np.sqrt(2 * np.pi / variance) * np.exp(-(np.angle(bearing * path_m.conj()) ** 2) / variance / 2)
     telling = (heard.reports["reliability"] > 0) & (np.abs(bearing) > _LEAST_LEVEL) & (variance < 1)
     nats = np.where(telling, np.log(_WILD_SHARE + (1 - _WILD_SHARE) * ratio), 0.0)
-    return np.asarray(np.bincount(heard.matches["sound"], nats, len(heard.sounds)), float)
+    least_nats = np.minimum(_CHANCE_LOG_ODDS - heard.sounds["log_odds"], 0.0)
+    return np.asarray(np.maximum(np.bincount(heard.matches["sound"], nats, len(heard.sounds)), least_nats))
