@@ -37,6 +37,8 @@ The rest were worse than they seemed: a quiet site needs about a hundred shots t
 | `grove` after a power cut, one sound in 20 kept, plain and with nine effects, from rain and rifles to thunder: sounds that counted against the arrays | | 0 of 702; the lowest was 0.9 nats in favour, and -4 withholds |
 
 - **Wrong guess.** Judging each array by its own evidence left a few with stand-ins, and no neighbours to dissent. An array now goes with the nearest that is decided.
+- **Second wrong guess.** That any sound which the calibrator trusts may count against its arrays. By rough times alone, false reports meet at odds of up to 8.4 every few hours, and
+  point anywhere. An existing test lost all its stand-ins so. A sound now counts against them only by what its odds exceed 8; real ones have a median of 10 to 14.
 - **Cost.** One more matching of the lone reports, while stand-ins last. Arrays that are hung back facing any way locate nothing until their clocks are found.
 - **Open.** A shot that comes before the calibrator has judged any, usually the first, still has its chance, of 1 in 20 to 50. So have shots with under six hearers, which times alone seldom place.
   Saws and engines are stopped only once a shot has been judged. One line that began with three reports grew to 14 and was not retracted; why was not found.
