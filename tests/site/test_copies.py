@@ -82,3 +82,14 @@ def test_two_shots_stay_two_while_clocks_are_vague(apart_m, gap_s):
     stage = Stage(held_until(reports, 100), calibration=ROUGH)
     stage.until(150)
     assert stage.times_s() == [20, 20 + gap_s]
+
+
+@pytest.mark.parametrize(("sigma_s", "num_events"), [(1.0, 1), (0.08, 2)])
+def test_copies_that_are_seconds_apart_are_merged_if_their_clocks_are_so_vague(sigma_s, num_events):
+    reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=16))
+    reports["array_time_s"][::2] -= 4.5
+    stage = Stage(held_until(reports, 100))
+    stage.until(150)
+    stage.history.calibrations = lambda *_: iter([(1, changed(GROVE, "clocks", offset_sigma_s=sigma_s))])
+    found = find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(16)))
+    assert len(stage.standing()) == 2 and 2 - len(found) == num_events

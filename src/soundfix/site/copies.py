@@ -22,6 +22,7 @@ from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.noise import with_defaults
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
 from soundfix.site.corrections import Corrections
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import History, Revision
@@ -31,7 +32,8 @@ from soundfix.site.refit import read_reports
 from soundfix.site.restating import Survey
 from soundfix.site.second_look import VAGUE_S, Opener
 
-_APART_S = 2.0  # clocks that differ by more are told apart by their receipts
+# Clocks that differ by more than this, and these sigmas of their errors, are told apart by their receipts.
+_APART_S, _CLOCK_SIGMAS = 2.0, 3.0
 _MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to within the second
 # Where more events than this are so near in place and time, a vague one may well be a sound of its own.
 _MOST_NEAR, _NEAR_M, _NEAR_S = 3, 1000.0, 6.0
@@ -106,36 +108,45 @@ def find_copies(
     for one, other, is_near, is_lone in pairs:
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
         lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
-        parts = list(
-            zip(lines, held, [epoch(each.solved_epoch or each.epoch) for each in lines], strict=True)
-        )
-        is_copy = (
-            is_near and _LEAST_ARRAYS <= len(own) == len(np.unique(own["array"])) and _at_one_spot(parts)
-        )
-        is_remnant = is_lone and _has_vague_clocks(min(parts, key=lambda part: len(part[1])))
-        if not ((is_copy or is_remnant) and _own_ellipses_meet(parts)):
-            continue
-        apart_s = abs((one.location.time or 0.0) - (other.location.time or 0.0))
-        if _share_heard_twice(own, apart_s, history) < (_CRACKED_SHARE if is_remnant else _BOTH_SHARE):
-            mistimed = is_copy and apart_s > _MISTIMED_S
-            ranks = [(mistimed * (line.solved_epoch or 0), len(each)) for line, each, _ in parts]
-            found.append((one, other) if ranks[0] < ranks[1] else (other, one))
+        solved = [epoch(each.solved_epoch or each.epoch) for each in lines]
+        parts = list(zip(lines, held, solved, strict=True))
+        if (copy := _find_copy(parts, history, near=is_near, lone=is_lone)) is not None:
+            found.append((other, one) if copy else (one, other))
     return found
 
 
+def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
+    """Return which of two events is a copy or a remnant of the other, if either is."""
+    apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
+    reports, sizes = joined(parts[0][1], parts[1][1]), [len(own) for _, own, _ in parts]
+    sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
+    near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
+    disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
+    is_copy = near and disjoint and _at_one_spot(parts)
+    is_remnant = apart_s <= _APART_S and sigmas_s[np.argmin(sizes)] > VAGUE_S
+    if not ((is_copy or is_remnant) and _own_ellipses_meet(parts)):
+        return None
+    if _share_heard_twice(reports, apart_s, history) >= (_CRACKED_SHARE if is_remnant else _BOTH_SHARE):
+        return None
+    mistimed = is_copy and apart_s > _MISTIMED_S
+    ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
+    return int(ranks[0] >= ranks[1])
+
+
 def _lone_pairs(points: Floats) -> set[tuple[int, int]]:
-    """Return the pairs of (n, 3) places and times that nearly coincide, with hardly any other near them."""
+    """Return the pairs of (n, 3) places and times that are near, with hardly any other near them."""
     tree = KDTree(points / (_NEAR_M, _NEAR_M, _NEAR_S))
     lone = np.flatnonzero(tree.query_ball_point(tree.data, 1.0, np.inf, return_length=True) <= _MOST_NEAR)
-    pairs = KDTree(points[lone] / (_NEAR_M, _NEAR_M, _APART_S)).query_pairs(1.0, np.inf)
-    return {(int(lone[k]), int(lone[j])) for k, j in pairs}
+    return {(int(lone[k]), int(lone[j])) for k, j in KDTree(tree.data[lone]).query_pairs(1.0, np.inf)}
 
 
-def _has_vague_clocks(part: _Part) -> bool:
+def _clock_sigma_s(part: _Part) -> float:
+    """Return the usual error of the clocks that an event was solved with."""
     _, reports, epoch = part
-    rows = epoch.clock_index.read(reports)[0]
-    clocks, shown_s = epoch.calibration.clocks[rows[rows != NO_ROW]], reports["array_time_s"][rows != NO_ROW]
-    return bool(2 * np.sum(clock_sigma_s(clocks, shown_s) > VAGUE_S) > len(reports))
+    rows, sigmas_s = epoch.clock_index.read(reports)[0], np.zeros(len(reports))
+    read = rows != NO_ROW
+    sigmas_s[read] = clock_sigma_s(epoch.calibration.clocks[rows[read]], reports["array_time_s"][read])
+    return float(np.median(sigmas_s))
 
 
 def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
@@ -187,8 +198,9 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
 def _share_heard_twice(reports: Table, apart_s: float, history: History) -> float:
     """Return the share of these reports whose array has made another like it, so near in time."""
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
+    reach_s = _DELIVERY_S + max(apart_s - _APART_S, 0.0)
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
-        others = history.reports_around(span_s[0] - _DELIVERY_S, span_s[-1] + _DELIVERY_S)
+        others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
         others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
         own = reports[:, None]
         alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
