@@ -64,8 +64,10 @@ class LoneSounds:
         live = reports[np.isin(reports["id"], list(self._sounds))]
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
-        prompt = self._came_promptly(live, sounds)
-        self._unpin(live[~prompt])
+        _, late_s, error_s = self._lateness_s(live)
+        prompt = self._came_promptly(live, sounds, late_s)
+        # A clock that has since become vague about them says nothing against their pins.
+        self._unpin(live[~self._came_promptly(live, sounds, late_s - error_s)])
         self._pin(live[prompt])
         return self._stepped(live[prompt], sounds[prompt])
 
@@ -153,9 +155,9 @@ class LoneSounds:
         clocks["rough"] = True
         return clocks
 
-    def _came_promptly(self, live: Table, sounds: Ints) -> Mask:
+    def _came_promptly(self, live: Table, sounds: Ints, late_s: Floats) -> Mask:
         """Return the reports of the sounds that no radio can have held up all alike, for however long."""
-        late_s, prompt = self._lateness_s(live)[1], np.ones(len(live), bool)
+        late_s, prompt = late_s.copy(), np.ones(len(live), bool)
         runs, tolerance_s = self._intake.jumps.rows[live["array"]], self._intake.leads.tolerance_s
         in_run = np.abs(live["array_time_s"] - live["received_s"] - runs["lead_s"]) < tolerance_s
         late_s[in_run & runs["reversed"] & (runs["score"] > 0) & (live["id"] >= runs["first_id"])] = 0.0

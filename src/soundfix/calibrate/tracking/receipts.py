@@ -5,6 +5,7 @@ So through any silence a clock is known about as well as the radio's delay, as s
 
 import numpy as np
 
+from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart
 from soundfix.calibrate.state.links import LAG_DOUBT, LEAST_LAG_S
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
@@ -87,7 +88,9 @@ def reset_clocks(reports: Table, chart: Chart, *, lagging: bool = False) -> Floa
     shifts_s[arrays] = offsets_s - clocks["offset_s"] - clocks["drift"] * since_s
     clocks["drift"] += _drift_steps(clocks, time_s, shifts_s[arrays], chart.radio.sigma_s)
     unheard_s = (time_s - clocks["updated_array_time_s"]).clip(0)
-    clocks["drift_sigma"] = np.hypot(clocks["drift_sigma"], clocks["wander"] * np.sqrt(unheard_s))
+    wandered = np.hypot(clocks["drift_sigma"], clocks["wander"] * np.sqrt(unheard_s))
+    # A rate stays within a band, so no silence leaves it less known than that of a crystal never seen.
+    clocks["drift_sigma"] = np.minimum(wandered, np.maximum(clocks["drift_sigma"], DRIFT_SIGMA))
     clocks["offset_s"] = offsets_s
     clocks["offset_sigma_s"] = np.maximum(chart.radio.sigma_s, LAG_DOUBT * np.abs(lags_s))
     clocks["reference_array_time_s"] = clocks["updated_array_time_s"] = time_s

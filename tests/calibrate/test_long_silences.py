@@ -1,0 +1,44 @@
+"""After weeks of silence a clock is vague, but neither hides a step nor overrules what was known."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.mending.lone_sounds import LoneSounds
+from soundfix.calibrate.state.chart import WANDER, Chart
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.pins import are_pins
+from soundfix.calibrate.tracking.receipts import read_receipts
+from tests.locate.forest import RADIO_S, START_S, changed, hear
+from tests.site.stage import DAY_S, GROVE
+
+
+def grove_chart():
+    chart = Chart.resume(changed(GROVE, "clocks", offset_sigma_s=0.002, drift_sigma=3e-6, wander=WANDER))
+    chart.radio.learn(RADIO_S * np.random.default_rng(0).lognormal(0, 0.3, 1000))
+    return chart
+
+
+def test_a_step_after_months_of_rare_shots_does_not_pass_for_drift():
+    chart = grove_chart()
+    for days in (30, 60, 90):
+        read_receipts(hear(GROVE, 0, 0, days * DAY_S), chart, 6.0)
+    stepped = hear(GROVE, 0, 0, 120 * DAY_S)
+    stepped["array_time_s"] -= 250
+    read_receipts(stepped, chart, 6.0)
+    assert np.abs(chart.clocks["drift"]).max() < 1e-6
+
+
+@pytest.mark.parametrize(("sigma_s", "num_pins"), [(50.0, 12), (0.002, 0)])
+def test_only_a_clock_that_is_sure_shows_that_a_pinned_sound_was_held_up(sigma_s, num_pins):
+    chart, reports, effort = grove_chart(), hear(GROVE, 0, 0, 100), Effort(49)
+    reports["array_time_s"] += 30
+    (intake := Intake(chart)).observe(reports)
+    (sounds := LoneSounds(chart, intake)).check(START_S + 110, effort)
+    runs = ~are_pins(chart.clocks)
+    assert np.sum(~runs) == 12
+    chart.clocks["offset_s"][runs] += 60
+    chart.clocks["offset_sigma_s"][runs] = sigma_s
+    chart.clocks["reference_array_time_s"][runs] += DAY_S
+    sounds.check(START_S + DAY_S, effort)
+    assert are_pins(chart.clocks).sum() == num_pins
