@@ -1,0 +1,8 @@
+# The past was read with a line from the other side of a step
+
+- **Found by** the project's test of troubles in any order (seed 323).
+- **How it showed.** All clocks stepped back 2.2 s, which was mended. A day and a half later a withdrawal was cancelled. Nine shots from just after the step came back twice, once 2.2 s early.
+- **Cause.** `site/hindsight.py` gives a vague row the line of any older row that agrees within their errors. By then the error was over 2.2 s,
+  so the older rows from both sides of the step agreed, and whichever came last was taken.
+- **Fix.** A row takes only the nearest older line, and not one that is over 0.5 s nearer to another of today's rows.
+- **Test.** `test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_step` in `tests/site/test_past.py`.
