@@ -93,3 +93,10 @@ def test_copies_that_are_seconds_apart_are_merged_if_their_clocks_are_so_vague(s
     stage.history.calibrations = lambda *_: iter([(1, changed(GROVE, "clocks", offset_sigma_s=sigma_s))])
     found = find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(16)))
     assert len(stage.standing()) == 2 and 2 - len(found) == num_events
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/long-dead-time-hides-a-shot.md")
+def test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_long():
+    stage = Stage(held_until(two_guns(70), 100))
+    stage.until(150)
+    assert stage.times_s() == [20, 20.1]
