@@ -3,9 +3,11 @@
 import itertools
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
+from soundfix.locate.proposal import Sort
 from soundfix.model.calibration import CHANGE, Frame, Reason
 from soundfix.model.tables import joined
 from soundfix.site.backfill import Backfill
@@ -315,3 +317,18 @@ def test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_st
     clocks = as_of(stage.history, stage.calibration, START_S + 20).clocks
     assert clocks["offset_s"][:49] == pytest.approx(after["offset_s"])
     assert (clocks["drift_sigma"][:49] == 0).all() == noticed
+
+
+def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():
+    first, second = (hear(GROVE, *SPOTS_M[3], time_s, 18) for time_s in (20, 20.5))
+    second["sender"] = 1
+    stage = Stage(held_until(first, 100), held_until(second, 100), hear(GROVE, *SPOTS_M[2], 20.3, 30))
+    stage.until(101)
+    reports = stage.reports[stage.reports["received_s"] == START_S + 100]
+    ones, others = (reports["id"][reports["sender"] == sender].tolist() for sender in (0, 1))
+    leader = stage.site._leader
+    sound, solved = leader._refit(ones, Sort.BANG)
+    for ids in (ones[5:] + others[:6], ones[:5] + others[6:11]):
+        leader.backfill._arbiter.offer(msgspec.structs.replace(sound, report_ids=sorted(ids)), solved)
+    stage.until(150)
+    assert stage.times_s() == [20, 20.3, 20.5]

@@ -72,6 +72,10 @@ class Arbiter:
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
+    def is_divided(self, proposal: Proposal) -> bool:
+        """Return whether several events hold its reports."""
+        return len(set(map(self._published.owners.get, proposal.report_ids)) - {None}) > 1
+
     def correct(self, event: Revision, found: tuple[Proposal, Epoch] | None) -> bool:
         """Replace an event's line with what was found, or else retract it. Return whether it still stands."""
         name = event.location.event

@@ -208,7 +208,7 @@ class Backfill:
         shunned, num_gross = np.zeros(len(self._jobs.epoch.clocked), bool), self._misreadings.num_gross
         if not (looked := (yield from self._look(window, shunned))):
             return False
-        (parcels, epoch), offered_ids = looked, set[int]()
+        (parcels, epoch), offered_ids, divided = looked, set[int](), list[_Found]()
         for sounds, used in map(open_parcel, parcels):
             runs += [
                 _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, num_gross)
@@ -218,6 +218,11 @@ class Backfill:
             bangs = [each for each in sounds if each.sort == Sort.BANG]
             yield from self._offer(_Found(bangs, used, epoch, num_gross))
             offered_ids.update(*(each.report_ids for each in bangs))
+            if again := list(filter(self._arbiter.is_divided, bangs)):
+                divided.append(_Found(again, used, epoch, num_gross))
+        # Other sounds may since have taken their own reports back, and left two events of one.
+        for found in divided:
+            yield from self._offer(found)
         self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
         yield from self._copies.merge(waiting=False)
         return not shunned.any()
