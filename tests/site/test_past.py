@@ -332,3 +332,13 @@ def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():
         leader.backfill._arbiter.offer(msgspec.structs.replace(sound, report_ids=sorted(ids)), solved)
     stage.until(150)
     assert stage.times_s() == [20, 20.3, 20.5]
+
+
+def test_a_rebooted_array_s_first_clock_dates_no_report_after_its_receipt():
+    stage = Stage(shots(20, boot=1), shots(300, boot=1))
+    stage.reports["array_time_s"][12:] -= 113
+    stage.shown[:] = stage.reports
+    stage.until(310)
+    stage.adopt(out_by(-113, boot=1))
+    stage.until(400)
+    assert stage.times_s() == [300]

@@ -76,7 +76,8 @@ def postdated(reports: Table, clocks: Table, rows: Ints, time_s: Floats, history
     """Return the reports that these rows date after their receipt, although the epoch of that time did not.
 
     Such a row reaches back past the step that began it. Only while the service's own clock is slow do true
-    times come after receipts, and then they do by every epoch.
+    times come after receipts, and then they do by every epoch. One from before the first clock of its array
+    is given the benefit of that doubt, and one from just after a reboot is not.
     """
     ahead_s = time_s - reports["received_s"]
     found = np.asarray(ahead_s > _STEERED_S + reading_error_s(reports, clocks, rows))
@@ -84,8 +85,10 @@ def postdated(reports: Table, clocks: Table, rows: Ints, time_s: Floats, history
     stretches = reports["received_s"][chosen] // _LATER_S[-1]
     for stretch in np.unique(stretches):
         own = reports.take(chosen[stretches == stretch])
-        then_s = ClockIndex(history.calibration_at(float(own["received_s"].max())).clocks).read(own)[1]
-        found[chosen[stretches == stretch]] = then_s < own["received_s"] + _STEERED_S / 2
+        then = history.calibration_at(float(own["received_s"].max())).clocks
+        then_s = ClockIndex(then).read(own)[1]
+        rebooted = np.isnan(then_s) & np.isin(own["array"], then["array"])
+        found[chosen[stretches == stretch]] = rebooted | (then_s < own["received_s"] + _STEERED_S / 2)
     return found
 
 
