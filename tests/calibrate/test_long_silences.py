@@ -9,6 +9,8 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.pins import are_pins
 from soundfix.calibrate.tracking.receipts import read_receipts
+from tests.calibrate.driving import Drive, grove
+from tests.calibrate.outages import Troubles
 from tests.locate.forest import RADIO_S, START_S, changed, hear
 from tests.site.stage import DAY_S, GROVE
 
@@ -42,3 +44,11 @@ def test_only_a_clock_that_is_sure_shows_that_a_pinned_sound_was_held_up(sigma_s
     chart.clocks["reference_array_time_s"][runs] += DAY_S
     sounds.check(START_S + DAY_S, effort)
     assert are_pins(chart.clocks).sum() == num_pins
+
+
+@pytest.mark.parametrize("live_first", [False, True])
+def test_a_step_in_an_outage_ends_a_stand_in_and_leaves_its_past(live_first):
+    world = grove(1, 1500.0)
+    troubles = Troubles(world).reboot(300).hush(240, but_every_s=60).step(610, 474.0)
+    last = Drive(world, troubles.cut_off(600, 800, 0.3, live_first).reports).until(1000).last
+    assert troubles.share_right(last, 330, 600) > 0.9 and troubles.share_right(last, 880, 990) > 0.9

@@ -33,10 +33,10 @@ def provide_stand_ins(chart: Chart, intake: Intake, now_s: float) -> None:
     watched, holds, rows = chart.arrays, intake.leads.holds, np.flatnonzero(chart.stand_ins())
     rebooted = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
     held = chart.clocks[rows]
-    unfit = ~rebooted[held["array"]] | _are_refuted(held, intake) & ~intake.leads.live[held["array"]]
-    chart.void_clocks(rows[unfit])
     # A lead that has left a steady one is a step or one wild report. Nothing changes until that shows.
     undecided = holds["stepped"] & (holds["first_id"] > watched["since_id"]) & ~intake.leads.steady
+    refuted = _are_refuted(held, intake) & ~(intake.leads.live | undecided)[held["array"]]
+    chart.void_clocks(rows[unfit := ~rebooted[held["array"]] | refuted])
     due = np.flatnonzero(rebooted & ~undecided & (holds["first_received_s"] < now_s - _WAIT_S))
     if len(clocks := clocks_by_receipt(due, chart, intake)):
         _begin_after_steps(clocks, held[~unfit], chart)

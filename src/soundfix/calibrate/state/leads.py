@@ -194,11 +194,13 @@ def _follow(reports: Table, boots: Ints, rows: Table, tolerance_s: float) -> Non
             gained_s = 0.0 if steady or idle or not top["count"] else top["gained_s"] + rise_s
             held_s = top["last_received_s"] - top["first_received_s"]
             stepped = steady and top["count"] > 0 and held_s > min(top["gained_s"], _SURE_S)
+            # After a step in an outage, the backlog's leads go on rising to the new one.
+            draining = top["stepped"] and top["count"] > 0 and not steady
             holds[1] = top
             if not (steady and top["count"]):
                 rival["score"] = rival["count"] = 0
             _begin(top, report, tolerance_s, gained_s)
-            top["stepped"] = stepped and rise_s > _LEAST_STEP_S
+            top["stepped"] = draining or (stepped and rise_s > _LEAST_STEP_S)
         else:
             # An older report may come beside the live ones, but a newer one has waited in a queue.
             if report["array_time_s"] > top["last_received_s"] + top["lead_s"]:
