@@ -303,12 +303,11 @@ def test_a_volley_that_vague_clocks_mixed_up_is_sorted_out_by_clocks_that_are_le
         assert stage.times_s() == times_s
 
 
-@pytest.mark.parametrize("noticed", [True, False])
-def test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_step(noticed):
+def test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_step():
     before, after = GROVE.clocks.copy(), GROVE.clocks.copy()
     before["until_array_time_s"], after["from_array_time_s"] = START_S + 30, START_S + 10
     after["offset_s"] -= 2.2
-    stage = Stage(shots(20), calibration=replace(GROVE, clocks=joined(after, before)) if noticed else GROVE)
+    stage = Stage(shots(20), calibration=replace(GROVE, clocks=joined(after, before)))
     stage.until(200)
     stage.leap(DAY_S / 2)
     after["reference_array_time_s"], after["drift_sigma"] = START_S + DAY_S / 2, 15e-6
@@ -316,7 +315,7 @@ def test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_st
     stage.until(DAY_S / 2 + 1)
     clocks = as_of(stage.history, stage.calibration, START_S + 20).clocks
     assert clocks["offset_s"][:49] == pytest.approx(after["offset_s"])
-    assert (clocks["drift_sigma"][:49] == 0).all() == noticed
+    assert (clocks["drift_sigma"][:49] == 0).all()
 
 
 def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():

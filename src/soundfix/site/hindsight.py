@@ -28,7 +28,6 @@ _SIGMAS = 4.0
 # A crystal's rate follows its temperature, so its means over two long spans differ by about this at most.
 _MOST_BEND = 3e-6
 _STEERED_S = 1.0  # site time is kept on the service's clock by shifts of up to this
-_STEP_S = 0.5  # a line that is so much nearer to another row is of the run on the other side of a step
 _FRAMES_APART_S = 0.1  # each frame has its own time, until they join
 _AIR = ("speed_mps", "wind_mps", "air_time_s", "speed_sigma_mps", "wind_sigma_mps")
 
@@ -168,9 +167,9 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
     sigma_s, apart_s = clock_sigma_s(new, shown_s), _site_time_s(new, shown_s) - _site_time_s(old, shown_s)
     agreed = (new["boot"] == old["boot"]) & _covers(old, shown_s)
     agreed &= np.abs(apart_s) < _STEERED_S + _error_s(new, shown_s) + _error_s(old, shown_s)
-    # Round a step, a vague row agrees with the older lines of both sides. Each goes with its own.
-    off_s = np.where(agreed, np.abs(apart_s), np.inf)
-    agreed &= (off_s == _least_of_each(off_s, rows)) & (off_s < _least_of_each(off_s, old_rows) + _STEP_S)
+    # Round a step, a vague row agrees with the older lines of both sides. Its own began when it did.
+    same_start = agreed & (new["from_array_time_s"] == old["from_array_time_s"])
+    agreed &= same_start | ~np.isin(rows, rows[same_start])
     sharp = agreed & (np.hypot(sigma_s, clock_sigma_s(old, shown_s)) < _SHARP_S)
     between = (old["reference_array_time_s"] < shown_s) & (shown_s < new["reference_array_time_s"])
     between &= clock_sigma_s(old, shown_s) > STALE_S
@@ -189,13 +188,6 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
     for name in ("reference_array_time_s", "offset_s", "drift", "offset_sigma_s", "drift_sigma", "wander"):
         clocks[name][rows[better]] = old[name][better]
     return clocks
-
-
-def _least_of_each(values: Floats, groups: Ints) -> Floats:
-    """Return, for each value, the least of its group."""
-    least = np.full(groups.max(initial=0) + 1, np.inf)
-    np.minimum.at(least, groups, values)
-    return least[groups]
 
 
 def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
