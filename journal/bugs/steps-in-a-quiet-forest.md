@@ -25,13 +25,24 @@
   Of 100 to 139, 102, 120, 129, 131 and 135 do. That is 7 of 80, and none has over four shots misdated. 120 (one doubled) and 129 (three misdated)
   passed before that change, and are its price. 135 failed before it too. Those three were not traced, and seeds from 200 on were not run again,
   but for 213 and 217.
-- **Open.** Each of these costs a shot or two.
-  - A step back of all a shot's arrays looks like a queue, unless their times go back while `seq` goes on by at most 64. That case of
-    `test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past` is expected to fail.
-  - Two steps within seconds, with a shot between them (seed 12). Its reports are late alike by 10 s, as on a slow radio.
-  - A step inside a backlog, by an array that has delivered too little on one side of it (159, 165).
-  - A backlog of one report, late by less than its clock may have drifted, sets that clock (131).
-  - A step of 0.6 s that is absorbed into the lines, so that no sweep comes to merge the copies (51).
-  - Two shots within a tenth of a second, at nearly one spot, swap reports (5, 74, 102), or one of them is lost (18). That needs no step.
+- **Traced since.** 102, 120, 135 and 242 pass, by the fixes of `sweep-leaves-a-third-event.md`, `shot-taken-for-an-aircraft.md` and
+  `step-passes-for-drift-after-silence.md`. Of the fresh seeds 300 to 339, five failed. Two of those were then fixed: see `older-line-from-across-a-step.md`
+  and `step-in-an-outage-voids-a-stand-in.md`. Of 400 to 439, five failed; 419 was then fixed, and 426 now loses two shots where it misdated 14.
+- **Open.** All but the first cost a few shots.
+
+  | Seeds | Cause | Tried |
+  |---|---|---|
+  | 305 | All clocks step back by just under 4 s, in an outage, with no heartbeats. That passes for slower links, and all 484 later shots are 4 s early. | Remembering how far times went back in the backlog. Only 2 of 48 arrays then proved the step. |
+  | 129, 165 | All clocks step within two minutes of a reboot. The shots before it seem to have come over a slow link, and are dated by the later clock. | |
+  | 12 | Two steps within seconds, with a shot between them. Its reports are late alike by 10 s, and it is not alone, so not all are pinned. | |
+  | 5 | A step back of all a shot's arrays looks like a queue. Weeks later a sweep finds such shots, by clocks that were taken to run straight through the step. | Bounding the rate's error: five are misdated, where three were. |
+  | 131 | A short backlog, late by less than its clocks may have drifted in days, sets those clocks. | |
+  | 432 | Arrays step, deliver nothing live, and reboot. | |
+  | 411 | A slight step splits a shot. Another shot, a second earlier, keeps its copies from being merged. | |
+  | 437 | Weeks later its clocks are unsure by 35 s so far back, and a good event is retracted as misread. Not traced further. | |
+  | 5, 317, 326 | Two shots reach the arrays within a few hundredths of a second. They swap reports, or are taken for one. That needs no step. | |
+
+  A step of 0.6 s can also be absorbed into the lines, so that no sweep comes to merge the copies (51). The step back that looks like a queue is the case of
+  `test_the_first_sound_after_a_step_is_read_rightly_and_so_is_the_past` that is expected to fail.
 - **Tests.** `tests/calibrate/test_lone_sounds.py`, `tests/calibrate/test_clock_runs.py`, `tests/site/test_copies.py`. The property test runs
-  its first eight seeds, and 12, 213 and 217. Those that fail are marked as expected to.
+  its first eight seeds, and 12, 102, 129, 213, 217 and 305. Those that fail are marked as expected to.
