@@ -1,6 +1,6 @@
 # A node that returned late after a lossy `recover --without` overwrote the only copy
 
-- **Found by** An independent test of the operator's tools (by a model).
+- **Found by** An independent test of the operator's tools, and one of the core (by models).
 - **How it showed.** It came back 85 s later with 50 reports that the site had gone on without. It copied another's archive over its own.
 - **Cause.** Its last entry was compared with the log's, which by then had been trimmed. A copy replaced any sound archive.
 - **Fix.** A copy replaces a sound archive only if it has that archive's last report and last line, and each of its settings or a later version. Otherwise the node exits.

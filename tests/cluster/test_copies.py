@@ -1,13 +1,17 @@
 """A report that several tokens brought counts until all of them are withdrawn. In virtual time."""
 
+import functools
+
 import msgspec
 import pytest
 
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
-from soundfix.cluster.roles.messages import Prepare
+from soundfix.cluster.roles.messages import Exclude, Prepare, Spare
 from soundfix.model.calibration import Calibration
+from soundfix.store.archive import CHUNK_REPORTS
+from soundfix.store.recent import RecentCopies
 from soundfix.store.senders import REVOKED, Sender
-from tests.cluster.simulation import CalibratorWorker, Cluster
+from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
 from tests.cluster.test_guarded_writes import issue, together
 from tests.cluster.test_service import stored_reports
 from tests.cluster.test_simulated_faults import read_everything
@@ -233,6 +237,83 @@ def test_a_shot_is_located_once_from_whichever_version_counts(cluster, change):
     assert shown() == [300]
     withdraw(cluster, HONEST)
     assert shown() == []
+
+
+@pytest.mark.parametrize("fault", [None, "restart"])
+@pytest.mark.parametrize("phase_s", [0.0, 0.35, 0.7])
+def test_a_shot_returns_however_soon_the_withdrawal_of_its_copies_is_cancelled(cluster, phase_s, fault):
+    send(cluster, heartbeats(), Sender("other"))
+    cluster.run(2)
+    send(cluster, reports := shot(*spot(300), cluster.wall_s - 1.5), ROGUE)
+    cluster.run(5)
+    since_s = cluster.wall_s - 1
+    send(cluster, reports, HONEST)
+    withdraw(cluster, ROGUE)
+    cluster.run(60 + phase_s)
+    service = (node := cluster.nodes[0]).service
+    withdrawal = cluster.call(node, service.withdraw(HONEST.name, None, since_s, None, "Ada"))
+    cursor = service._state.cursor
+    cluster.until(lambda: service._state.cursor > cursor)
+    cluster.call(node, service.cancel_withdrawal(withdrawal.id))
+    if fault:
+        restart(cluster)
+    cluster.run(60)
+    assert located(cluster) == [300]
+
+
+def test_the_core_is_sent_only_what_is_newly_spared(cluster, monkeypatch):
+    for sender in (ROGUE, HONEST):
+        bring(cluster, sender, numbered(8000))
+    withdraw(cluster, ROGUE)
+    sizes, tell = [], CoreWorker.send
+
+    def note(self, message):
+        if isinstance(message, Exclude | Spare):
+            sizes.append(len(msgspec.msgpack.encode(message)))
+        tell(self, message)
+
+    monkeypatch.setattr(CoreWorker, "send", note)
+    for each in numbered(8020)[8000:]:
+        for sender in (ROGUE, HONEST):
+            bring(cluster, sender, [each])
+    cluster.run(2)
+    assert sum(size < 100 for size in sizes) > len(sizes) / 2
+    for node in cluster.nodes:
+        assert node.core._host._history.withdrawals == node.service.census.withdrawals
+
+
+def test_copies_are_read_a_chunk_at_a_time_and_only_if_a_withdrawal_bears_on_them(cluster, monkeypatch):
+    def note(*arguments):
+        for table in read(*arguments):
+            sizes.append(len(table))
+            yield table
+
+    for sender in (ROGUE, HONEST):
+        bring(cluster, sender, numbered(9000))
+    cluster.run(2)
+    sizes, read, node = [], RecentCopies.of, cluster.nodes[0]
+    monkeypatch.setattr(RecentCopies, "of", note)
+    withdraw(cluster, ROGUE)
+    assert (max(sizes), sum(sizes)) == (CHUNK_REPORTS, 3 * 9000)
+    cluster.call(node, node.service.withdraw(None, "a1", cluster.wall_s - 1, None, "Ada"))
+    cluster.run(2)
+    assert sum(sizes) == 3 * 9000
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/withdrawal-of-long-overlap-stalls-site.md")
+def test_the_log_goes_on_while_a_withdrawn_tokens_copies_are_read(cluster, monkeypatch):
+    def note(*arguments):
+        for table in read(*arguments):
+            moments.add(cluster.wall_s)
+            yield table
+
+    for sender in (ROGUE, HONEST):
+        bring(cluster, sender, numbered(9000))
+    cluster.run(2)
+    moments, read, copies = set(), RecentCopies.of, cluster.nodes[0].service._replica.ledger.copies
+    monkeypatch.setattr(copies, "of", functools.partial(note, copies))
+    withdraw(cluster, ROGUE)
+    assert len(moments) > 1
 
 
 TOO_LATE = pytest.mark.xfail(strict=True, reason="the locators wait only 1 s for a copy")

@@ -4,8 +4,10 @@ import contextlib
 import dataclasses
 import shutil
 import sqlite3
+from unittest import mock
 
 import pytest
+import zstandard
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.serving.feed import CursorGone
@@ -13,6 +15,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, revisions_of
 from soundfix.store.archive_files import RESTORED_POSITION, check_archive
 from soundfix.store.archive_search import find_events
+from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
 from tests.cluster.folders import leave_in_log, refusal, reports_for, soundfix, writing
 from tests.cluster.simulation import Cluster
@@ -129,3 +132,14 @@ def test_a_page_of_zeros_costs_only_what_was_on_it(old, tmp_path):
 def test_the_data_folder_of_a_replica_does_not_pass_for_a_whole_site(old, tmp_path):
     (old / "n1" / "etcd").mkdir()
     assert "one of several replicas" in refusal("backup", tmp_path / "backup", "--dir", old)
+
+
+def test_a_lack_of_memory_is_not_taken_for_damage(monkeypatch):
+    error = zstandard.ZstdError("zstd decompressor error: Allocation error : not enough memory")
+    monkeypatch.setattr(
+        zstandard,
+        "ZstdDecompressor",
+        mock.Mock(**{"return_value.decompressobj.return_value.decompress.side_effect": error}),
+    )
+    with pytest.raises(MemoryError):
+        verify(seal(1))

@@ -98,6 +98,10 @@ def names_of(withdrawals: Sequence[Withdrawn]) -> list[tuple[str, int]]:
     return [(each.name, each.number) for each in withdrawals]
 
 
+def _spared_key(withdrawn: Withdrawn) -> str:
+    return f"{withdrawn.name.partition('+')[0]}/spared"
+
+
 class Withdrawals:
     """One leader's work on the withdrawals."""
 
@@ -123,7 +127,7 @@ class Withdrawals:
 
         Those are read back too, for events that rest on reserves.
         """
-        self._all = [each for each in withdrawals if not each.cancelled]
+        earlier, self._all = self._all, [each for each in withdrawals if not each.cancelled]
         self._clean_from_id = next_report_id if withdrawals else 0
         undone = [each for each in withdrawals if self.progress.get(each.name) != DONE]
         cancelled = [each for each in undone if each.cancelled and each.name not in self._readings]
@@ -131,12 +135,19 @@ class Withdrawals:
             each.name: self._readings.get(each.name) or self._read_back(each, self._pen.cursor)
             for each in undone
         }
+        for each in self._all if names_of(earlier) != names_of(self._all) else ():
+            # What is struck out now must be news if it counts again, however soon. An earlier leader may have
+            # retracted anything by a withdrawal that has since been cancelled.
+            if (key := _spared_key(each)) in self._spared:
+                self._spared[key] &= int.from_bytes(each.spared, "little")
+            elif any(other.column == "sender" for other in cancelled):
+                self._spared[key] = 0
         return cancelled
 
     def newly_spared(self, stop_id: int) -> Iterator[range]:
         """Yield spans of ids below `stop_id` whose reports have come to count since a leader last asked."""
         for each in self._all:
-            key = f"{each.name.partition('+')[0]}/spared"
+            key = _spared_key(each)
             bits = int.from_bytes(each.spared, "little")
             if (num_read := max(stop_id - each.first_id, 0)) < bits.bit_length():
                 bits &= (1 << num_read) - 1

@@ -138,6 +138,8 @@ def _expand(block: bytes) -> bytes:
     try:
         data = stream.decompress(block[1:])
     except zstandard.ZstdError as error:
+        if "not enough memory" in str(error):
+            raise MemoryError(str(error)) from error
         raise ArchiveDamaged(f"a block fails its checksum: {error}") from error
     if not stream.eof:
         raise ArchiveDamaged("a block is cut short")

@@ -69,6 +69,8 @@ def not_in_reserve(deliveries: Table, stored: Table) -> Mask:
 
 def standing_in(copies: Table) -> Ints:
     """Return the id of the report that counts for each withdrawn one, given the copies that count."""
+    if not copies["differs"].any():
+        return copies["id"]
     rows = copies[np.lexsort([copies["differs"], copies["next_id"], copies["id"]])]
     rows = rows.compress(np.diff(rows["id"], prepend=-1) != 0)
     return np.where(rows["differs"], rows["next_id"], rows["id"])

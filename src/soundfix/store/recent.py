@@ -1,6 +1,6 @@
 """All of a site's reports: the newest in memory, because the archive lags, and the rest from the archive."""
 
-import itertools
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
-from soundfix.store.copies import merged
+from soundfix.store.copies import COPY, merged
 
 
 class RecentReports:
@@ -71,9 +71,23 @@ class RecentCopies:
         """Drop those through this position, which the archive now has."""
         self._tables = [each for each in self._tables if each[0] > position]
 
-    def of(self, owner: int, first_id: int, stop_id: int, until_s: float) -> Table:
-        """Return those of a sender's reports with first_id <= id < stop_id, received before a time."""
-        stored = self._archive.copies(owner, first_id, stop_id)
-        tables = itertools.takewhile(lambda each: each["first_s"][0] < until_s, stored)
-        rows = merged([*tables, *(table[table["owner"] == owner] for _, table in self._tables)])
-        return rows[(first_id <= rows["id"]) & (rows["id"] < stop_id) & (rows["first_s"] < until_s)]
+    def of(self, owner: int, first_id: int, stop_id: int, until_s: float) -> Iterator[Table]:
+        """Yield those of a sender's reports with first_id <= id < stop_id, received before a time.
+
+        They come a chunk at a time, and all those of one report together.
+        """
+
+        def wanted(rows: Table) -> Table:
+            return rows.compress(
+                (first_id <= rows["id"]) & (rows["id"] < stop_id) & (rows["first_s"] < until_s)
+            )
+
+        recent = join([table for _, table in self._tables], COPY)
+        recent = wanted(recent.compress(recent["owner"] == owner))
+        for stored in self._archive.copies(owner, first_id, stop_id):
+            if stored["first_s"][0] >= until_s:
+                break
+            if (beside := recent["id"] <= stored["id"][-1]).any():
+                stored, recent = merged([stored, recent[beside]]), recent[~beside]
+            yield wanted(stored)
+        yield merged([recent])

@@ -19,6 +19,7 @@ from soundfix.cluster.roles.messages import (
     Letter,
     Message,
     Pulse,
+    Spare,
     Status,
 )
 from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, WorkerEnded
@@ -232,7 +233,7 @@ class CoreRole:
             and names_of(withdrawals) == names_of(told.withdrawals)
         ):
             self._exclude = Exclude(withdrawals, told.absent)
-            self._worker.send(self._exclude)
+            self._worker.send(Spare.between(told.withdrawals, withdrawals))
         arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
         if len(rows) or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()

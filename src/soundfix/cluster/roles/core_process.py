@@ -21,6 +21,7 @@ from soundfix.cluster.roles.messages import (
     Letter,
     Message,
     Pulse,
+    Spare,
     Status,
     Warm,
 )
@@ -123,8 +124,11 @@ class CoreHost:
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status, self._parts.peers = message, message.peers
+            case Spare():
+                self._take(Exclude(message.applied_to(self._history.withdrawals), self._absent))
             case Exclude():
                 self._hear()
+                self._absent: bytes = message.absent
                 self._history.withdrawals = message.withdrawals
                 self._site.exclude(message.withdrawals, message.absent_mask())
             case Letter():

@@ -1,6 +1,7 @@
 """What a node and its children say to each other: MessagePack, each message after its length."""
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -49,6 +50,33 @@ class Exclude(_Message):
     def absent_mask(self) -> Mask:
         """Return, by array, whether it is absent. Those beyond its end are not."""
         return np.unpackbits(np.frombuffer(self.absent, np.uint8)).astype(np.bool_)
+
+
+class Spare(_Message):
+    """To the core: what has changed in each withdrawal's `spared`, which may be megabytes long."""
+
+    patches: list[tuple[int, bytes]]
+    """Where each begins, and its bytes."""
+
+    @classmethod
+    def between(cls, earlier: list[Withdrawn], later: list[Withdrawn]) -> "Spare":
+        """Return the message. The two differ in nothing else."""
+        patches = []
+        for before, after in zip(earlier, later, strict=True):
+            size = max(len(before.spared), len(after.spared))
+            old, new = (np.frombuffer(each.spared.ljust(size, b"\0"), np.uint8) for each in (before, after))
+            changed = np.flatnonzero(old != new).tolist() or [0]
+            patches.append((changed[0], new[changed[0] : changed[-1] + 1].tobytes()))
+        return cls(patches)
+
+    def applied_to(self, withdrawals: Sequence[Withdrawn]) -> list[Withdrawn]:
+        """Return the later ones, given the earlier."""
+        return [
+            msgspec.structs.replace(
+                each, spared=each.spared[:at].ljust(at, b"\0") + patch + each.spared[at + len(patch) :]
+            )
+            for each, (at, patch) in zip(withdrawals, self.patches, strict=True)
+        ]
 
 
 class Begin(_Message):
@@ -144,6 +172,7 @@ Message = (
     Warm
     | Status
     | Exclude
+    | Spare
     | Begin
     | Heard
     | Lead

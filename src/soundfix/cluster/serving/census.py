@@ -240,7 +240,15 @@ class Census:
         stored = read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
         if (plain := [_as_withdrawn(each, self._number_of(each)) for each in stored]) != self._plain:
             ids = range(self._ledger.state.next_report_id)
-            self.withdrawals = [sparing(each, ids, plain, self._ledger.copies) for each in plain]
+            # Reading a sender's copies takes long, and only another sender's withdrawals alter the answer.
+            changed = {each.number for each in {*plain} ^ {*self._plain} if each.column == "sender"}
+            known = dict(zip(self._plain, self.withdrawals, strict=True))
+            self.withdrawals = [
+                known[each]
+                if each in known and changed <= {each.number}
+                else sparing(each, ids, plain, self._ledger.copies)
+                for each in plain
+            ]
             self._plain = plain
         self._awaited: list[Withdrawal] = [each for each in stored if self._number_of(each) == _NOBODY]
         self._retired_s = np.full(len(roster.arrays), -np.inf)
@@ -288,20 +296,18 @@ def sparing(withdrawn: Withdrawn, ids: range, others: list[Withdrawn], known: Re
     """Return it with those of these reports, or their reserves, spared too that the `others` leave."""
     if withdrawn.column != "sender" or withdrawn.cancelled or withdrawn.number == _NOBODY:
         return withdrawn
-    copies = known.of(withdrawn.number, max(ids.start, withdrawn.first_id), ids.stop, withdrawn.until_s)
-    if not len(copies):
-        return withdrawn
-    name, *strikers = withdrawn.name.split("+")
-    counts = np.ones(len(copies), np.bool_)
-    for other in others:
-        if other.column == "sender" and (struck := is_withdrawn(copies, [other])).any():
-            strikers.append(other.name)
-            counts &= ~struck
-    offsets = standing_in(copies[counts & (copies["first_s"] >= withdrawn.since_s)]) - withdrawn.first_id
-    bits = np.frombuffer(bytearray(withdrawn.spared.ljust(offsets.max(initial=-1) // 8 + 1, b"\0")), np.uint8)
-    np.bitwise_or.at(bits, offsets // 8, (1 << offsets % 8).astype(np.uint8))
+    (name, *strikers), spared = withdrawn.name.split("+"), bytearray(withdrawn.spared)
+    for copies in known.of(withdrawn.number, max(ids.start, withdrawn.first_id), ids.stop, withdrawn.until_s):
+        counts = copies["first_s"] >= withdrawn.since_s
+        for other in others:
+            if other.column == "sender" and (struck := is_withdrawn(copies, [other])).any():
+                strikers.append(other.name)
+                counts &= ~struck
+        offsets = standing_in(copies.compress(counts)) - withdrawn.first_id
+        spared += bytes(max(offsets.max(initial=-1) // 8 + 1 - len(spared), 0))
+        np.bitwise_or.at(np.frombuffer(spared, np.uint8), offsets // 8, (1 << offsets % 8).astype(np.uint8))
     return msgspec.structs.replace(
-        withdrawn, name="+".join([name, *sorted(set(strikers))]), spared=bits.tobytes()
+        withdrawn, name="+".join([name, *sorted(set(strikers))]), spared=bytes(spared)
     )
 
 
