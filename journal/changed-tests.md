@@ -48,6 +48,7 @@ A second independent check, by another model, read the changes made after the fi
 | `cluster/test_other_machines.py`, counters | Given `heard_s`. | It is the state that a real second run has. The assertions are the same. A first run within milliseconds of the other history's service is no longer tried. |
 | `connectors/test_outbox.py`, `web/test_restated_history.py` | Failed alerts stay owed, and an old incident is corrected too. | The old forms asserted [the bug](bugs/r8-alerts-that-never-arrive.md). |
 | `site/test_any_order.py` | Seeds 0 to 7, 12, 213 and 217, for 0, 3 and 31. A restart rereads as a node does. | Stricter, with the same checks. Seed 31, which was expected to fail, is no longer run. |
+| `connectors/test_rangers_work_stands.py`, a correction through a takeover | A new sound makes it news, and a revision does not. | The old form asserted [the bug](bugs/withdrawal-undoes-rangers-work.md). Both are checked. |
 | An outside script, a revoked token's export | Accepts a reset connection. | As strict. It still searches all that it read for later shots, and a reset is how the download is ended. |
 
 `cluster/test_stalls.py`, `calibrate/test_coarse_times.py`, `site/test_warm.py` and `store/test_archive.py` are stricter. Several tests are no

@@ -84,17 +84,19 @@ def test_an_upgrade_from_0_3_0_sends_no_old_incident_that_a_tool_never_had(site,
     assert (site.ranger.all, site.first.all) == ([], [])
 
 
-def test_a_correction_stays_one_through_a_takeover_until_a_line_comes():
+def test_a_correction_stays_one_through_a_takeover_until_a_new_sound_comes():
     run = Run(repeats=True)
-    corrected, revised = run.publish(), run.publish()
+    corrected, revised, joined = run.publish(), run.publish(), run.publish()
     run.wait(1)
     run.retie(10.0)
     run.wait(1, arrives=False)
     run.stored, run.sent = run.outbox.place(), []
     run.publish(900, revises=revised)
+    run.publish(incident=joined.incident)
     run.take_over()
     run.wait(1)
-    assert [alert.no_news for line in (corrected, revised) for alert in run.told(line)] == [True, False]
+    sent = [alert for line in (corrected, revised, joined) for alert in run.told(line)]
+    assert [alert.no_news for alert in sent] == [True, True, False]
 
 
 def test_a_live_alert_passes_a_backlog_that_fills_the_queue(site, monkeypatch):  # noqa: F811

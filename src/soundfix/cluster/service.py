@@ -41,7 +41,7 @@ from soundfix.model.report import Report
 from soundfix.site.incidents import Incident
 from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import read_incident, read_incidents_of_kinds, restate
+from soundfix.store.archive_events import find_unannounced, read_incident, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents, list_incidents_between
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
@@ -277,6 +277,13 @@ class Service(SendersDesk):
         """
         await self.until_archived()
         return await self._archiver.read(read_incidents_of_kinds, names, kinds)
+
+    async def unannounced(
+        self, names: list[str], kinds: Collection[str], first_cursor: int, upgraded_cursor: int
+    ) -> list[str]:
+        """Return those of these incidents that have had no new sound of these kinds since a cursor."""
+        await self.until_archived()
+        return await self._archiver.read(find_unannounced, names, kinds, first_cursor, upgraded_cursor)
 
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""

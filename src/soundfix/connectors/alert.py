@@ -23,9 +23,9 @@ class Alert:
     time_s: float
     """When it was read, by the service's clock. The machine's may be wrong."""
     only_check: bool = False
-    """Whether the tool took the same long ago. What its users have made of it since is to be left alone."""
+    """Whether the tool has taken the same, and what its users have made of it since is to be left alone."""
     no_news: bool = False
-    """Whether it only corrects or repeats. An incident that was deleted or renamed there stays so."""
+    """Whether it brings no new sound. An incident that was deleted or renamed there stays so."""
 
     @property
     def title(self) -> str:

@@ -157,6 +157,11 @@ class Courier:
 
     async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
+        if unsure := outbox.may_not_concern(names):
+            cursors = outbox.first_cursor, outbox.upgraded_cursor
+            for name in await service.unannounced(unsure, self._kinds, *cursors):
+                outbox.pass_by(name)
+                names.remove(name)
         now_s = service.now_s()
         revision, incidents = await service.incidents_of_kinds(names, self._kinds)
         alerts = []

@@ -8,6 +8,7 @@ import hashlib
 import math
 import re
 import uuid
+from datetime import datetime
 from typing import Any, TypeVar
 
 import msgspec
@@ -21,12 +22,14 @@ from soundfix.formats.times import format_time
 _RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
 _NOT_FOUND = 404
+_SAME_TIME_S = 1.0  # An event's time may come back without its fraction.
 _BRIEFLY = "?include_updates=false"
 
 
 class _Event(msgspec.Struct):
     title: str | None = None
     state: str | None = None
+    time: datetime | None = None
     location: dict[str, Any] | None = None
     event_details: dict[str, Any] | None = None
 
@@ -121,12 +124,14 @@ def _event_in(answer: Answer) -> _Event:
 
 
 def _note(event: _Event, changes: dict[str, Any]) -> bytes:
-    return _digest(changes["title"]) + _digest([event.title, event.location, event.event_details])
+    return _digest(changes.get("title", event.title)) + _digest(
+        [event.title, event.time, event.location, event.event_details]
+    )
 
 
 def _has_landed(note: bytes, event: _Event) -> bool:
     """Return whether the event has the edit's title, and is no longer as it was before the edit."""
-    return note.startswith(_digest(event.title)) and note != _note(event, {"title": event.title})
+    return note.startswith(_digest(event.title)) and note != _note(event, {})
 
 
 def _digest(value: object) -> bytes:
@@ -146,8 +151,11 @@ def _changes(alert: Alert, event: _Event) -> dict[str, Any]:
     if alert.no_news and is_renamed:
         facts["title"] = title.removeprefix(_RETRACTED)
     same_details = all(details.get(key, value) == value for key, value in facts["event_details"].items())
-    if (title, event.location) == (facts["title"], facts["location"]) and same_details:
-        return {}
+    same_time = event.time and abs(event.time.timestamp() - (alert.incident.first_time or 0.0)) < _SAME_TIME_S
+    if title == facts["title"]:
+        del facts["title"]  # Should this write land late, it must not undo a later title.
+        if event.location == facts["location"] and same_time and same_details:
+            return {}
     return facts | ({"state": "new"} if was_retracted and event.state == "resolved" else {})
 
 

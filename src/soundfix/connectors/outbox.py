@@ -4,6 +4,9 @@ It keeps incidents' names and never messages. An alert is made from the incident
 comes, so an hour of a saw, or of an outage, costs one entry. Invariant: every line up to `cursor` has either
 reached the tool, been found not worth telling, or has its incident in `Place.owed`.
 
+Only a sound that is new to an incident is news. Any other line, a correction and a repeat only amend what the
+tool has, unless the incident may never have been sent: see `unsent`.
+
 A write that failed, or that a former leader began, may still land, and replace a newer one. So a tool that
 cannot tell which is the newer is sent such an incident again: see `rechecks`.
 
@@ -18,23 +21,22 @@ import heapq
 import itertools
 import math
 from collections.abc import Collection, Iterable, Iterator
-from dataclasses import dataclass
 from typing import Literal
 
-from cachetools import LRUCache
-
 from soundfix.connectors.alert import Alert
-from soundfix.connectors.place import Place
+from soundfix.connectors.debts import Debt, Memory, Told
+from soundfix.connectors.place import Place, bit_of, pack_bits
 from soundfix.connectors.rechecks import SOON_S, Rechecks
 from soundfix.connectors.unsent import Unsent
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
-from soundfix.model.location import Position
+from soundfix.model.location import Location, Position
 from soundfix.site.incidents import Incident
 from soundfix.store.queries import Line, StoredIncident
 
 MAX_OWED = 4000
-"""At 15 bytes each they fit one stored value. Past it `cursor` waits until some are sent."""
+"""At 15 bytes each they fit one stored value. Near it `cursor` waits until some are sent."""
+_KEPT_FOR_CORRECTIONS = 0.1
 _MOST_AHEAD = 1000
 RECENT_S = 86_400.0
 """The incidents that a patrol may be acting on are corrected ahead of the rest."""
@@ -43,7 +45,7 @@ _CORRECTIONS_AT_ONCE = 200
 SWEPT_AT_ONCE = 100
 GIVE_UP_S = 3 * 86_400.0
 """Only an incident that the tool refuses while it takes others is given up, and only to make room."""
-_REFUSALS, _REFUSED_GAP_S = 10, 600.0
+_REFUSED_GAP_S = 600.0
 # The waits before an incident's first, second, third and later updates. A shot's position settles within
 # seconds, whereas a saw's hundredth rev is no news.
 _UPDATE_GAPS_S = (3.0, 15.0, 60.0, 120.0)
@@ -57,57 +59,6 @@ _STORED_DOUBTS, _STORED_HALF_DONE = 500, 64
 _TRIFLING = 0.25
 _TRIFLING_S = 2.0
 _REMEMBERED = 20_000
-
-
-@dataclass(slots=True)
-class _Debt:
-    opening: bool
-    due_s: float
-    doubtful: bool
-    """Whether the tool may have had a write that was never acknowledged."""
-    num_failures: int = 0
-    num_refusals: int = 0
-    """The failures before which the tool had taken another alert, since the one before."""
-    num_delivered: int = -1
-    """How many alerts the tool had taken at the last failure."""
-    shrank: bool = False
-    """Whether it has lost an event, and so may have to be retracted."""
-    correction: bool = False
-    repeat: bool = False
-    """Whether to send it even if the tool has been told the same."""
-    only_check: bool = False
-    """Whether nothing but a long wait of `Rechecks` has made it due."""
-    no_news: bool = False
-    """Whether it is only a correction or a repeat, with no line of the feed behind it."""
-
-    @property
-    def refused(self) -> bool:
-        return self.num_refusals >= _REFUSALS
-
-
-@dataclass(frozen=True, slots=True)
-class _Told:
-    incident: Incident | None
-    """None if the tool has never heard of it."""
-    next_update_s: float = 0.0
-    num_alerts: int = 0
-
-
-class _Memory(LRUCache[str, _Told]):
-    """What the tool was last told of each recent incident."""
-
-    def __init__(self, unknown_end: int) -> None:
-        super().__init__(_REMEMBERED)
-        self.unknown_end = unknown_end
-        """The tool may have any incident that began by then, though it is not here."""
-
-    def forget(self, name: str) -> None:
-        self.unknown_end = max(self.unknown_end, number_of(name))
-
-    def popitem(self) -> tuple[str, _Told]:
-        name, told = super().popitem()
-        self.forget(name)
-        return name, told
 
 
 class Outbox:
@@ -132,17 +83,19 @@ class Outbox:
         """The rest of an earlier list. It goes on too, or frequent corrections would never reach them."""
         self._inherited_end = feed_end
         self._kinds = {kind_key(kind) for kind in kinds}
-        no_news = int.from_bytes(place.no_news, "little")
         self._debts = {
-            name: _Debt(opening, 0.0, True, no_news=bool(no_news >> row & 1))
+            name: Debt(
+                opening, 0.0, True, no_news=bit_of(place.no_news, row), no_line=bit_of(place.no_line, row)
+            )
             for row, (name, opening) in enumerate(place.owed.items())
         }
         self._ahead: dict[str, None] = {}
         """The debts that only lines after `cursor` have made, oldest first."""
         self.ahead_cursor = 0
         self._unsent = Unsent(place.passed_over, place.under_review)
-        self._upgraded_cursor, self._can_amend = place.upgraded_cursor, can_amend
-        self._told = _Memory(feed_end)
+        self.upgraded_cursor, self._upgrade_reviewed = place.upgraded_cursor, place.upgrade_reviewed
+        self._can_amend = can_amend
+        self._told = Memory(_REMEMBERED, feed_end)
         after_s = [after_s for after_s in _REPEAT_AFTER_S if repeats and after_s < shown_for_s + SOON_S]
         self._rechecks = Rechecks(after_s, place.doubted)
         self._sweep_cursor, self._sweep_again = place.sweep_cursor, place.sweep_again
@@ -156,15 +109,18 @@ class Outbox:
     @property
     def room(self) -> int:
         """How many more lines may be read. One that changes an event's kind touches two incidents."""
-        return (MAX_OWED - len(self._debts) + len(self._ahead)) // 2
+        return max(self._num_free - int(_KEPT_FOR_CORRECTIONS * MAX_OWED), 0) // 2
+
+    @property
+    def _num_free(self) -> int:
+        return MAX_OWED - len(self._debts) + len(self._ahead)
 
     def place(self) -> Place:
         """Return what a successor needs."""
         owed = {name: debt.opening for name, debt in self._debts.items() if name not in self._ahead}
         soon, later = self._rechecks.newest(max(MAX_OWED // 2 - len(owed), 0))
         owed = dict.fromkeys(soon, False) | owed
-        debts = map(self._debts.get, owed)
-        no_news = sum(1 << row for row, debt in enumerate(debts) if debt is None or debt.no_news)
+        debts = [self._debts.get(name) for name in owed]
         epoch = 0 if self._corrections else self.epoch
         return Place(
             self.cursor,
@@ -178,10 +134,12 @@ class Outbox:
             shown=self._shown,
             doubted=dict(itertools.islice(later.items(), _STORED_DOUBTS)),
             half_done=dict(itertools.islice(reversed(self.half_done.items()), _STORED_HALF_DONE)),
-            no_news=no_news.to_bytes(math.ceil(no_news.bit_length() / 8), "little"),
+            no_news=pack_bits(debt is None or debt.no_news for debt in debts),
+            no_line=pack_bits(debt is None or debt.no_line for debt in debts),
             passed_over=dict(self._unsent.passed_over),
             under_review=dict(self._unsent.under_review),
-            upgraded_cursor=self._upgraded_cursor,
+            upgraded_cursor=self.upgraded_cursor,
+            upgrade_reviewed=self._upgrade_reviewed,
         )
 
     def correct(self, names: list[str], epoch: int) -> None:
@@ -200,11 +158,16 @@ class Outbox:
     def take_corrections(self, now_s: float) -> bool:
         """Return whether more corrections have become debts. The place must be stored before they go."""
         waiting = sum(debt.correction and not debt.num_failures for debt in self._debts.values())
-        if not self._corrections or waiting > _CORRECTIONS_AT_ONCE // 4 or self.room < _CORRECTIONS_AT_ONCE:
+        if (
+            not self._corrections
+            or waiting > _CORRECTIONS_AT_ONCE // 4
+            or self._num_free < _CORRECTIONS_AT_ONCE
+        ):
             return False
         for names in (self._corrections, self._overtaken):
-            for _ in range(min(len(names), _CORRECTIONS_AT_ONCE // 2)):
-                self._owe_correction(names.pop(), now_s)
+            num_taken = 0
+            while names and num_taken < _CORRECTIONS_AT_ONCE // 2:
+                num_taken += self._owe_correction(names.pop(), now_s)
         if not self._corrections:
             self._overtaken = []
         return True
@@ -213,18 +176,20 @@ class Outbox:
         """Return the cursors between which older incidents began, if it is time to correct more of them."""
         if self.blank:
             self._note_shown(self.first_cursor + 1, now_s)  # It is still owed everything.
-        if not (self._sweep_cursor or any(debt.no_news for debt in self._debts.values())):
+        # An inherited debt is doubtful, and may be a correction. A line may move an incident out of its span.
+        pending = (debt.no_news and (debt.correction or debt.doubtful) for debt in self._debts.values())
+        if not (self._sweep_cursor or self.cursor < self.ahead_cursor or any(pending)):
             self._unsent.under_review = {}
-        if not self._sweep_cursor or self._corrections or self.room < _CORRECTIONS_AT_ONCE:
+            self._upgrade_reviewed |= self.epoch > 0
+        if not self._sweep_cursor or self._corrections or self._num_free < _CORRECTIONS_AT_ONCE:
             return None
         if sum(debt.correction and not debt.refused for debt in self._debts.values()) > SWEPT_AT_ONCE // 2:
             return None
         if math.isinf(self._shown_for_s):
             # With no record of when it was added, only a tool that can amend may be sent what it never had.
-            after = self.first_cursor or (0 if self._can_amend else self._upgraded_cursor)
+            after = self.first_cursor or (0 if self._can_amend else self.upgraded_cursor)
             return after, self._sweep_cursor
-        shown = (number for until_s, number in self._shown.items() if until_s > now_s)
-        return min(shown, default=self._sweep_cursor) - 1, self._sweep_cursor
+        return (self._first_shown(now_s) or self._sweep_cursor) - 1, self._sweep_cursor
 
     def sweep(self, names: list[str], rest_cursor: int, now_s: float) -> None:
         """Take the newest incidents of `sweep_span`. Others began before `rest_cursor`, unless that is 0."""
@@ -238,16 +203,16 @@ class Outbox:
         """Take the next lines of the feed."""
         for line in lines:
             self.cursor = line.cursor
-            for name, shrank in self._touched_by(line):
-                self._owe(name, line.cursor, shrank, now_s)
+            for name in self._touched_by(line):
+                self._owe(name, line, now_s)
 
     def read_ahead(self, lines: Iterable[Line], now_s: float) -> None:
         """Take lines from the feed's end, which `read` has no room for yet and will take again."""
         for line in lines:
             self.ahead_cursor = line.cursor
-            for name, shrank in self._touched_by(line):
+            for name in self._touched_by(line):
                 is_ahead = name in self._ahead or name not in self._debts
-                self._owe(name, line.cursor, shrank, now_s)
+                self._owe(name, line, now_s)
                 if is_ahead:
                     self._ahead[name] = None
         for name in list(self._ahead)[:-_MOST_AHEAD]:
@@ -255,13 +220,14 @@ class Outbox:
             if debt.doubtful or not debt.opening:
                 self._told.forget(name)
 
-    def _touched_by(self, line: Line) -> Iterator[tuple[str, bool]]:
-        """Yield each incident that concerns the tool, and whether it has lost an event."""
-        new = line.location
-        for revision in (new, *line.earlier[-1:]):
-            if revision.incident and self._concerns(revision.incident, revision.kind):
-                left = (new.incident, new.kind) != (revision.incident, revision.kind)
-                yield revision.incident, left or new.status != "located"
+    def _touched_by(self, line: Line) -> Iterator[str]:
+        """Yield each incident that may concern the tool. An engine's may gain events of other kinds."""
+        for at in (line.location, *line.earlier[-1:]):
+            if name := at.incident:
+                told = self._told.get(name)
+                may_have = told.incident if told else at.sort and number_of(name) <= self._told.unknown_end
+                if may_have or kind_key(at.kind) in self._kinds:
+                    yield name
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now.
@@ -284,6 +250,20 @@ class Outbox:
         newest = heapq.nsmallest(limit, due, key=lambda name: (not due[name].opening, -number_of(name)))
         return list(dict.fromkeys(mending + newest))[:limit]
 
+    def may_not_concern(self, names: list[str]) -> list[str]:
+        """Return those of these debts for which only the archive can say whether the tool ever had news."""
+        return [
+            name
+            for name in names
+            if not ((told := self._told.get(name)) and told.incident)
+            and (number_of(name) <= self.first_cursor or self._debts[name].other_kind)
+        ]
+
+    def pass_by(self, name: str) -> None:
+        """The tool has never had news of an incident, and none is due."""
+        self._settle(name)
+        self._told[name] = Told(None)
+
     def draft(self, incident: Incident, revision: int, now_s: float, *, shown: bool = True) -> Alert | None:
         """Return the alert for an incident that is due. With None, nothing is to be sent now.
 
@@ -293,36 +273,44 @@ class Outbox:
         debt, told = self._debts[name], self._told.get(name)
         known = None if debt.repeat or not told else told.incident
         news: Literal["opened", "updated", "retracted"] | None = None
-        no_news = debt.no_news and not debt.opening and int(incident.cursor) <= self.cursor
+        no_news = debt.no_news and not debt.opening
         if incident.status == "located" and (not no_news or self._may_be_unsent(incident, now_s, shown)):
             no_news = False
             if not shown:
                 self._unsent.add(_as_published(incident).frame or "", number_of(name))
         if not shown and (self.blank or (debt.opening and not debt.doubtful)):
-            self._told[name] = _Told(None)
+            self._told[name] = Told(None)
         elif incident.status == "retracted":
             news = None if known and known.status == "retracted" else "retracted"
         elif debt.opening:
             news = "opened"
+        elif shown and no_news and self._has_gone_stale(incident, now_s):
+            self._told.pop(name, None)
+            self._told.forget(name)
         elif not (told and known and known.status == "located"):
             news = "updated"
         elif now_s < told.next_update_s:
             debt.due_s, debt.shrank = told.next_update_s, False
             return None
-        elif _differs(known, incident) if shown else known.lat is not None:
+        elif not shown:
+            news = None if known.lat is None else "updated"
+        elif _differs(known, incident) or (told.only_amended and not no_news):
             news = "updated"
         if news is None:
             self._settle(name)
             return None
         if shown:
             self._note_shown(number_of(name), now_s)
-        return Alert(news, incident, revision, now_s, debt.only_check, no_news)
+        only_check = debt.only_check or (debt.no_line and news == "retracted")
+        return Alert(
+            news, incident, revision, now_s, only_check and int(incident.cursor) <= self.cursor, no_news
+        )
 
     def delivered(self, alert: Alert, now_s: float) -> None:
         """The tool has the alert."""
         name = alert.incident.incident
         is_ahead = name in self._ahead
-        debt, told = self._settle(name), self._told.get(name) or _Told(None)
+        debt, told = self._settle(name), self._told.get(name) or Told(None)
         self._num_delivered += 1
         if debt.doubtful:
             self._rechecks.begin(name, now_s)
@@ -331,14 +319,14 @@ class Outbox:
         changed = restated or revised or number_of(name) <= self._unsteady_cursor
         if alert.news == "opened" and debt.doubtful and changed:
             # The tool may have dropped this as a repeat of an opening that said less.
-            self._debts[name] = _Debt(False, now_s, False)
+            self._debts[name] = Debt(False, now_s, False)
             if is_ahead:
                 self._ahead[name] = None
         elif alert.news == "retracted":
-            self._told[name] = _Told(alert.incident)  # Its return is as urgent as an opening.
+            self._told[name] = Told(alert.incident)  # Its return is as urgent as an opening.
         else:
             gap_s = _UPDATE_GAPS_S[min(told.num_alerts, len(_UPDATE_GAPS_S) - 1)]
-            self._told[name] = _Told(alert.incident, now_s + gap_s, told.num_alerts + 1)
+            self._told[name] = Told(alert.incident, now_s + gap_s, told.num_alerts + 1, alert.no_news)
 
     def failed(self, alert: Alert, now_s: float) -> bool:
         """The tool may or may not have the alert. Return whether it will be tried again."""
@@ -355,9 +343,11 @@ class Outbox:
         if debt.refused and len(self) > MAX_OWED // 4 and now_s - alert.incident.published > GIVE_UP_S:
             self._settle(name)
             self._told.forget(name)
+            if not alert.no_news:
+                self._unsent.add(_as_published(alert.incident).frame or "", number_of(name))
         return name in self._debts
 
-    def _settle(self, name: str) -> _Debt:
+    def _settle(self, name: str) -> Debt:
         self._ahead.pop(name, None)
         return self._debts.pop(name)
 
@@ -365,13 +355,31 @@ class Outbox:
         number, first = number_of(incident.incident), _as_published(incident)
         # An earlier release owed only the last day's at the first ties, and may not have sent those yet.
         is_owed = incident.published > now_s - RECENT_S or (self.first_cursor > 0 and not shown)
-        if number <= self._upgraded_cursor and first.lat is None and is_owed:
+        if self._is_unreviewed(number) and first.lat is None and is_owed:
             return True
         return self._unsent.may_hold(first.frame or "", number)
 
-    def _concerns(self, name: str, kind: str | None) -> bool:
-        """An engine's incident may gain events of other kinds."""
-        return kind_key(kind) in self._kinds or bool((told := self._told.get(name)) and told.incident)
+    def _is_unreviewed(self, number: int) -> bool:
+        return number <= self.upgraded_cursor and not self._upgrade_reviewed
+
+    def _is_news(self, name: str, line: Line) -> bool:
+        """Any line is news for an unsent incident, since it may change the frame that `Unsent` goes by."""
+        old, number = line.earlier[-1] if line.earlier else None, number_of(name)
+        if old and self._is_sound_of(name, old):
+            if old.lat is None:
+                return self._is_unreviewed(number) or self._unsent.may_hold(None, number)
+            return self._unsent.may_hold(old.frame, number)
+        return self._is_sound_of(name, line.location) or self._unsent.may_hold(None, number)
+
+    def _is_sound_of(self, name: str, at: Location) -> bool:
+        return (at.incident, at.status) == (name, "located") and kind_key(at.kind) in self._kinds
+
+    def _first_shown(self, now_s: float) -> int | None:
+        return min((number for until_s, number in self._shown.items() if until_s > now_s), default=None)
+
+    def _has_gone_stale(self, incident: Incident, now_s: float) -> bool:
+        is_old = (incident.last_time or 0.0) < now_s - max(RECENT_S, self._shown_for_s)
+        return is_old and number_of(incident.incident) < (self._first_shown(now_s) or math.inf)
 
     def _note_shown(self, number: int, now_s: float) -> None:
         if math.isfinite(period_s := self._shown_for_s):
@@ -385,35 +393,43 @@ class Outbox:
             debt = self._hasten(name, now_s)
             debt.repeat, debt.only_check = True, only_check
 
-    def _owe_correction(self, name: str, now_s: float) -> None:
-        if number_of(name) > self.cursor and name not in self._told:
-            return  # Its opening is still to be read, and will be right.
+    def _owe_correction(self, name: str, now_s: float) -> bool:
+        debt = self._debts.get(name)
+        if debt.opening if debt else number_of(name) > self.cursor and name not in self._told:
+            return False  # Its opening is still to come, and will be right.
         if told := self._told.get(name):
             # A ranger may be walking to the wrong place, so this does not wait its turn.
             self._told[name] = dataclasses.replace(told, next_update_s=now_s)
         self._hasten(name, now_s).correction = True
+        return True
 
-    def _hasten(self, name: str, due_s: float) -> _Debt:
+    def _hasten(self, name: str, due_s: float) -> Debt:
         """Return an incident's debt, new or not. One that has failed still waits for its retry."""
         told = self._told.get(name)
-        fresh = _Debt(bool(told and told.incident is None), due_s, False, no_news=True)
+        fresh = Debt(bool(told and told.incident is None), due_s, False, no_news=True, no_line=True)
         debt = self._debts.setdefault(name, fresh)
         self._ahead.pop(name, None)
         debt.due_s = debt.due_s if debt.num_failures else min(debt.due_s, due_s)
         debt.only_check = False
         return debt
 
-    def _owe(self, name: str, cursor: int, shrank: bool, now_s: float) -> None:
-        told = self._told.get(name)
+    def _owe(self, name: str, line: Line, now_s: float) -> None:
+        told, cursor, new = self._told.get(name), line.cursor, line.location
+        own = [at for at in (new, *line.earlier[-1:]) if at.incident == name]
+        shrank = new.status != "located" or any(
+            (at.incident, at.kind) != (new.incident, new.kind) for at in own
+        )
         due_s = now_s + _RETRACTION_GAP_S if shrank else told.next_update_s if told else now_s
         if not told and name not in self._debts:
             # An incident is named after its first line, which may be of a kind that alerts nobody.
             opening = number_of(name) == cursor or number_of(name) > self._told.unknown_end
-            self._debts[name] = _Debt(opening, due_s, False)
+            self._debts[name] = Debt(opening, due_s, False, no_news=True, other_kind=True)
         debt = self._hasten(name, due_s)
+        debt.other_kind &= not any(kind_key(at.kind) in self._kinds for at in own)
         if debt.refused:  # The tool may take what it is now.
             debt.due_s = min(debt.due_s, now_s + _RETRY_GAPS_S[-1])
-        debt.shrank, debt.no_news = debt.shrank or shrank, False
+        debt.shrank, debt.no_line = debt.shrank or shrank, False
+        debt.no_news &= not self._is_news(name, line)
         if shrank and debt.opening:
             self._unsteady_cursor = max(self._unsteady_cursor, number_of(name))
         debt.doubtful |= cursor <= (self._inherited_end if told else self._told.unknown_end)

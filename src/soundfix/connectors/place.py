@@ -1,5 +1,7 @@
 """What the log keeps of one tool's queue. Earlier releases read it too, and ignore the fields they lack."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from soundfix.connectors.unsent import Spans
@@ -32,12 +34,27 @@ class Place(msgspec.Struct, frozen=True):
     half_done: dict[str, bytes] = {}
     """The tool's `Memo`."""
     no_news: bytes = b""
-    """A bit for each of `owed`, lowest first. It is set if that is only a correction or a repeat."""
+    """A bit for each of `owed`, lowest first. It is set if that has gained no sound."""
+    no_line: bytes = b""
+    """Likewise, if it is only a correction or a repeat."""
     passed_over: Spans = {}
     under_review: Spans = {}
     """See `Unsent`."""
     upgraded_cursor: int = 0
     """An earlier release served the tool up to here, and did not record what it passed over."""
+    upgrade_reviewed: bool = False
+    """Whether a correction has since been through those incidents, so that `passed_over` is whole."""
+
+
+def pack_bits(bits: Iterable[bool]) -> bytes:
+    """Return a bit for each, lowest first."""
+    number = sum(bit << row for row, bit in enumerate(bits))
+    return number.to_bytes((number.bit_length() + 7) // 8, "little")
+
+
+def bit_of(packed: bytes, row: int) -> bool:
+    """Return one bit of `pack_bits`."""
+    return row // 8 < len(packed) and bool(packed[row // 8] >> row % 8 & 1)
 
 
 def read_place(value: bytes) -> Place:

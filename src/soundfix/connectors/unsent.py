@@ -1,6 +1,6 @@
-"""Which incidents a tool was not sent for want of ties. No I/O.
+"""Which incidents a tool was not sent for want of ties, or were given up. No I/O.
 
-A correction must open those, and no others: one that the tool lacks for any other reason was deleted there.
+An amendment must open those, and no others: one that the tool lacks for any other reason was deleted there.
 They may be a whole history, so only one span of numbers is kept for each frame that they were published in.
 """
 
@@ -23,12 +23,13 @@ class Unsent:
         """Note an incident that has been passed over."""
         _widen(self.passed_over, frame, number, number)
 
-    def may_hold(self, frame: str, number: int) -> bool:
-        """Return whether an incident may have been passed over."""
-        spans = (
-            each.get(key) for each in (self.passed_over, self.under_review) for key in (frame, _ANY_FRAME)
+    def may_hold(self, frame: str | None, number: int) -> bool:
+        """Return whether an incident may have been passed over, in this frame or, with None, in any."""
+        return any(
+            first <= number <= last and (frame is None or key in (frame, _ANY_FRAME))
+            for spans in (self.passed_over, self.under_review)
+            for key, (first, last) in spans.items()
         )
-        return any(span and span[0] <= number <= span[1] for span in spans)
 
     def begin_review(self) -> None:
         """A correction begins."""
