@@ -3,6 +3,7 @@
 - **Found by** an independent test of field conditions (by a model), beside the bug in which two guns were merged as copies.
 - **How it showed.** Two guns fire within 0.3 s, and each detector is deaf for 1 s after a report. 1 of 73 shots is never published with the guns
   200 m apart, and 19 of 75 at 120 m. Live it is 15 of 75, so the backlog is not the cause.
+  Since the fixes of `shot-taken-for-an-aircraft.md` and its neighbours none is lost at 200 m, but 13 of 75 at 120 m and 10 of 59 at 60 m are.
 - **Cause.** The arrays that reported the first shot are silent on the second, and their silence is excused only within their dead time.
   The locator takes that to be 0.1 s, learns it slowly and only up to 0.4 s, and starts afresh in each sweep. The second shot's four to seven reports
   are then left free, or join the first. With a true dead time of 0.1 s, none of 80 is lost at 120 m or at 60 m; with 0.4 s, 2 of 79 and 14 of 68.
