@@ -8,6 +8,5 @@
   `seq` went on. A pin that was made before any clock could read its report is removed if the sound proves to have been late.
   A clock that reads a report as over a year late has started again, and has no say.
 - **Cost.** A real step back of all a shot's arrays is no longer found from that one shot without such proof. See `steps-in-a-quiet-forest.md`.
-- **Open.** If every array also reboots in the outage, no clock can say that the shot is late. 3 of 8 such shots were dated by their receipts,
-  as they were before 58ecfc8. `test_a_queued_sound_from_arrays_that_have_all_rebooted_keeps_its_time` is expected to fail.
+- **With reboots.** See `queued-shot-after-a-reboot.md`.
 - **Test.** `test_a_sound_that_waited_in_a_gateways_queue_keeps_its_time` in `tests/calibrate/test_lone_sounds.py`.

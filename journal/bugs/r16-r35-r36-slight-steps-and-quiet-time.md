@@ -13,12 +13,13 @@
 
 - R16. With half the clocks stepping by 0.05 to 0.1 s, none is left twice, before or after. On `quiet`'s slow radio a step of 1 s
   in the cold start leaves 0 to 9.6% twice, 2.4% on average, against 5.8% before (`python -m bench.clock_steps 0.5:1 --scenario quiet --arrays 100`,
-  seeds 1 to 6). Recall was 94.6% on average, against 98.2% before; seeds 1 and 2 make most of that, and the cause was not traced beyond
-  a district that was withdrawn as doubled. Copies in a volley are not merged, since each array has then heard several shots.
+  seeds 1 to 6). Recall was 94.6% on average, against 98.2% at 40e3c2e. That was chance: on seeds 7 to 18 both have 96.9%, and each has a world
+  near 84%. In the two worlds that were traced, the recording ends while the clocks that were withdrawn as doubled are still being found, or their arrays wait for a solve. With the step
+  at 300 s of 1,200, recall is 98.5 to 100% on seeds 1 to 6, and 0.2 to 4.2% are left twice. Copies in a volley are not merged, since each array has then heard several shots.
   `test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after` in `test_checker.py` is expected to fail where receipts do not show the step.
   So is `test_a_step_of_a_second_on_a_slow_radio_doubles_and_loses_no_sounds` in `test_limits.py`, where 35% are published twice and 6% left so.
 - R36. A slight step back of all clocks that neither heartbeats nor counters show passes for a slower link: see `slower-backhaul-moves-time.md`.
   In the second generator's `mixed`
   1002, 59 clocks were lost in rain. 80 s after it 32 were still missing, against 44 before. Their directions are used meanwhile.
-  A clock that locks on the wrong shot of a volley after a silent day was not worked on.
+  A clock that locks on the wrong shot of a volley after a silent day was not worked on. In three draws on `grove` none was out after 30 s.
 - R35. With a few sounds a day a time can still be a second out. `bench.slow_sites` was not run again.

@@ -9,10 +9,13 @@
   - A lag of under 4 s that has risen faster than crystals can drift is put down to the link (`growing/upkeep.py`). Drift on top of it is still followed.
   - Heartbeats give new evidence (`state/jumps.py`). Their timer runs on through a step, so one gap seems short by just as much as the reports have
     become late. A slower link leaves the gaps as they were. Such a step is mended within about a period, where it took up to eleven minutes.
+  - If three clocks in four have stepped in the last day, they share an unsteady time source, and a lag is believed as before. Without this, world 10 of
+    `tests/site/test_any_order.py` had 448 shots 1.8 s early.
 
   None of the 353 shots is now misdated, with lags of 2 or 3.5 s.
 - **Cost.** A step back of all clocks by under 4 s with no evidence looks the same, and so does a step forward of the service's clock. They were mended in eleven minutes,
-  and now by 0.6 s a day. A link that stays slow is followed at that rate too.
+  and now by 0.6 s a day. A link that stays slow is followed at that rate too. Twelve of the first 400 worlds of `tests/site/test_any_order.py` step all
+  their clocks back by 1 to 4 s. Of the ten that were run, 227 has no evidence and has 600 shots 3.8 s early, where it had none.
 
 | Way | Why not |
 |---|---|

@@ -84,12 +84,31 @@ def test_a_sound_that_waited_in_a_gateways_queue_keeps_its_time(gap_s):
     assert_no_clock_is_changed(troubles, 690)
 
 
-@pytest.mark.xfail(strict=True, reason="no clock can say that the first reports of a boot are late")
-def test_a_queued_sound_from_arrays_that_have_all_rebooted_keeps_its_time():
-    troubles = quiet(Troubles(WORLD).reboot(300, shows_s=0.0)).hush(500, 800, heartbeats=False)
+def errors_of_a_queued_sound_s(troubles, until_s):
+    """There is no other sound until 845 s."""
+    troubles = quiet(troubles).hush(500, 800, heartbeats=False)
     queued = troubles.order[np.abs(troubles.made_s[troubles.order] - 450) < 150]
     troubles._reports["received_s"][queued] = WORLD.header.start + 600 + 0.2 * np.arange(len(queued))
-    assert not (np.abs(troubles.errors_s(Drive(WORLD, troubles.reports).until(890).last, 300, 600)) > 1).any()
+    return np.abs(troubles.errors_s(Drive(WORLD, troubles.reports).until(until_s).last, 300, 600))
+
+
+@pytest.mark.parametrize(
+    ("arrays", "until_s"),
+    [
+        (None, 890),
+        (np.arange(0, 60, 2), 790),
+        pytest.param(
+            None, 790, marks=pytest.mark.xfail(strict=True, reason="no clock can say that it is late")
+        ),
+    ],
+)
+def test_a_queued_sound_from_arrays_that_have_rebooted_keeps_its_time(arrays, until_s):
+    errors_s = errors_of_a_queued_sound_s(Troubles(WORLD).reboot(300, arrays, shows_s=0.0), until_s)
+    assert not (errors_s > 1).any() and (errors_s < 1).sum() >= 5
+
+
+def test_a_queued_sound_is_not_dated_by_its_receipts_if_the_clocks_are_set_at_each_boot():
+    assert not (errors_of_a_queued_sound_s(Troubles(WORLD).reboot(300), 790) > 1).any()
 
 
 def test_a_congested_link_is_no_step():

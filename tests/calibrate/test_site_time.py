@@ -40,3 +40,9 @@ def test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes(heartbeat
     troubles._reports["seq"] = 0  # so only the heartbeats' period can show that the times went back
     last = Drive(WORLD, troubles.reports).until(420).last
     assert len(steps_of(last, 0.5)) > 50 and troubles.share_right(last, 60, 410, 0.5) > 0.97
+
+
+def test_clocks_that_have_lately_stepped_together_need_no_evidence_for_a_step_back():
+    troubles = Troubles(WORLD).step(220, 3.0).hush(260, but_every_s=10, heartbeats=False).step(400, -1.5)
+    troubles._reports["seq"] = 0
+    assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 260, 1490, 0.5) > 0.95

@@ -10,6 +10,7 @@ import numpy as np
 from scipy import ndimage
 
 from soundfix.calibrate.mending.offsets import sharpen
+from soundfix.calibrate.mending.queues import REACH_M
 from soundfix.calibrate.mending.stand_in import clocks_by_receipt
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort
@@ -18,7 +19,6 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
-REACH_M = 1500.0  # arrays this near a waiting one share sounds with it
 _NEIGHBOURS, _INNER_SHARE = 9, 0.75  # with so many of its nearest waiting, an array hears no located sound
 _SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread, at each hearing
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one

@@ -13,7 +13,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.mending.district import REACH_M
+from soundfix.calibrate.mending.queues import LONGEST_HELD_S, REACH_M
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.chart import TRACKED, WANDER, Chart
 from soundfix.calibrate.state.effort import Effort
@@ -36,7 +36,6 @@ _LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its 
 _LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
 _CLOCK_SIGMAS = 3.0
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
-_LONGEST_HELD_S = 365 * 86_400.0  # a clock that says more has started again, and tells nothing
 
 
 class LoneSounds:
@@ -158,11 +157,13 @@ class LoneSounds:
     def _came_promptly(self, live: Table, sounds: Ints, late_s: Floats) -> Mask:
         """Return the reports of the sounds that no radio can have held up all alike, for however long."""
         late_s, prompt = late_s.copy(), np.ones(len(live), bool)
-        runs, tolerance_s = self._intake.jumps.rows[live["array"]], self._intake.leads.tolerance_s
+        leads, runs = self._intake.leads, self._intake.jumps.rows[live["array"]]
+        unread = np.isnan(late_s) & ~(leads.are_held(live) & leads.steady[live["array"]])
+        late_s[unread], tolerance_s = leads.lateness_if_set_s(live[unread]), leads.tolerance_s
         in_run = np.abs(live["array_time_s"] - live["received_s"] - runs["lead_s"]) < tolerance_s
         late_s[in_run & runs["reversed"] & (runs["score"] > 0) & (live["id"] >= runs["first_id"])] = 0.0
         for sound in np.unique(sounds):
-            own_s = np.sort(late_s[(sounds == sound) & (late_s < _LONGEST_HELD_S)])
+            own_s = np.sort(late_s[(sounds == sound) & (late_s < LONGEST_HELD_S)])
             # At the full tolerance, the promptest of a slow gateway would leave the others seeming stepped.
             if len(own_s) and own_s[:_LEAST_PROMPT][-1] > tolerance_s / 2:
                 prompt[sounds == sound] = False

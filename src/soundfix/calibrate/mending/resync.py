@@ -9,8 +9,8 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.district import REACH_M
 from soundfix.calibrate.mending.offsets import sharpen
+from soundfix.calibrate.mending.queues import REACH_M
 from soundfix.calibrate.resect.search import pile_sizes
 from soundfix.calibrate.state.chart import Chart, site_time_s
 from soundfix.calibrate.state.effort import Effort

@@ -9,11 +9,12 @@ Only live deliveries are read. Until there is one the array has no clock, and it
 
 import numpy as np
 
+from soundfix.calibrate.mending.queues import came_queued
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.boots import last_ended_clocks
 from soundfix.calibrate.state.chart import TRACKED, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.links import LAG_DOUBT
+from soundfix.calibrate.state.links import LAG_DOUBT, LONGEST_LAG_S
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
@@ -33,9 +34,15 @@ def provide_stand_ins(chart: Chart, intake: Intake, now_s: float) -> None:
     watched, holds, rows = chart.arrays, intake.leads.holds, np.flatnonzero(chart.stand_ins())
     rebooted = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
     held = chart.clocks[rows]
+    queued = came_queued(rebooted, chart, intake)
+    intake.leads.queued_ids = holds["last_id"][queued]
     # A lead that has left a steady one is a step or one wild report. Nothing changes until that shows.
     undecided = holds["stepped"] & (holds["first_id"] > watched["since_id"]) & ~intake.leads.steady
     refuted = _are_refuted(held, intake) & ~(intake.leads.live | undecided)[held["array"]]
+    # One that sounds have given is ahead of a queued delivery's lead.
+    refuted |= (queued & ~undecided)[held["array"]] & (
+        held["offset_s"] < holds["lead_s"][held["array"]] + LONGEST_LAG_S
+    )
     chart.void_clocks(rows[unfit := ~rebooted[held["array"]] | refuted])
     due = np.flatnonzero(rebooted & ~undecided & (holds["first_received_s"] < now_s - _WAIT_S))
     if len(clocks := clocks_by_receipt(due, chart, intake)):

@@ -88,6 +88,13 @@ class Intake:
         row = _bisect(self.reports["received_s"], received_s)
         return int(self.reports["id"][row]) if row < len(self.reports) else self.last_id + 1
 
+    def received_near(self, times_s: Floats, within_s: float) -> Table:
+        """Return the reports that were received within so long of any of these times."""
+        received_s, chosen = self.reports["received_s"], np.zeros(len(self.reports), bool)
+        for time_s in np.unique(np.round(times_s)).tolist():
+            chosen[_bisect(received_s, time_s - within_s) : _bisect(received_s, time_s + within_s)] = True
+        return self.reports.compress(chosen)
+
     def of(self, arrays: Mask, first_id: int, most: int | None = None) -> Table:
         """Return the reports of some arrays from this id on, or only the newest so many."""
         reports = self.since(first_id)

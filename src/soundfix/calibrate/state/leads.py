@@ -68,6 +68,8 @@ class Leads:
 
     def __init__(self, chart: Chart) -> None:
         self._chart, self._rows = chart, np.zeros(0, _LEADS)
+        self.queued_ids = np.zeros(0, np.int64)
+        """The deliveries that came amid other arrays' backlogs, as `mending.stand_in` last found."""
         self._know_arrays()
         timed = np.flatnonzero(chart.arrays["clock"] != NO_ROW)
         clocks = chart.clocks[chart.arrays["clock"][timed]]
@@ -97,12 +99,16 @@ class Leads:
 
         A reboot says so if by the former clock the first report was made in the silence before it.
         """
-        rows, holds = self._rows, self.holds
-        late_s = rows["former_lead_s"] - holds["lead_s"] - _SET_ERROR_S
-        kept = (late_s > 0) & (late_s < holds["first_received_s"] - rows["former_received_s"])
-        kept &= np.abs(rows["former_lead_s"]) < _SET_S
+        holds = self.holds
+        kept = _lateness_if_set_s(self._rows, holds["lead_s"], holds["first_received_s"]) > 0
         held = holds["last_received_s"] - holds["first_received_s"] >= holds["gained_s"]
+        held &= ~np.isin(holds["last_id"], self.queued_ids)
         return np.asarray(self.steady | (holds["score"] > 0) & held & ~kept)
+
+    def lateness_if_set_s(self, reports: Table) -> Floats:
+        """Return how late `REPORT` rows came, at least, if their clocks are set at each boot; else NaN."""
+        leads_s = reports["array_time_s"] - reports["received_s"]
+        return _lateness_if_set_s(self._rows[reports["array"]], leads_s, reports["received_s"])
 
     def leads_s(self, known: Mask) -> Floats:
         """Return the leads of some arrays, and NaN for the others."""
@@ -162,6 +168,13 @@ def steady_leads_s(runs: Sequence[Table], tolerance_s: float) -> Floats:
     return np.array(
         [hold["lead_s"] if _is_steady(hold, tolerance_s) else np.nan for hold in rows["holds"][:, 0]]
     )
+
+
+def _lateness_if_set_s(rows: Table, leads_s: Floats, received_s: Floats) -> Floats:
+    """A delivery since the former lead was last seen cannot have been made before then."""
+    late_s, silence_s = rows["former_lead_s"] - leads_s - _SET_ERROR_S, received_s - rows["former_received_s"]
+    kept = (late_s > -2 * _SET_ERROR_S) & (late_s < np.where(silence_s > 0, silence_s, _SET_S))
+    return np.where(kept & (np.abs(rows["former_lead_s"]) < _SET_S), late_s.clip(0), np.nan)
 
 
 @compiled
