@@ -1,5 +1,6 @@
 """Once disks are lost, a node may have records that the replicas lack."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -15,7 +16,7 @@ from soundfix.cluster.quorum.backing import open_backing
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
 from tests.cluster.folders import add_reports, invoke, put_token, reports_for, set_tokens, writing
-from tests.cluster.logs import DEADLINE_S, until_waiting, write
+from tests.cluster.logs import DEADLINE_S, read, until_waiting, write
 from tests.cluster.sites import eventually
 from tests.cluster.test_members import with_new_ports
 from tests.store.ledgers import report
@@ -64,6 +65,27 @@ def test_empty_replicas_found_no_site_beside_a_worker_that_has_a_history(check, 
             for name in cluster.names:
                 await until_waiting(cluster, name, "backup FILE --name w --incomplete")
         await cluster.voting(*cluster.names)
+
+    check(test)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/running-worker-joins-empty-site.md"
+)
+def test_a_worker_that_empty_replicas_could_not_ask_does_not_follow_their_new_log(check, ports):
+    async def test(cluster):
+        unaware = cluster.settings
+        async with add_worker(cluster, ports, 0) as worker:
+            cluster.settings = unaware
+            last = max(await write(cluster, "n1", b"old"))
+            await read(log := await worker.log(), 0, last)
+            await cluster.kill(*cluster.names)
+            for name in cluster.names:
+                shutil.rmtree(cluster.folder(name))
+            await cluster.start(*cluster.names)
+            await write(cluster, "n1", b"new", 10 * last)
+            with contextlib.suppress(InputError):
+                assert not await read(log, last, last + 1)
 
     check(test)
 
