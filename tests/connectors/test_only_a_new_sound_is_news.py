@@ -218,3 +218,13 @@ def test_a_corrected_time_reaches_an_event_whose_type_has_no_details(site):  # n
     assert site.ranger.num_requests == num_requests + 1
     send(site, "er", alert_of("updated", author.line(revises=first, time=1e9)))
     assert (site.event["time"][:10], site.event["state"]) == ("2001-09-09", "new")
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a creation that landed after the retraction")
+def test_a_repeat_leaves_an_event_that_rangers_have_reopened_under_its_first_title(site):  # noqa: F811
+    author = Author()
+    send(site, "er", alert_of("opened", first := author.line()))
+    send(site, "er", retraction := alert_of("retracted", author.line(revises=first, status="retracted")))
+    site.event.update(state="active", title=site.event["title"].removeprefix("RETRACTED: "))
+    send(site, "er", dataclasses.replace(retraction, only_check=True))
+    assert site.event["state"] == "active"
