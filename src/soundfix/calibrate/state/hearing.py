@@ -11,6 +11,7 @@ from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.radio import LONGEST_DELAY_S
 from soundfix.calibrate.state.slices import associate_in_slices
+from soundfix.calibrate.state.unrelated import are_unrelated
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.locate.batch import BATCH_OPTIONS
 from soundfix.locate.runs.handover import NO_RUNS
@@ -25,6 +26,7 @@ _MIN_LOG_ODDS = 5.0
 _SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
 # As many arrays as report a sound stand within 0.9 of its half range, or 0.75 if half of them miss it.
 _RANGE_PER_CROWD_RADIUS = 1.3
+_VAGUE_CLOCK_S = 0.015  # with sharper clocks, a lasting source's reports seldom agree on a bang
 
 # Sounds are weighed by their covariances, so these leave out the margins that only a published ellipse needs.
 _OPTIONS = replace(BATCH_OPTIONS, first_rifle_share=0.0, crowd_excess=0.0, aircraft_odds=np.inf)
@@ -55,7 +57,7 @@ class Hearing:
         found = associate_in_slices(
             reports, chart.snapshot(), workers or InProcess(), options=_OPTIONS, earlier=earlier
         )
-        return cls(reports, found.matches, found.sounds, found.sounding)
+        return cls(reports, found.matches, found.sounds, found.sounding)._without_false_bangs(chart)
 
     @classmethod
     def joining(cls, parts: Sequence["Hearing"]) -> "Hearing":
@@ -66,6 +68,16 @@ class Hearing:
         return cls(
             joined(*(part.reports for part in parts)), matches, joined(*(part.sounds for part in parts))
         )
+
+    def _without_false_bangs(self, chart: Chart) -> "Hearing":
+        """Give a lasting source back the reports that vague clocks have made sounds of."""
+        if not len(self.sounds) or not (false := self.mean(self.clock_sigma_s(chart)) > _VAGUE_CLOCK_S).any():
+            return self
+        matches = self.matches.copy()
+        false &= are_unrelated(self.reports, matches["sound"], len(false))
+        matches["lasting"] |= np.append(false, False)[matches["sound"]]
+        matches["sound"] = renumbering(~false)[matches["sound"]]
+        return replace(self, matches=matches, sounds=self.sounds[~false])
 
     def settled(self, received_s: float) -> Mask:
         """Return the reports received before this time, or made long before, with all of their sounds."""
