@@ -98,6 +98,34 @@ def test_the_map_of_rehung_arrays_does_not_swing_about_one_that_was_hardly_turne
     assert len(placements) > 1.8 * len(ARRAYS) and np.linalg.norm(apart_m, axis=1).max() < 15
 
 
+def rehung_nearby(seed, shifts_m):
+    """Return each array's first and last placement, after all but the first were turned and all were moved."""
+    plain = calibrated_plain(seed)
+    turns = plain.rng.uniform(0.4, np.pi, len(ARRAYS)) * plain.rng.choice([-1, 1], len(ARRAYS))
+    turns[0] = np.radians(3)
+    plain.put(ARRAYS, shifts_m + list(plain.places.values()), turns + list(plain.headings.values()))
+    plain.sounds(LATER_S, LATER_S + 400, 1.5)
+    placements = plain.drive(LATER_S + 400).last.placements
+    rows = np.array([np.flatnonzero(placements["array"] == each)[[0, -1]] for each in ARRAYS])
+    assert len(placements) > 1.8 * len(ARRAYS)
+    return placements[rows.T]
+
+
+@pytest.mark.parametrize("seed", [1, 4])
+def test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing(seed):
+    shifts_m = np.random.default_rng(seed).normal(0, 15, (len(ARRAYS), 2)) @ [1, 1j]
+    old_m, new_m = rehung_nearby(seed, shifts_m)["position_m"][..., :2] @ [1, 1j]
+    assert abs(np.angle(np.vdot(old_m - old_m.mean(), new_m - new_m.mean()), deg=True)) < 1
+    assert abs(new_m.mean() - old_m.mean()) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rehung-on-nearby-trees.md")
+def test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way():
+    old, new = rehung_nearby(1, np.full(len(ARRAYS), 12.0))
+    error_m = 12 - np.linalg.norm((new["position_m"] - old["position_m"])[:, :2].mean(axis=0))
+    assert error_m < 3 * np.sqrt(np.median(np.trace(new["shared_covariance_m2"], axis1=1, axis2=2)) / 2)
+
+
 def test_an_array_that_is_taken_to_a_new_district_does_not_keep_it_from_calibrating():
     plain, district = calibrated_plain(), [12, *NEW_ARRAYS[:-1]]
     plain.put(district, plain.grid(middle=5000))

@@ -12,6 +12,7 @@ from soundfix.calibrate.growing.warmth import mean_readings, with_local_speeds
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.evidence import MIN_SUPPORT, Evidence
+from soundfix.calibrate.state.gaps import last_reboots_s
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.earth import projection
@@ -32,7 +33,8 @@ _SLICE_S, _SLICE_SOUNDS, _MIN_SLICES, _MAX_AIRS = 90.0, 12, 4, 120
 _STEADY_AIR_S = 2400.0
 # An inherited prior goes when this many times its evidence is in hand, or as much and a full reservoir.
 _OUTGROWN, _AMPLE_OBSERVATIONS = 3, 180
-_SAME_SPOT_M = 10.0  # a move that is shorter passes for a turn
+_SAME_SPOT_M = 80.0  # an array that has moved less was meant to go back where it was
+_REBOOT_SLACK_S = 5.0  # a reboot is dated by a receipt
 _ANCHORING_SHARE = 0.5  # priors on fewer placements would pin the map to their errors, and hide its bending
 
 
@@ -54,6 +56,7 @@ class Job:
 def pose_frame(frame: int, chart: Chart, evidence: Evidence) -> Job | None:
     """Return a frame's problem, or None if it has too few sounds. The evidence must be newly pruned."""
     row = find_rows(chart.placements["id"], evidence.reports["placement_id"])
+    row[_are_astride(frame, row, chart, evidence)] = NO_ROW
     counts = np.bincount(row + 1, minlength=len(chart.placements) + 1)[1:]
     inherited, own = chart.placements["inherited"], chart.frame_of_placements() == frame
     behind = chart.placements["num_observations"]
@@ -94,6 +97,25 @@ def pose_frame(frame: int, chart: Chart, evidence: Evidence) -> Job | None:
         crest_share=chart.sheets[frame].crest_share,
     )
     return Job(frame, problem, np.flatnonzero(used), kept, reports, air_regions)
+
+
+def _are_astride(frame: int, row: Ints, chart: Chart, evidence: Evidence) -> Mask:
+    """Return the kept reports that would join a rehung site's old map to its new one by a single pose.
+
+    Where most arrays were turned or moved, so were the rest, if too slightly to show. One that kept its
+    placement would turn the whole site by as much. It keeps the reports on one side of its reboot.
+    """
+    placements = chart.placements
+    used = (chart.frame_of_placements() == frame) & (
+        np.bincount(row + 1, minlength=len(placements) + 1)[1:] > 0
+    )
+    ended, time_s = placements["until_s"] < np.inf, evidence.reports["site_time_s"]
+    if 2 * np.sum(used & ended) <= len(chart.members(frame)):
+        return np.zeros(len(row), bool)
+    rebooted_s = last_reboots_s(chart.changes.table, len(chart.arrays))[placements["array"]]
+    later = time_s > rebooted_s[row] - _REBOOT_SLACK_S
+    both = np.all([np.bincount(row + 1, side, len(used) + 1)[1:] > 0 for side in (later, ~later)], axis=0)
+    return np.asarray(both[row] & (later == ended[row]))
 
 
 def _observations(

@@ -29,6 +29,7 @@ _MIN_UPRIGHT = 0.7  # the cosine of 45 degrees: beyond it an array has fallen, a
 _LOCAL_SPEED_SIGMA_MPS = 0.1  # a sixth of a degree between one area and the next
 _LOCAL_SPEED_DOF = 3.0
 _REHUNG_SIGMA_M, _REHUNG_DOF = 1.5, 3.0  # between two hangings on one tree
+_MEDIAN_SQUARE = 1.39  # of a distance on the level, in squared sigmas of one axis
 _LATENESS_SIGMA_S = 0.01  # for each term, at a sound's reach; measured ones are 1 to 5 ms
 
 
@@ -70,13 +71,16 @@ def _spot_links(now: Problem) -> tuple[sparse.csr_array, Floats]:
     """Return weighted rows that hold the poses of one spot together, and their errors.
 
     Such poses share no sound. Without these rows, a site whose arrays were all rehung is two maps that swing.
+    They hold as loosely as the arrays scatter, or the few that happen to lie close would set the swing.
     """
     spot, size = now.poses["spot"], count_unknowns(now)
     order = np.argsort(spot, kind="stable")
     same = (spot[order[1:]] == spot[order[:-1]]) & (spot[order[1:]] > 0)
     one, other = order[1:][same], order[:-1][same]
     apart_m = now.poses["position_m"][one] - now.poses["position_m"][other]
-    root = np.repeat((_REHUNG_SIGMA_M**2 + np.square(apart_m).sum(axis=1) / _REHUNG_DOF) ** -0.5, 3)
+    apart_m2 = np.square(apart_m).sum(axis=1)
+    scatter_m2 = max(_REHUNG_SIGMA_M**2, np.median(apart_m2) / _MEDIAN_SQUARE if len(one) else 0.0)
+    root = np.repeat((scatter_m2 + apart_m2 / _REHUNG_DOF) ** -0.5, 3)
     columns, rows = split(now, np.arange(size))[0][:, :3], np.arange(len(root))
     ends = (sparse.csr_array((root, (rows, columns[end].ravel())), (len(root), size)) for end in (one, other))
     return next(ends) - next(ends), root * apart_m.ravel()
