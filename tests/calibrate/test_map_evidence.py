@@ -99,7 +99,7 @@ def test_the_map_of_rehung_arrays_does_not_swing_about_one_that_was_hardly_turne
 
 
 def rehung_nearby(seed, shifts_m):
-    """Return each array's first and last placement, after all but the first were turned and all were moved."""
+    """Return each array's first and last placement, after all were moved and all but one turned."""
     plain = calibrated_plain(seed)
     turns = plain.rng.uniform(0.4, np.pi, len(ARRAYS)) * plain.rng.choice([-1, 1], len(ARRAYS))
     turns[0] = np.radians(3)

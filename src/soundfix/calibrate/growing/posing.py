@@ -161,7 +161,7 @@ def _poses(placements: Table) -> Table:
 
 
 def _spots(placements: Table) -> Ints:
-    """Return a number from 1 for each, which an array keeps from one to the next unless it has moved."""
+    """Return a number from 1 for each, which an array keeps from one to the next unless it has moved far."""
     order = np.argsort(placements["array"], kind="stable")
     moved = np.linalg.norm(np.diff(placements["position_m"][order, :2], axis=0), axis=1) > _SAME_SPOT_M
     spots = np.zeros(len(order), np.int64)

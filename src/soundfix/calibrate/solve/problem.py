@@ -24,7 +24,7 @@ POSE = np.dtype(
         ("tilt_sigma_rad", "f8"),
         ("tie_m", "f8", 2),  # a phone's fix, east and north of any one origin
         ("tie_sigma_m", "f8"),
-        ("spot", "i8"),  # above 0, and the same, for the poses of an array that was hung back where it was
+        ("spot", "i8"),  # above 0, and the same, for the poses of an array that was hung back near its spot
         ("temperature_c", "f8"),  # its thermometer's mean, or NaN
     ],
     align=True,

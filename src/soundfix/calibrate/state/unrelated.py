@@ -35,15 +35,21 @@ def are_unrelated(reports: Table, sound: Ints, num_sounds: int) -> Mask:
 
 
 def _repeats(reports: Table) -> tuple[Ints, Floats]:
-    """Return a report's row for each repeat of it, earlier or later, and the signed gap to that."""
-    order, rows, gaps_s = np.lexsort((reports["array_time_s"], reports["array"])), [], []
+    """Return a report's row for each repeat of it, earlier or later, and the signed gap to that.
+
+    A busy array has repeats by chance, so they count only where they outnumber its other reports.
+    """
+    order, lead = np.lexsort((reports["array_time_s"], reports["array"])), np.zeros(len(reports), np.int64)
+    rows, gaps_s = [], []
     for step in range(1, _MOST_BETWEEN + 1):
         one, other = order[:-step], order[step:]
         gap_s = reports["array_time_s"][other] - reports["array_time_s"][one]
-        same = (
-            (reports["array"][one] == reports["array"][other]) & (gap_s > _GAPS_S[0]) & (gap_s < _GAPS_S[1])
-        )
-        same &= np.vecdot(reports["doa"][one], reports["doa"][other]) > _SAME_WAY_COSINE
+        near = (reports["array"][one] == reports["array"][other]) & (gap_s < _GAPS_S[1])
+        same = np.vecdot(reports["doa"][one], reports["doa"][other]) > _SAME_WAY_COSINE
+        for each in (one, other):
+            lead[each] += near * np.where(same, 1, -1)
+        same &= near & (gap_s > _GAPS_S[0])
         rows += [one[same], other[same]]
         gaps_s += [gap_s[same], -gap_s[same]]
-    return np.concatenate(rows), np.concatenate(gaps_s)
+    row, gap_s = np.concatenate(rows), np.concatenate(gaps_s)
+    return row[lead[row] > 0], gap_s[lead[row] > 0]

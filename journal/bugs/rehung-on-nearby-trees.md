@@ -1,0 +1,24 @@
+# A site that was rehung on nearby trees swung off its ties (mostly fixed)
+
+- **Found by** an independent test of the answers (by a model).
+- **How it showed.** All 30 arrays were rebooted and rehung facing any way, about 18 m from where they were. The tied map ended up to 82 m out, with ellipses of 23 m.
+- **Cause.** A solve holds the old placements, which have the ties, and the new ones. An array that happened to be turned by under 6° kept its placement, so one pose had
+  hundreds of reports from both times, and turned the whole new map by its own few degrees. Against that, only pairs of placements under 10 m apart were held together,
+  and tightly. Once the map had swung, other pairs lay so close by chance, and made its ellipses small again.
+- **Fix.** Where most of a frame's arrays have new placements, each pose keeps only the reports on one side of its reboot (`growing/posing.py`). Pairs up to 80 m apart
+  are held together, as loosely as they scatter (`solve/priors.py`).
+
+| Of the last 200 sounds, seeds 1 to 5 | Misses | Median error, m | Median semi-major, m |
+|---|---|---|---|
+| 0.4.0 | 4, 73, 97, 0, 0 | 15, 8, 17, 13, 6 | 26, 10, 16, 25, 23 |
+| Before | 189, 102, 158, 184, 178 | 82, 10, 25, 32, 16 | 23, 11, 16, 8, 7 |
+| Looser pairs alone | 146, 89, 176, 197, 181 | 27, 9, 28, 56, 17 | 25, 11, 7, 8, 7 |
+| Both | 7, 89, 0, 0, 0 | 5, 9, 2, 4, 5 | 8, 11, 10, 21, 9 |
+
+- **Other seeds.** On 6 to 8, which guided nothing, the misses went from 0, 172 and 71 to 15, 4 and 1.
+- **Option that lost.** Ending the map when the linker's differs by more than its own sigmas. Here it differs by 15 m, at sigmas of 3 m. But in `mountains`, where nothing had moved, it differed by 18 m at 5 m,
+  and once even won by its sounds' odds.
+- **Open.** Seed 2, and that seed with moves half as large (86 of 202). Sounds cannot show the arrays' mean move, 7 m there, and the ellipses do not allow for it. New ties do.
+  For the first half minute, ellipses are also too small for the arrays that have not been placed anew.
+- **Tests.** `tests/calibrate/test_map_evidence.py`: `test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing`.
+  `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` is expected to fail.
