@@ -25,7 +25,7 @@ _JURY = 12  # a tie is checked against this many of its nearest
 _AGREES_SIGMAS = 3.0
 _CHECKING_TIES = 2  # one distance leaves a whole circle of places
 _SAME_WAY_RAD = 0.25  # two maps give one array's heading to well within this
-_SHIFT_S = 30.0  # a placement's times move with its frame's clocks, when that is merged into another
+SHIFT_S = 30.0  # a placement's times move with its frame's clocks, when that is merged into another
 
 
 class Pairs(NamedTuple):
@@ -123,11 +123,11 @@ class _Pairing:
         if time_s is None:
             return rows, rows[0]
         for gap in gaps[(gaps["array"] == array) & (gaps["from_s"] < time_s) & (time_s < gaps["until_s"])]:
-            since_s, until_s = gap["from_s"] - _SHIFT_S, gap["until_s"] + _SHIFT_S
+            since_s, until_s = gap["from_s"] - SHIFT_S, gap["until_s"] + SHIFT_S
             rows = [row for row in rows if placements["from_s"][row] <= until_s]
             rows = [row for row in rows if placements["until_s"][row] >= since_s]
             return rows, rows[-1] if len(rows) > 1 and gap["from_s"] < gap["rebooted_s"] <= time_s else None
-        rows = [row for row in rows if placements["from_s"][row] - _SHIFT_S <= time_s]
+        rows = [row for row in rows if placements["from_s"][row] - SHIFT_S <= time_s]
         rows = [row for row in rows if time_s < placements["until_s"][row]][:1]
         return rows, rows[0] if rows and not self._may_have_left(array, time_s) else None
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
+from soundfix.calibrate.publishing.carrying import carried_m2
 from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion
 from soundfix.calibrate.publishing.georeference import sigmas_m
 from soundfix.calibrate.publishing.pairing import pair_ties
@@ -141,6 +142,10 @@ class Tying:
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
+        used = np.delete(np.arange(len(ties)), [index for index, _ in fit.rejected])
+        added_m2 += np.multiply.outer(
+            carried_m2(own, chart.gaps.table, [ties[index] for index in used], rows[used]), np.eye(2)
+        )
         return _Axes(fit.motion, stated, added_m2, shift_share, verdicts)
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:

@@ -12,6 +12,7 @@ from soundfix.model.calibration import Reason
 
 _LEAST_TURN_RAD = math.radians(6.0)  # a map's own errors and the weather can mimic a smaller one
 _TURNED_SIGMAS = 3.0
+_CARRIED_SIGMA_M = 6.0  # it was taken down, and may hang on another tree; the next solve measures that
 
 
 def is_turned(one: Floats, other: Floats, least_rad: float = _LEAST_TURN_RAD) -> bool:
@@ -35,6 +36,7 @@ def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Cha
     if is_turned(axes, old_axes) and turned_rad > _TURNED_SIGMAS * sigmas_rad[0]:
         placed["frame_from_array"] = axes
         placed["heading_sigma_rad"], placed["tilt_sigma_rad"] = sigmas_rad
+        placed["position_sigma_m"] = placed["position_sigma_m"].clip(_CARRIED_SIGMA_M)
         placed["from_s"] = note_handling(array, Reason.TURNED, chart, intake)
         chart.changes.measure(array, 0.0, turned_rad)
         chart.place(placed)
