@@ -18,7 +18,7 @@
 - **Other seeds.** On 6 to 8, which guided nothing, the misses went from 0, 172 and 71 to 15, 4 and 1.
 - **Option that lost.** Ending the map when the linker's differs by more than its own sigmas. Here it differs by 15 m, at sigmas of 3 m. But in `mountains`, where nothing had moved, it differed by 18 m at 5 m,
   and once even won by its sounds' odds.
-- **Open.** Seed 2, and that seed with moves half as large (86 of 202). Sounds cannot show the arrays' mean move, 7 m there, and the ellipses do not allow for it. New ties do.
-  For the first half minute, ellipses are also too small for the arrays that have not been placed anew.
+- **Open.** Moves that are all one way, which only new ties can show.
+  Seed 2, and the ellipses before the first solve, are in `old-ties-hold-rehung-site-too-tightly.md`.
 - **Tests.** `tests/calibrate/test_map_evidence.py`: `test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing`.
   `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` is expected to fail.
