@@ -81,7 +81,7 @@ and the seed both differed, so the margin may be thin. What the crowd now misses
 A fault check cut the leader off from both nodes of one crew for 20 s, while a third replica reached all (seed 6614). They still beat
 through the log, so they looked overloaded and were kept. 171 of 1,281 sounds came late, by the backfill; none was lost. With one of a
 crew out of reach, none was late. Replacing silent cores sooner is what broke the site under overload, above. Telling the two apart
-needs a ping on the post's link, which is not built.
+needs a ping on the post's link, which [came later](bugs/r54-crew-cut-off-from-the-leader.md).
 
 ## Tried and dropped
 

@@ -94,6 +94,8 @@ class FaultyLog:
 class FaultyRelay:
     """Loses some records, and all for a node that cannot take them."""
 
+    silent_s = 0.0
+
     def __init__(self, cluster, log, far_end=lambda node: node.relay):
         self._cluster, self._log, self._far_end, self.deliver = cluster, log, far_end, None
 

@@ -42,6 +42,8 @@ class Nodes(Run):
     def __init__(self, world, names, loss=0.0):
         super().__init__(world)
         self.cores, self.parts, self.paused = {}, {}, set()
+        self.cut = set()
+        """The nodes that have no link with the first."""
         self._loss, self._random, self._terms = loss, random.Random(1), iter(range(1, 100))
         for name in names:
             self.join(name)
@@ -63,16 +65,21 @@ class Nodes(Run):
             reports = self.history.receive_until(self.now_s)
             for name, site in self.cores.items():
                 self.parts[name].peers = [other for other in self.cores if other != name]
+                self.parts[name].unreached = [other for other in self.cores if self._is_cut(name, other)]
                 site.receive(reports)
                 if name not in self.paused:
                     self._step(site)
+
+    def _is_cut(self, *ends):
+        return "a" in ends and not self.cut.isdisjoint(ends)
 
     def _step(self, site):
         if batch := site.decide(self.now_s):
             self.history.commit(batch)
             self.feed += batch.revisions
+        name = next(name for name, core in self.cores.items() if core is site)
         for node, message in site.outbox:
-            if node in self.cores and self._random.random() >= self._loss:
+            if node in self.cores and not self._is_cut(name, node) and self._random.random() >= self._loss:
                 self.cores[node].take(message, self.now_s)
         site.outbox.clear()
 
@@ -195,13 +202,26 @@ def test_what_a_part_with_no_crew_misses_is_backfilled(world, whole):
     assert len(wanted - found) <= 0.002 * len(wanted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r53-r60-sites-past-their-size.md")
-def test_a_crew_that_only_the_leader_cannot_reach_is_replaced_within_seconds(world):
+def test_a_crew_that_only_the_leader_cannot_reach_is_replaced_within_seconds(world, whole):
+    run = Nodes(world, "abcde")
+    run.until(15)
+    run.cut.update(run.parts["a"].crews[0])
+    run.until(20)
+    assert run.cut.isdisjoint(node for crew in run.parts["a"].crews for node in crew)
+    run.until(35)
+    run.cut.clear()
+    run.until(DURATION_S)
+    assert run.held() == {"a": 0, "b": 2, "c": 2, "d": 2, "e": 2}
+    run.until(DURATION_S + 40)
+    assert_as_good(run, whole)
+
+
+def test_a_crew_whose_cores_are_only_slow_keeps_its_part(world):
     run = Nodes(world, "abcde")
     run.until(15)
     run.paused.update(run.parts["a"].crews[0])
-    run.until(20)
-    assert not run.paused.issuperset(run.parts["a"].crews[0])
+    run.until(25)
+    assert run.paused == set(run.parts["a"].crews[0])
 
 
 def test_the_leader_takes_the_parts_back_when_too_few_nodes_are_left(world, whole):

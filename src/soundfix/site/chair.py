@@ -24,6 +24,7 @@ _BEHIND_S = 0.25  # longer than a healthy core pauses for an epoch, more than th
 # A core that is silent this long, on a node that still beats, is replaced in its crews. One that is only
 # overloaded must not be: its parts would overload the next.
 _GONE_S = 20.0
+_CUT_OFF_S = 2.0  # the same, if its node's own process does not answer either
 _LEAST_TURN_S = 1.0  # an opening costs the leader, so two slow speakers must not swap more often
 _PROMPT_S = 1.0  # a healthy core has answered within this long
 # A part that is this far behind is also owed to the backfill, before a turn's opening stops reaching it.
@@ -125,7 +126,7 @@ class Chair:
             node: core.progress.room_cores if core.progress else 1.0
             for node, core in cores.items()
             if node != self._name
-            and now_s - core.answered_s < _GONE_S
+            and now_s - core.answered_s < (_CUT_OFF_S if node in self._parts.unreached else _GONE_S)
             and (core.progress or any(node in crew for crew in old))
         }
         if num_parts == 1 or len(rooms) < CREW_SIZE:

@@ -67,6 +67,8 @@ class Parts:
         self.name = name
         self.peers: list[str] = []
         """The other nodes that could hold parts."""
+        self.unreached: list[str] = []
+        """Those of them to which the link is cut."""
         self.room_cores = 1.0
         """Of this machine, those that its parts could use."""
         self.crews: Crews = []

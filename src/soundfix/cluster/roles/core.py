@@ -254,7 +254,8 @@ class CoreRole:
         stored = self._replica.archiver.stored
         health = self._presence.peers.health(time.monotonic())
         peers = [node.name for node in health if node.alive and node.name != self._presence.name]
-        return Status(self._presence.peers.offset_s, stored.next_report_id, stored.stored_epoch, peers)
+        offset_s, unreached = self._presence.peers.offset_s, self._post.unreached() if self._post else []
+        return Status(offset_s, stored.next_report_id, stored.stored_epoch, peers, unreached)
 
     def _send_status(self) -> None:
         if self._worker:

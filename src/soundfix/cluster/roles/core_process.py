@@ -124,6 +124,7 @@ class CoreHost:
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status, self._parts.peers = message, message.peers
+                self._parts.unreached = message.unreached
             case Spare():
                 self._take(Exclude(message.applied_to(self._history.withdrawals), self._absent))
             case Exclude():

@@ -33,6 +33,8 @@ class Status(_Message):
     """The newest in the archive."""
     peers: list[str]
     """The other nodes that are alive."""
+    unreached: list[str] = []
+    """Those of them that this node's letters do not get to."""
 
 
 class Exclude(_Message):

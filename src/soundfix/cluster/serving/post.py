@@ -10,6 +10,8 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.store.etcd_quorum import Identity
 
 POST_PATH = "/v1/post"
+# A node that is this slow to answer a ping is about to miss its beats too.
+_UNREACHED_S = 2.0
 
 
 class Post:
@@ -27,6 +29,10 @@ class Post:
         """Send a letter, if the link can take it now."""
         if node in self._links:
             self._links[node].send(node, body)
+
+    def unreached(self) -> list[str]:
+        """Return the nodes that letters do not get to. One whose core is only slow is not among them."""
+        return [node for node, link in self._links.items() if link.silent_s > _UNREACHED_S]
 
     def keep_only(self, nodes: list[str]) -> None:
         """Close the links to all others. One to a machine that has been lost would never fail by itself."""

@@ -7,6 +7,7 @@ see its record come back appends it itself, and a second copy is harmless. `Post
 import asyncio
 import contextlib
 import ssl
+import time
 from collections.abc import Callable
 
 import aiohttp
@@ -14,11 +15,13 @@ from aiohttp import web
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import Settings
+from soundfix.cluster.tasks import running
 from soundfix.store.etcd_quorum import Identity
 
 RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 1.0
 _RETRY_S = 1.0
+_PING_S = 0.5
 _MAX_WAITING = 64
 _MAX_MESSAGE_BYTES = 32 * 2**20  # a core's recent tracks on the largest site
 
@@ -36,12 +39,20 @@ class Relay:
         self._target: str | None = None
         self._link: asyncio.Task[None] | None = None
         self._waiting: asyncio.Queue[bytes] | None = None
+        self._answered_s = 0.0
+
+    @property
+    def silent_s(self) -> float:
+        """How long the node at the far end has answered no ping. Its core has no part in that."""
+        return time.monotonic() - self._answered_s if self._target else 0.0
 
     def send(self, node: str, record: bytes) -> bool:
         """Return whether the record is on its way. A link that is not up yet is opened for the next."""
         if node != self._target and node in self._urls:
             self.drop_link()
-            self._target, self._link = node, asyncio.create_task(self._carry(self._urls[node]))
+            self._target, self._answered_s = node, time.monotonic()
+        if node == self._target and self._link is None:
+            self._link = asyncio.create_task(self._carry(self._urls[node]))
         if node != self._target or self._waiting is None or self._waiting.full():
             return False
         self._waiting.put_nowait(record)
@@ -70,10 +81,19 @@ class Relay:
     async def _carry(self, url: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CONNECT_TIMEOUT_S)) as session:
-                socket = await session.ws_connect(url, ssl=self._tls)
+                socket = await session.ws_connect(url, ssl=self._tls, autoping=False)
                 self._waiting = waiting = asyncio.Queue[bytes](_MAX_WAITING)
-                while True:
-                    await socket.send_bytes(await waiting.get())
+                async with running(self._keep_pinging(socket)):
+                    while True:
+                        await socket.send_bytes(await waiting.get())
         self._waiting = None
         await asyncio.sleep(_RETRY_S)
-        self._target = None
+        self._link = None
+
+    async def _keep_pinging(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        while True:
+            await socket.ping()
+            if (await socket.receive()).type != aiohttp.WSMsgType.PONG:
+                raise ConnectionResetError("the far end has closed the link")
+            self._answered_s = time.monotonic()
+            await asyncio.sleep(_PING_S)
