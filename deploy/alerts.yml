@@ -27,6 +27,15 @@ groups:
         annotations:
           summary: "The leader {{ $labels.instance }} is {{ $value }} reports behind, so locations are late."
 
+      - alert: SoundfixOverloaded
+        expr: max(max_over_time(soundfix_overloaded[1m])) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            More reports come than the machines can take, so some are refused and their sounds are late.
+            `soundfix status` names the nodes. Give them more cores: see docs/sizing.md.
+
       - alert: SoundfixRegionDegraded
         expr: max(soundfix_degraded_regions) > 0
         for: 5m

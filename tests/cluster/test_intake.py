@@ -6,7 +6,6 @@ import pytest
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.model.calibration import Calibration
-from soundfix.store.senders import Sender
 from tests.cluster.simulation import Cluster
 from tests.store.ledgers import START_S, report
 
@@ -102,12 +101,3 @@ def test_live_reports_of_a_clock_that_was_set_back_overtake_a_backlog(cluster):
     assert not any(task.done() for task in waiting)
     cluster.until(waiting[-1].done)
     assert node.gauge("stored_reports") == 30_401
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r53-r60-sites-past-their-size.md")
-def test_three_nodes_refuse_a_site_of_the_40_000_arrays_that_overwhelm_them(cluster):
-    node, refused = cluster.nodes[0], []
-    for gateway in "abcd":
-        beats = [report(f"{gateway}{number}", kind="heartbeat") for number in range(10_000)]
-        refused += cluster.call(node, node.service.submit(beats, Sender(gateway)))
-    assert refused

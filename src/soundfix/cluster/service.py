@@ -115,7 +115,7 @@ class Service(SendersDesk):
         self._feed = FeedTail(replica, presence, archive, metrics)
         self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
         self._upgrade = UpgradeKeeper(replica)
-        self._intake = Intake(replica, presence, census, metrics, self._core.lag)
+        self._intake = Intake(replica, presence, census, metrics)
         self._calibrator = calibrator = CalibratorRole(
             replica,
             presence,
@@ -130,7 +130,7 @@ class Service(SendersDesk):
             SeatKeeper(CALIBRATOR, replica, presence, metrics, calibrator.calibrate),
         ]
         presence.able = {LEADER: self._core.able, CALIBRATOR: calibrator.able}
-        presence.faults = self.faults
+        presence.faults, presence.core_lag = self.faults, self._core.lag
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = []
         self._add_gauges(metrics)
 
@@ -167,7 +167,9 @@ class Service(SendersDesk):
         unlisted = [
             f"{name} has a vote, but is not in its settings" for name in self._options.unlisted_voters()
         ]
-        return list(filter(None, (self.vote_fault, namesake, *unlisted, *parts)))
+        return list(
+            filter(None, (self.vote_fault, namesake, *unlisted, *parts, self._intake.throttle.fault()))
+        )
 
     @property
     def seats(self) -> list[SeatName]:
@@ -216,14 +218,24 @@ class Service(SendersDesk):
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
+    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[None]:
+        """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
+        self._require_ready()
+        return self._intake.expecting(num_lines)
+
     async def submit(self, reports: Sequence[Report], sender: Sender = _ANYBODY) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused.
 
         Raises `Overloaded`, and `InputError` past `intake.MAX_REQUEST_REPORTS`.
         """
-        if not self.ready:
-            raise Unavailable(self._archiver.failure or "this node is not ready")
+        self._require_ready()
         return await self._intake.submit(reports, sender)
+
+    def _require_ready(self) -> None:
+        if not self.ready:
+            is_behind = self._presence.is_behind() and self._replica.log.connected
+            cause = ": it has fallen behind the log, as when overloaded" if is_behind else ""
+            raise Unavailable(self._archiver.failure or f"this node is not ready{cause}")
 
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node may have answered with."""

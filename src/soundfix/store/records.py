@@ -83,6 +83,8 @@ class Beat(_BeatFields, tag=1, kw_only=True):
     """Whether it reads the guarded kinds of record."""
     faults: list[str] = []
     """What on that node does not work, for the operator."""
+    core_lag: int = 0
+    """Reports that its core has still to read."""
 
 
 class _ReportsFields(_Record):

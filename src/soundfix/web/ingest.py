@@ -61,15 +61,17 @@ calls = Calls()
 @calls.add("POST /v1/reports", "device", takes="application/x-ndjson", gives=Receipt)
 async def post_reports(request: web.Request) -> web.Response:
     """Store reports, one JSON object a line. A bad line is refused alone."""
-    bodies = request.app[BODIES]
+    bodies, service = request.app[BODIES], request.app[SERVICE]
     with bodies.holding() as hold:
         body = as_utf8(await read_body(request, MAX_BODY_BYTES, hold))
-        if max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2)) >= MAX_BODY_LINES:
+        num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
+        if num_lines > MAX_BODY_LINES:
             raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-        reports, numbers, rejected = await _parse(body.splitlines())
-        if len(reports) > MAX_BODY_LINES:
-            raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-        refused = await request.app[SERVICE].submit(reports, request[TOKEN].sender) if reports else {}
+        with service.expecting(num_lines):
+            reports, numbers, rejected = await _parse(body.splitlines())
+            if len(reports) > MAX_BODY_LINES:
+                raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
+            refused = await service.submit(reports, request[TOKEN].sender) if reports else {}
     rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
     if rejected:
         rejected.sort(key=lambda rejection: rejection.line)

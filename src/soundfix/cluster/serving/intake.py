@@ -9,10 +9,11 @@ report of a clock that was set back is such a one, so those have a lane of their
 """
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -24,6 +25,7 @@ from soundfix.cluster.serving.flood_gate import FloodGate, Flooding, Ration
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.throttle import Size, Throttle
 from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import REPORT, Report, Roster
@@ -39,6 +41,7 @@ from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 MAX_REQUEST_REPORTS = 10_000
 # Tabulating this many holds the event loop for about 2 ms, and their record is far below the log's limit.
 _RECORD_REPORTS = 1000
+_FEW_REPORTS = 100
 # A request with nothing newer than this is a backlog, or comes from clocks that are badly wrong.
 LIVE_S = 60.0
 # Looking up reports of so few different minutes reads little of the archive.
@@ -57,7 +60,7 @@ class Pace:
     max_waiting: int
     """Reports; more are refused."""
     max_core_lag: int
-    """Reports are refused while this node's core has this many still to read."""
+    """Reports are refused while this node's core, or most cores, have this many still to read."""
 
 
 LIVE_PACE = Pace(gap_s=0.005, in_flight=8, max_waiting=20_000, max_core_lag=100_000)
@@ -128,19 +131,12 @@ class _Lane:
 class Intake:
     """Takes requests' reports to the log."""
 
-    def __init__(
-        self,
-        replica: Replica,
-        presence: Presence,
-        census: Census,
-        metrics: Metrics,
-        core_lag: Callable[[], int],
-    ) -> None:
+    def __init__(self, replica: Replica, presence: Presence, census: Census, metrics: Metrics) -> None:
         self._replica = replica
         self._metrics = metrics
         self._clock, self._presence = presence.now_s, presence
         self._census = census
-        self._core_lag = core_lag
+        self.throttle = Throttle(presence, metrics)
         # Each gate counts all that the one before does, so a backlog gets what is left of an allowance.
         # A small request of old reports may be a backlog's, or live ones of a wrong clock.
         self._recent_gate, self._live_gate, self._whole_gate = FloodGate(), FloodGate(), FloodGate()
@@ -158,6 +154,15 @@ class Intake:
         async with asyncio.TaskGroup() as tasks:
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
+
+    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[None]:
+        """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
+        if num_lines > _RECORD_REPORTS:
+            num_waiting = max(self.throttle.in_hand[Size.LARGE], self._backlog.num_waiting)
+            self._check_room(self._backlog, num_waiting + num_lines)
+            return self.throttle.holding(num_lines, Size.LARGE)
+        self._check_room(self._live, self._live.num_waiting + num_lines)
+        return self.throttle.holding(num_lines, Size.SMALL if num_lines <= _FEW_REPORTS else Size.MIDDLING)
 
     async def submit(self, reports: Sequence[Report], sender: Sender) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused."""
@@ -207,7 +212,7 @@ class Intake:
 
     def _is_live(self, reports: Sequence[Report]) -> bool:
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
-        if len(reports) <= _RECORD_REPORTS // 10:
+        if len(reports) <= _FEW_REPORTS:
             return True
         return len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < LIVE_S
 
@@ -228,11 +233,18 @@ class Intake:
     def _enqueue(
         self, lane: _Lane, sender: Sender, ration: Ration, reports: Sequence[Report]
     ) -> list[_Piece]:
-        if lane.num_waiting + len(reports) > lane.pace.max_waiting:
-            self._refuse(lane.name, f"this node's {lane.name} queue is full")
-        if self._core_lag() > lane.pace.max_core_lag:
-            self._refuse("core", "locating has fallen behind")
+        self._check_room(lane, lane.num_waiting + len(reports))
         return lane.put(sender, ration, reports)
+
+    def _check_room(self, lane: _Lane, num_reports: int) -> None:
+        lag = max(self._presence.core_lag(), self._presence.peers.core_lag(time.monotonic()))
+        # A backlog may come as fast as it is let, so a node that holds it back is not overloaded.
+        holds_back = lane is self._backlog and lag <= LIVE_PACE.max_core_lag
+        refuse = self._refuse if holds_back else self.throttle.refuse
+        if num_reports > lane.pace.max_waiting:
+            refuse(lane.name, f"this node's {lane.name} queue is full")
+        if lag > lane.pace.max_core_lag:
+            refuse("core", "locating has fallen behind")
 
     def _refuse(self, cause: str, message: str) -> NoReturn:
         self._metrics.refusals.labels(cause).inc()

@@ -82,6 +82,17 @@ class Peers:
         """Return whether another node could take the seat."""
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
+    def most_lag(self, by_s: float) -> bool:
+        """Return whether most nodes last beat this long before this one, as they do when far behind."""
+        own_s = self._peers[self._name].heard_s if self._name in self._peers else self._began_s
+        lags_s = [lag_s for peer in self._peers.values() if (lag_s := own_s - peer.heard_s) < _GONE_S]
+        return 2 * sum(lag_s > by_s for lag_s in lags_s) > len(lags_s)
+
+    def core_lag(self, now_s: float) -> int:
+        """Return how many reports most nodes' cores have still to read."""
+        lags = [peer.beat.core_lag for peer in self._peers.values() if now_s - peer.heard_s < ALIVE_S]
+        return statistics.median_low(lags or [0])
+
     def all_know_senders(self, now_s: float) -> bool:
         """Return whether every node heard in the last day would apply all of a `Reports` record."""
         peers = self._peers.values()

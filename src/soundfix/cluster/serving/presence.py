@@ -28,6 +28,8 @@ _FRESH_S = 1.5
 # A starting node listens this long for the others' clocks. It never goes by less than a majority's.
 _LISTEN_S = 0.6
 _ROUND_TRIPS = 16
+_PROMPT_S = 0.2  # for a beat to come back: a leader that is slower is in danger of its seat
+_BEHIND_S = 1.0
 _CLOCK_WARNING_S = 1.0
 # A site's cursors start anywhere in this range, so that another site's are recognised.
 _CURSOR_BASES = range(2**48, 2**51)
@@ -56,6 +58,7 @@ class Presence:
         """For each seat, whether this node could work in it now."""
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
+        self.core_lag: Callable[[], int] = int
         self.ready = False
         """What the other nodes are told."""
         self._alone = num_replicas == 1
@@ -65,6 +68,7 @@ class Presence:
         self._ask_clocks = ask_clocks
         self._cursor_base = secrets.choice(_CURSOR_BASES)
         self._confirmed_s = -math.inf
+        self._prompt_s, self._beating_since_s, self._num_late = -math.inf, math.inf, 0
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._clock_is_wrong = False
@@ -99,6 +103,16 @@ class Presence:
         """How long a write has lately taken: the upper quartile, which one stall does not move."""
         return sorted(self._round_trips_s)[len(self._round_trips_s) * 3 // 4]
 
+    def is_behind(self) -> bool:
+        """Return whether beats keep coming back late. A stall of the log, however long, delays only one."""
+        now_s = time.monotonic()
+        num_late = self._num_late + (now_s - self._beating_since_s > _PROMPT_S)
+        return num_late > 1 and now_s - self._prompt_s > _BEHIND_S
+
+    def is_ahead(self) -> bool:
+        """Return whether most nodes cannot apply the log as fast as this one."""
+        return self.peers.most_lag(_BEHIND_S + 2 * self.round_trip_s)
+
     def hurry(self) -> None:
         """Beat without the usual wait."""
         self._wanted.set()
@@ -106,11 +120,14 @@ class Presence:
     async def run(self) -> NoReturn:
         """Beat until cancelled."""
         while True:
-            sent_s = time.monotonic()
+            sent_s = self._beating_since_s = time.monotonic()
             self._wanted.clear()
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(self._beat())
                 self._round_trips_s.append(time.monotonic() - sent_s)
+                self._beating_since_s, self._num_late = math.inf, self._num_late + 1
+                if self._round_trips_s[-1] < _PROMPT_S:
+                    self._prompt_s, self._num_late = time.monotonic(), 0
                 self._replica.round_trip_s = self.round_trip_s
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
@@ -142,6 +159,7 @@ class Presence:
             knows_senders=True,
             knows_guards=True,
             faults=self.faults(),
+            core_lag=self.core_lag(),
         )
 
     def _observe(self, record: Record, _: Outcome) -> None:

@@ -1,0 +1,33 @@
+# Past its capacity a site stored almost nothing, and kept changing its leader
+
+- **Found by** the project's [runs at scale](../scale.md). It was repeated with three nodes, each confined to one core of a busy machine,
+  and 40 s of a park of 20,000 arrays (seed 1).
+- **How it showed.** The nodes went in and out of readiness, `/metrics` took over 3 s, and there were three terms. Storing fell to 1,000
+  reports a second. Nothing said that the site was overloaded.
+- **Cause.** Every limit was checked after parsing, which is most of a report's cost. The event loop spent its time on requests that it then
+  refused, and the log, the beats and the feed waited behind them. The limits were also counts that suit a fast machine, and were each
+  node's own, though every node must apply what any node takes.
+- **Fix.** `cluster/serving/throttle.py`. A request is judged by its number of lines, before it is parsed. A node whose beats stay late
+  has room for only 500 reports, which then grows slowly. A node also holds back while most nodes, or most cores, are behind; beats
+  now carry the core's lag. One slow node holds up no other. The node shows a fault, `soundfix_overloaded` and `SoundfixOverloaded`.
+- **Cost.** Where every write takes over 0.2 s, a node has only about 500 live reports in hand, and one large request. Fernmoor needs 200 a
+  second from each.
+- **Left.** Far past the limit, a follower's locators starve its node, which then answers 503 with that cause until it has caught up.
+  A jump to many times the capacity can also fill the log with seconds of work in the 1 s before the throttle acts. The leader
+  outlasted that in these runs, but nothing ensures it.
+- **Test.** `tests/cluster/test_overload.py`. It replaces a test that wanted 40,000 arrays refused by their number.
+
+Single runs, with the machine's other load varying:
+
+| | Terms | Stored, of 675,724 | Followers |
+|---|---|---|---|
+| Before | 3 | 374,000 after 92 s | often not ready |
+| Each node throttles itself | 1 | all after 65 s | not ready for 28 s |
+| It also waits for most nodes | 1 | all after 73 s | always ready, but their cores up to 420,000 reports behind |
+| And for most cores | 1 | all after 64 s | not ready for about 30 s; no core over 20,000 behind |
+
+## Options that lost
+
+- **A fixed count of arrays.** It would refuse the reports of a quiet site that works.
+- **Any second without a prompt beat as the sign.** An election in etcd looks the same. A stall delays one beat, and overload each.
+- **One count for all requests.** A backlog in requests of 1,000 would have kept live reports out.

@@ -1,0 +1,81 @@
+"""How many reports a node takes on at once, which follows how well it keeps up.
+
+A request is judged by its number of lines, before they are parsed. Parsing is most of what a report costs
+its node, so one that parsed what it then refused would have no time left for the log, its beats or the feed.
+
+The sign of too much work is that the node's beats stay late. They wait for its event loop, for the log, and
+for every record before them to be applied. Even then some reports are let in, so a site whose log is slow
+for another reason refuses none unless it is busy too.
+"""
+
+import contextlib
+import enum
+import logging
+import math
+import time
+from collections.abc import Iterator
+from typing import NoReturn
+
+from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.presence import Presence
+
+OVERLOADED = "it is overloaded, and refuses some reports"
+
+_LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
+_GROWTH_HZ = 200.0  # room comes back slowly, since the senders that were refused are all waiting for it
+_SHOWN_S = 10.0  # after the last refusal
+
+_logger = logging.getLogger(__name__)
+
+
+class Size(enum.Enum):
+    """Of a request. Each has room of its own, so that a backlog keeps no live report out."""
+
+    SMALL = "live"
+    MIDDLING = "live or a backlog"
+    LARGE = "a backlog"
+
+
+class Throttle:
+    """Has room for any number of reports, until the node falls behind."""
+
+    def __init__(self, presence: Presence, metrics: Metrics) -> None:
+        self._presence = presence
+        self._metrics = metrics
+        self.in_hand = dict.fromkeys(Size, 0)
+        """The reports that are being parsed or stored."""
+        self._narrowed_s = self._refused_s = -math.inf
+        metrics.gauge("overloaded", "Whether this node is refusing reports for want of time", self._is_shown)
+
+    def fault(self) -> str | None:
+        """Return what an operator should know of, if anything."""
+        return OVERLOADED if self._is_shown() else None
+
+    @contextlib.contextmanager
+    def holding(self, num_reports: int, size: Size) -> Iterator[None]:
+        """Count a request for the length of the block. Raises `Overloaded`."""
+        now_s = time.monotonic()
+        if self._presence.is_behind():
+            self._narrowed_s = now_s
+        if self.in_hand[size] >= _LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
+            self.refuse("overloaded", "this node is overloaded: more reports come than it can store")
+        # Every node applies what this one stores.
+        if (size is Size.LARGE or self.in_hand[size]) and self._presence.is_ahead():
+            self.refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
+        self.in_hand[size] += num_reports
+        try:
+            yield
+        finally:
+            self.in_hand[size] -= num_reports
+
+    def refuse(self, cause: str, message: str) -> NoReturn:
+        """Turn a request away, and show the node as overloaded."""
+        if not self._is_shown():
+            _logger.warning("%s", message)
+        self._refused_s = time.monotonic()
+        self._metrics.refusals.labels(cause).inc()
+        raise Overloaded(message)
+
+    def _is_shown(self) -> bool:
+        return time.monotonic() - self._refused_s < _SHOWN_S

@@ -1,0 +1,151 @@
+"""More reports than the machines can take, on nodes in virtual time."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
+from soundfix.cluster.serving.throttle import OVERLOADED
+from soundfix.model.calibration import Calibration
+from soundfix.store.records import Reports, decode_entry
+from soundfix.store.senders import Sender
+from tests.cluster.simulation import STEP_S, Cluster
+from tests.store.ledgers import START_S, report
+
+NUM_ARRAYS = 40_000
+REQUEST_REPORTS = 100
+
+
+@pytest.fixture
+def cluster(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        yield cluster
+
+
+def slow_down(cluster, node, reports_hz):
+    """Let the node apply only so many reports a second."""
+    log, free_s = node.log, 0.0
+
+    def poll():
+        nonlocal free_s
+        while log._visible < len(cluster.records) and free_s <= cluster.now_s:
+            records = decode_entry(cluster.records[log._visible])
+            num_reports = sum(len(record.arrays) for record in records if isinstance(record, Reports))
+            free_s = max(free_s, cluster.now_s - STEP_S) + num_reports / reports_hz
+            log._visible += 1
+            log._grown.set()
+
+    log.poll = poll
+
+
+async def post(node, reports, gateway="gateway"):
+    with node.service.expecting(len(reports)):
+        return await node.service.submit(reports, Sender(gateway))
+
+
+def play(cluster, nodes, reports_hz, num_arrays=NUM_ARRAYS):
+    """Send a heartbeat of each array until it is acknowledged. Return the refusals and the faults seen."""
+    refusals, faults, sending = Counter(), set(), []
+
+    async def send(node, first):
+        beats = [report(f"a{first + number}", kind="heartbeat") for number in range(REQUEST_REPORTS)]
+        while True:
+            try:
+                assert await post(node, beats, f"gateway{first // 10_000}") == {}
+                return
+            except (Overloaded, Unavailable) as error:
+                refusals[type(error)] += 1
+                faults.update(fault for each in node.service.health() for fault in each.faults)
+                await asyncio.sleep(RETRY_AFTER_S)
+
+    for number, first in enumerate(range(0, num_arrays, REQUEST_REPORTS)):
+        node = nodes[number % len(nodes)]
+        sending.append(node.loop.create_task(send(node, first)))
+        cluster.run(REQUEST_REPORTS / reports_hz)
+    cluster.until(lambda: all(task.done() for task in sending), 120)
+    for task in sending:
+        task.result()
+    return refusals, faults
+
+
+def terms(cluster):
+    return sum(node.gauge("terms_total", seat="leader") or 0 for node in cluster.nodes)
+
+
+def test_40_000_arrays_that_overwhelm_three_nodes_are_refused_in_part_and_the_site_recovers(cluster):
+    for node in cluster.nodes:
+        slow_down(cluster, node, 2000)
+    refusals, faults = play(cluster, cluster.nodes, 5000)
+    assert set(refusals) == {Overloaded} and faults == {OVERLOADED}
+    assert any(node.gauge("overloaded") for node in cluster.nodes)
+    cluster.until(lambda: not any(node.gauge("overloaded") for node in cluster.nodes))
+    cluster.until(lambda: all(each.ready for each in cluster.nodes[0].service.health()))
+    assert [node.gauge("stored_reports") for node in cluster.nodes] == [NUM_ARRAYS] * 3
+    assert terms(cluster) == 1
+
+
+def test_as_many_arrays_are_refused_nothing_while_the_nodes_keep_up(cluster):
+    for node in cluster.nodes:
+        slow_down(cluster, node, 6000)
+    assert play(cluster, cluster.nodes, 5000) == ({}, set())
+
+
+def test_one_slow_node_holds_up_no_other(cluster):
+    slow, *others = sorted(cluster.nodes, key=lambda node: node.gauge("leading"))
+    slow_down(cluster, slow, 500)
+    assert play(cluster, others, 5000, 20_000) == ({}, set())
+    with pytest.raises(Unavailable, match="fallen behind the log"):
+        cluster.call(slow, post(slow, [report("oak")]))
+
+
+def test_a_fast_node_takes_no_backlog_while_most_nodes_are_behind(cluster):
+    fast = cluster.leader()
+    for node in set(cluster.nodes) - {fast}:
+        slow_down(cluster, node, 1000)
+    backlog = [report(f"a{number}", time=START_S - 86_400) for number in range(10_000)]
+    cluster.call(fast, post(fast, backlog[:5000]))
+    cluster.until(fast.service._presence.is_ahead)
+    with pytest.raises(Overloaded, match="most of its nodes have fallen behind"):
+        cluster.call(fast, post(fast, backlog[5000:]))
+    assert cluster.call(fast, post(fast, [report("live", time=cluster.wall_s)])) == {}
+    cluster.until(lambda: all(node.gauge("stored_reports") == 5001 for node in cluster.nodes))
+    cluster.run(1)
+    assert cluster.call(fast, post(fast, backlog[5000:])) == {}
+
+
+def test_reports_wait_while_most_cores_are_far_behind_but_not_for_one(cluster):
+    node, *others = cluster.nodes
+    others[0].service._presence.core_lag = lambda: 200_000
+    cluster.run(1)
+    assert cluster.call(node, post(node, [report("oak", seq=1)])) == {}
+    others[1].service._presence.core_lag = lambda: 200_000
+    cluster.run(1)
+    with pytest.raises(Overloaded, match="locating has fallen behind"):
+        cluster.call(node, post(node, [report("oak", seq=2)]))
+    assert node.service.faults() == [OVERLOADED]
+
+
+def test_a_stall_of_the_log_is_not_taken_for_overload(cluster):
+    land, until_s = cluster.land, cluster.now_s + 2
+    cluster.land = lambda record, delay_s: land(record, max(delay_s, until_s - cluster.now_s))
+    assert play(cluster, cluster.nodes, 2500, 10_000) == ({}, set())
+
+
+def test_a_backlog_in_requests_of_any_size_keeps_no_live_report_out(cluster):
+    node = cluster.nodes[0]
+    old = [report(f"a{number}", time=START_S - 86_400) for number in range(24_000)]
+    waiting = [node.loop.create_task(post(node, old[at : at + 1000])) for at in range(0, len(old), 1000)]
+    assert cluster.call(node, post(node, [report("live", time=cluster.wall_s)])) == {}
+    assert not waiting[-1].done()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r57-overload-collapses-the-site.md"
+)
+def test_every_node_goes_on_serving_through_a_jump_to_ten_times_the_capacity(cluster):
+    for node in cluster.nodes:
+        slow_down(cluster, node, 1000)
+    refusals, _ = play(cluster, cluster.nodes, 10_000, 20_000)
+    assert set(refusals) == {Overloaded} and terms(cluster) == 1
