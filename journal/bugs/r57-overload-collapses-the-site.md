@@ -9,12 +9,14 @@
   node's own, though every node must apply what any node takes.
 - **Fix.** `cluster/serving/throttle.py`. A request is judged by its number of lines, before it is parsed. A node whose beats stay late
   has room for only 500 reports, which then grows slowly. A node also holds back while most nodes, or most cores, are behind; beats
-  now carry the core's lag. One slow node holds up no other. The node shows a fault, `soundfix_overloaded` and `SoundfixOverloaded`.
+  now carry the core's lag. One slow node holds up no other. From the first late beat, a lane sends no more while it has 500
+  reports in the log: without that, a jump to ten times the capacity cost the leader its seat before the throttle acted.
+  The node shows a fault, `soundfix_overloaded` and `SoundfixOverloaded`.
 - **Cost.** Where every write takes over 0.2 s, a node has only about 500 live reports in hand, and one large request. Fernmoor needs 200 a
   second from each.
 - **Left.** Far past the limit, a follower's locators starve its node, which then answers 503 with that cause until it has caught up.
-  A jump to many times the capacity can also fill the log with seconds of work in the 1 s before the throttle acts. The leader
-  outlasted that in these runs, but nothing ensures it.
+  So may any node just after a jump to ten times the capacity: `test_every_node_goes_on_serving_through_such_a_jump` is expected to fail.
+  Running the locators at a lower priority was not tried.
 - **Test.** `tests/cluster/test_overload.py`. It replaces a test that wanted 40,000 arrays refused by their number.
 
 Single runs, with the machine's other load varying:
@@ -25,6 +27,7 @@ Single runs, with the machine's other load varying:
 | Each node throttles itself | 1 | all after 65 s | not ready for 28 s |
 | It also waits for most nodes | 1 | all after 73 s | always ready, but their cores up to 420,000 reports behind |
 | And for most cores | 1 | all after 64 s | not ready for about 30 s; no core over 20,000 behind |
+| And lanes wait for late beats | 1 | all after 76 s | one not ready for 0.4 s; cores up to 150,000 behind |
 
 ## Options that lost
 

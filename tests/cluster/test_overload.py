@@ -141,11 +141,21 @@ def test_a_backlog_in_requests_of_any_size_keeps_no_live_report_out(cluster):
     assert not waiting[-1].done()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r57-overload-collapses-the-site.md"
-)
-def test_every_node_goes_on_serving_through_a_jump_to_ten_times_the_capacity(cluster):
+def jump(cluster):
     for node in cluster.nodes:
         slow_down(cluster, node, 1000)
     refusals, _ = play(cluster, cluster.nodes, 10_000, 20_000)
-    assert set(refusals) == {Overloaded} and terms(cluster) == 1
+    return refusals
+
+
+def test_the_leader_outlasts_a_jump_to_ten_times_the_capacity(cluster):
+    jump(cluster)
+    cluster.until(lambda: all(node.gauge("stored_reports") == 20_000 for node in cluster.nodes))
+    assert terms(cluster) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r57-overload-collapses-the-site.md"
+)
+def test_every_node_goes_on_serving_through_such_a_jump(cluster):
+    assert set(jump(cluster)) == {Overloaded}

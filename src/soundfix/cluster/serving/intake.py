@@ -13,7 +13,7 @@ import contextlib
 import itertools
 import time
 from collections import Counter, deque
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -25,7 +25,7 @@ from soundfix.cluster.serving.flood_gate import FloodGate, Flooding, Ration
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.throttle import Size, Throttle
+from soundfix.cluster.serving.throttle import LEAST_ROOM, Size, Throttle
 from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import REPORT, Report, Roster
@@ -92,7 +92,7 @@ class _Lane:
     def __init__(self, name: str, pace: Pace) -> None:
         self.name = name
         self.pace = pace
-        self.num_waiting = 0
+        self.num_waiting = self.num_sent = 0
         self._pieces: deque[_Piece] = deque()
         self._filled = asyncio.Event()
 
@@ -113,11 +113,14 @@ class _Lane:
         self._filled.set()
         return pieces
 
-    async def take(self) -> list[_Piece]:
+    async def take(self, is_late: Callable[[], int]) -> list[_Piece]:
+        """While beats are late, reports wait here. In the log they would hold up beats and lines too."""
         while not self._pieces:
             self._filled.clear()
             await self._filled.wait()
-        return self.take_now(_RECORD_REPORTS)
+        while is_late() and self.num_sent >= LEAST_ROOM:
+            await asyncio.sleep(self.pace.gap_s)
+        return self.take_now(max(LEAST_ROOM, len(self._pieces[0].reports)) if is_late() else _RECORD_REPORTS)
 
     def take_now(self, room: int) -> list[_Piece]:
         group = []
@@ -255,7 +258,7 @@ class Intake:
         try:
             while True:
                 await slots.acquire()
-                sending = tasks.create_task(self._send(lane, await lane.take()))
+                sending = tasks.create_task(self._send(lane, await lane.take(self._presence.late_beats)))
                 sending.add_done_callback(lambda _: slots.release())
                 await asyncio.sleep(lane.pace.gap_s)
         finally:
@@ -263,6 +266,7 @@ class Intake:
 
     async def _send(self, lane: _Lane, group: list[_Piece]) -> None:
         self._metrics.batching.observe(time.monotonic() - group[0].queued_s)
+        lane.num_sent += (num_reports := sum(len(piece.reports) for piece in group))
         try:
             if not self._replica.ledger.guarded:
                 await self._bar_here(group)
@@ -279,6 +283,7 @@ class Intake:
             self._metrics.refusals.labels("unavailable").inc()
             _fail(group, str(error))
         finally:
+            lane.num_sent -= num_reports
             _fail(group, "this node is stopping")
 
     def _charge(self, stored: Table, lane: _Lane) -> None:

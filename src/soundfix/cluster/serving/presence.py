@@ -103,11 +103,13 @@ class Presence:
         """How long a write has lately taken: the upper quartile, which one stall does not move."""
         return sorted(self._round_trips_s)[len(self._round_trips_s) * 3 // 4]
 
+    def late_beats(self) -> int:
+        """Return how many of the last beats in a row were late, counting one that is still on its way."""
+        return self._num_late + (time.monotonic() - self._beating_since_s > _PROMPT_S)
+
     def is_behind(self) -> bool:
         """Return whether beats keep coming back late. A stall of the log, however long, delays only one."""
-        now_s = time.monotonic()
-        num_late = self._num_late + (now_s - self._beating_since_s > _PROMPT_S)
-        return num_late > 1 and now_s - self._prompt_s > _BEHIND_S
+        return self.late_beats() > 1 and time.monotonic() - self._prompt_s > _BEHIND_S
 
     def is_ahead(self) -> bool:
         """Return whether most nodes cannot apply the log as fast as this one."""

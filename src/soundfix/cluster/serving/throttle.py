@@ -22,7 +22,7 @@ from soundfix.cluster.serving.presence import Presence
 
 OVERLOADED = "it is overloaded, and refuses some reports"
 
-_LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
+LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
 _GROWTH_HZ = 200.0  # room comes back slowly, since the senders that were refused are all waiting for it
 _SHOWN_S = 10.0  # after the last refusal
 
@@ -58,7 +58,7 @@ class Throttle:
         now_s = time.monotonic()
         if self._presence.is_behind():
             self._narrowed_s = now_s
-        if self.in_hand[size] >= _LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
+        if self.in_hand[size] >= LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
             self.refuse("overloaded", "this node is overloaded: more reports come than it can store")
         # Every node applies what this one stores.
         if (size is Size.LARGE or self.in_hand[size]) and self._presence.is_ahead():
