@@ -13,7 +13,8 @@
   reports in the log: without that, a jump to ten times the capacity cost the leader its seat before the throttle acted.
   The node shows a fault, `soundfix_overloaded` and `SoundfixOverloaded`.
 - **Cost.** Where every write takes over 0.2 s, a node has only about 500 live reports in hand, and one large request. Fernmoor needs 200 a
-  second from each.
+  second from each. A busy node that is starved of its core for a second or two also refuses a little: 5 requests in 40 s of 3,000
+  arrays, on the same three cores.
 - **Left.** Far past the limit, a follower's locators starve its node, which then answers 503 with that cause until it has caught up.
   So may any node just after a jump to ten times the capacity: `test_every_node_goes_on_serving_through_such_a_jump` is expected to fail.
   Running the locators at a lower priority was not tried.
