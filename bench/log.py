@@ -25,7 +25,6 @@ import uvloop
 
 from bench.replicas import Replicas, replicas
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.tasks import running
@@ -77,7 +76,8 @@ def write(settings: Settings, index: int, rate: float, size: int, duration_s: fl
     async def run() -> tuple:
         async with connect(settings, identity_of(settings.keys, "n1")) as members:
             ordered = [*members.values()][index % 3 :] + [*members.values()][: index % 3]
-            log = EtcdLog(ordered, Origin().encode(), 0, settings.log.election_timeout_s)
+            stamp, _ = await ordered[0].read_origin(10.0)
+            log = EtcdLog(ordered, stamp, 0, settings.log.election_timeout_s)
             await log.until_connected()
             traffic = Traffic(log, rate, size)
             cpu_s = time.process_time()

@@ -69,9 +69,6 @@ def test_empty_replicas_found_no_site_beside_a_worker_that_has_a_history(check, 
     check(test)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/running-worker-joins-empty-site.md"
-)
 def test_a_worker_that_empty_replicas_could_not_ask_does_not_follow_their_new_log(check, ports):
     async def test(cluster):
         unaware = cluster.settings

@@ -1,5 +1,10 @@
+import asyncio
+
+import pytest
+
 from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum.trimming import Trimmer
+from soundfix.cluster.tasks import running
 
 SETTINGS = LogSettings(keep_s=60, hold_s=600)
 
@@ -34,3 +39,26 @@ def test_the_log_waits_for_a_node_that_takes_an_hour_to_copy_a_years_archive():
     trimmer = Trimmer(SETTINGS)
     for time_s in range(0, 3600, 10):
         assert trimmer.trim_through(time_s, [time_s, time_s, 0], 3, archive_bytes=50 * 10**9) <= 3
+
+
+@pytest.mark.parametrize(("away", "safe"), [((), 30), (("n3",), 0)])
+def test_archives_with_damaged_old_blocks_let_go_of_what_every_node_has(check, monkeypatch, away, safe):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        await cluster.kill(*away)
+        for backing, synced in zip(cluster.backings.values(), (50, 40, 30), strict=False):
+            backing.seats = list
+            backing._folder.note_refill(synced)
+            backing._folder.damage = "a block fails its checksum"
+        seen = asyncio.Queue()
+
+        async def note(_, through):
+            seen.put_nowait(through)
+
+        monkeypatch.setattr(Trimmer, "trim_through", lambda _, now_s, archived, *rest: archived)
+        monkeypatch.setattr("soundfix.cluster.quorum.backing._trim", note)
+        async with running(cluster.backings["n1"]._keep_trimming(None)):
+            while (archived := await seen.get()) != [safe] * 3:
+                assert max(archived) <= safe
+
+    check(test)

@@ -180,3 +180,14 @@ def test_a_node_waits_for_an_election_only_if_it_hears_a_majority(num_reachable,
         assert sum(waits) == ticks
 
     asyncio.run(test())
+
+
+@pytest.mark.parametrize("num_others", [1, 2])
+def test_only_a_majority_with_another_stamp_shows_that_the_cluster_was_replaced(num_others):
+    async def test():
+        quorum = Quorum(members := [Scripted(), Scripted(), Scripted()], b"origin", ELECTION_TIMEOUT_S)
+        for member in members[:num_others] * 2:
+            assert not quorum.recognizes(member, b"other")
+        assert quorum.replaced.done() == (num_others == 2)
+
+    asyncio.run(test())

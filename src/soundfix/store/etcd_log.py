@@ -5,7 +5,8 @@ revisions are the dense positions, its history is the log, and compaction is tri
 
 The watch is only a fast path: etcd 3.4's watches can skip, repeat or go silent, and one that starts in the
 past blocks its member's writes. It therefore always starts at the present, and whatever it does not deliver
-is read by revision.
+is read by revision. While a node is paused, another cluster can take this one's addresses. So every watch and
+every read is checked against the stamp.
 
 `head` is a write too, an empty one. Raft orders it after everything that was committed before it was sent,
 whatever has been paused meanwhile, which etcd's reads have not always been.
@@ -15,6 +16,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import secrets
 import time
 import zlib
 from collections import deque
@@ -22,7 +24,8 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 
 from aetcd import rpc
 
-from soundfix.store.etcd_quorum import ORIGIN_KEY, Home, Member, Quorum
+from soundfix.model.errors import InputError
+from soundfix.store.etcd_quorum import NONCE_KEY, ORIGIN_KEY, READ_STAMP, Home, Member, Quorum, stamp_in
 from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
 
 _RECORD_KEY = b"log"
@@ -53,23 +56,24 @@ _logger = logging.getLogger(__name__)
 async def write_origin(member: Member, origin: bytes) -> None:
     """Makes `origin` the first write of a new cluster. It changes nothing in one that has begun."""
     absent = rpc.Compare(key=ORIGIN_KEY, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=0)
-    put = rpc.RequestOp(request_put=rpc.PutRequest(key=ORIGIN_KEY, value=origin))
-    await member.kv.Txn(rpc.TxnRequest(compare=[absent], success=[put]), timeout=_WRITE_TIMEOUT_S)
+    values = {ORIGIN_KEY: origin, NONCE_KEY: secrets.token_hex(8).encode()}
+    puts = [rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value)) for key, value in values.items()]
+    await member.kv.Txn(rpc.TxnRequest(compare=[absent], success=puts), timeout=_WRITE_TIMEOUT_S)
 
 
 class EtcdLog:
-    """Implements `Log` over the cluster with this `origin`, whose first record has position `base + 1`."""
+    """Implements `Log` over the cluster with this `stamp`, whose first record has position `base + 1`."""
 
     def __init__(
         self,
         members: Sequence[Member],
-        origin: bytes,
+        stamp: bytes,
         base: int,
         election_timeout_s: float,
         home: Home = lambda: None,
     ) -> None:
         self._members = members
-        self._quorum = Quorum(members, origin, election_timeout_s, home)
+        self._quorum = Quorum(members, stamp, election_timeout_s, home)
         self._base = base
         self._position_from_revision = base - ORIGIN_REVISION
         # base <= _overdue <= _known. Both are committed; the watch has had time to deliver up to _overdue.
@@ -81,6 +85,7 @@ class EtcdLog:
         self._grown = asyncio.Event()
         self._wanting_head = asyncio.Queue[asyncio.Future[int]]()
         chores = (self._track_head, self._keep_watching, self._answer_heads)
+        self._quorum.replaced.add_done_callback(lambda _: self._wake_followers())
         self._tasks = [asyncio.create_task(chore()) for chore in chores]
 
     async def append(self, record: bytes) -> int:
@@ -91,7 +96,7 @@ class EtcdLog:
     async def follow(self, after: int) -> AsyncGenerator[list[Entry], None]:
         if after < self._base:
             raise Trimmed(f"the log begins after position {self._base}")
-        while True:
+        while not self._quorum.replaced.done():
             batch = self._from_memory(after)
             if not batch and after < max(self._overdue, self._watched):
                 batch = await self._read(after)
@@ -100,6 +105,10 @@ class EtcdLog:
             if batch:
                 after = batch[-1][0]
                 yield batch
+        raise InputError(
+            "the replicas have founded or restored a site while this node ran, and its history is no part of "
+            "theirs. Back up its data folder if that is wanted, and start it again"
+        )
 
     async def head(self) -> int:
         self._quorum.require()
@@ -214,7 +223,9 @@ class EtcdLog:
     async def _watch(self, member: Member) -> None:
         async with contextlib.aclosing(member.changes(_RECORD_KEY)) as answers:
             async for answer in answers:
-                if answer.canceled:
+                if answer.canceled or (
+                    answer.created and not await self._quorum.shows_stamp(member, _READ_TIMEOUT_S)
+                ):
                     break
                 if answer.created:
                     self._watched_to(answer.header.revision + self._position_from_revision)
@@ -253,7 +264,9 @@ class EtcdLog:
         positions = range(after + 1, min(self._known, after + _READ_RECORDS) + 1)
         first = self._quorum.member
         for member in [first, *(other for other in self._members if other is not first)]:
-            await self._quorum.until_connected()
+            if not self._quorum.connected:
+                await self._quorum.wait_for([], self._quorum.tick_s)
+                return []
             reading = asyncio.create_task(self._read_from(member, positions))
             try:
                 await self._quorum.wait_for([reading])
@@ -272,14 +285,18 @@ class EtcdLog:
         reads = [
             rpc.RequestOp(request_range=rpc.RangeRequest(key=_RECORD_KEY, revision=r)) for r in revisions
         ]
+        reads.append(rpc.RequestOp(request_range=READ_STAMP))
         try:
             answer = await member.kv.Txn(rpc.TxnRequest(success=reads), timeout=_READ_TIMEOUT_S)
         except rpc.AioRpcError as error:
             if _is_compacted(error):
                 raise Trimmed(f"position {positions[0]} has left the log") from None
             return []
+        *responses, stamp = answer.responses
+        if not self._quorum.recognizes(member, stamp_in(stamp.response_range)):
+            return []
         batch = []
-        for position, response in zip(positions, answer.responses, strict=True):
+        for position, response in zip(positions, responses, strict=True):
             found = response.response_range.kvs
             in_place = found and found[0].mod_revision + self._position_from_revision == position
             record = verified(found[0].value) if in_place else None

@@ -22,8 +22,10 @@ from aetcd import rpc
 
 from soundfix.store.log import Unavailable
 
-# The first key written to a new cluster. Its value tells that cluster from any other on the same addresses.
-ORIGIN_KEY = b"origin"
+# The first write to a new cluster sets both. Their values together, its stamp, tell it from any other on the
+# same addresses. The second is random, and a cluster that an earlier release founded has none.
+ORIGIN_KEY, NONCE_KEY = b"origin", b"origin/nonce"
+READ_STAMP = rpc.RangeRequest(key=ORIGIN_KEY, range_end=NONCE_KEY + b"\0")
 # etcd puts a deletion through its Raft log like any write. That of a key which is never there makes no
 # revision, so the other nodes see nothing.
 _EMPTY_WRITE = rpc.DeleteRangeRequest(key=b"absent")
@@ -65,6 +67,11 @@ class Identity:
     key: Path
 
 
+def stamp_in(answer: Any) -> bytes | None:
+    """Returns what `READ_STAMP` found."""
+    return b"".join(each.value for each in answer.kvs) or None
+
+
 class Member:
     """The calls of one etcd member, over mutual TLS."""
 
@@ -81,9 +88,9 @@ class Member:
         self.maintenance = rpc.MaintenanceStub(self.channel)
 
     async def read_origin(self, timeout_s: float) -> tuple[bytes | None, Any]:
-        """Returns the origin, if it has been written, and the answer's header. It needs a majority."""
-        answer = await self.kv.Range(rpc.RangeRequest(key=ORIGIN_KEY), timeout=timeout_s)
-        return (answer.kvs[0].value if answer.kvs else None), answer.header
+        """Returns the stamp, if it has been written, and the answer's header. It needs a majority."""
+        answer = await self.kv.Range(READ_STAMP, timeout=timeout_s)
+        return stamp_in(answer), answer.header
 
     async def catch_up(self, timeout_s: float | None = None) -> int:
         """Returns the revision, once the member has applied all that was committed before this call."""
@@ -121,19 +128,22 @@ Home = Callable[[], Member | None]
 
 
 class Quorum:
-    """Tracks the cluster whose origin is `origin`. The first of `members` is tried first."""
+    """Tracks the cluster with this `stamp`. The first of `members` is tried first."""
 
     def __init__(
-        self, members: Sequence[Member], origin: bytes, election_timeout_s: float, home: Home = lambda: None
+        self, members: Sequence[Member], stamp: bytes, election_timeout_s: float, home: Home = lambda: None
     ) -> None:
         self.leader: Member | None = None
         self.member = members[0]
         self.connected = False
+        # Resolved once another cluster has answered in this one's place.
+        self.replaced: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         # Resolved and replaced whenever `member`, the Raft term or `connected` changes.
         self._changed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.tick_s = _TICK * election_timeout_s
         self._members = members
-        self._origin = origin
+        self._stamp = stamp
+        self._shown: dict[Member, bytes | None] = {}
         self._read_timeout_s = _READ_TIMEOUT * election_timeout_s
         self._term = 0
         self._leader_term: int | None = None
@@ -174,6 +184,21 @@ class Quorum:
             self._announce()
         return int(header.revision)
 
+    def recognizes(self, member: Member, stamp: bytes | None) -> bool:
+        """Returns whether an answer came from this cluster. One member's stamp may only be damaged."""
+        self._shown[member] = stamp
+        is_agreed = 2 * [*self._shown.values()].count(stamp) > len(self._members)
+        if stamp not in (None, self._stamp) and is_agreed and not self.replaced.done():
+            self.replaced.set_result(None)
+            self.disconnect()
+        return stamp == self._stamp
+
+    async def shows_stamp(self, member: Member, timeout_s: float) -> bool:
+        try:
+            return self.recognizes(member, (await member.read_origin(timeout_s))[0])
+        except rpc.AioRpcError:
+            return False
+
     def disconnect(self) -> None:
         self.connected = False
         self._announce()
@@ -187,15 +212,9 @@ class Quorum:
             self.leader = await self._find_leader()
             self._leader_term = self._term if self.leader else None
         home = self._home()
-        if home and (home is self.member or await self._is_prompt(home)):
+        if home and (home is self.member or await self.shows_stamp(home, self.tick_s)):
             return home
         return self.leader or self.member
-
-    async def _is_prompt(self, member: Member) -> bool:
-        try:
-            return (await member.read_origin(self.tick_s))[0] == self._origin
-        except rpc.AioRpcError:
-            return False
 
     async def _find_leader(self) -> Member | None:
         timeout_s = _TICKS_BETWEEN_READS * self.tick_s
@@ -233,8 +252,8 @@ class Quorum:
     async def _keep_asking(self, member: Member) -> tuple[Member, Any]:
         while True:
             with contextlib.suppress(rpc.AioRpcError):
-                origin, header = await member.read_origin(self._read_timeout_s)
-                if origin == self._origin:
+                stamp, header = await member.read_origin(self._read_timeout_s)
+                if self.recognizes(member, stamp):
                     return member, header
             await asyncio.sleep(self.tick_s / 2)
 

@@ -33,7 +33,8 @@ class Log(Protocol):
     def follow(self, after: int) -> AsyncGenerator[list[Entry], None]:
         """Yields non-empty batches from position `after + 1` on, for ever, with no gap or repeat.
 
-        Only durable records appear. It waits through outages, and raises only Trimmed.
+        Only durable records appear. It waits through outages, and raises only Trimmed, or InputError
+        if another log has taken this one's place.
         """
 
     async def head(self) -> int:

@@ -267,7 +267,8 @@ class Replicated:
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
-        known = self._folder.taken_up, list(self._named_members)
+        served = 0 if self.seats() is None else self._folder.synced
+        known = self._folder.taken_up, list(self._named_members), served
         return Progress(
             self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known
         )
@@ -305,7 +306,7 @@ class Replicated:
         while self._voter and await self._voter.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
-        log = EtcdLog(self._members, live.origin.encode(), live.origin.base, timeout_s, self._fit_home)
+        log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home)
         self.relay.gatherer = lambda: self._names.get(log.leader)
         try:
             if self._folder.archived > await _first_head(log):
@@ -354,8 +355,14 @@ class Replicated:
         trimmer = Trimmer(self._settings.log)
         while True:
             live = {**await self._live_peers(), self._name: self.progress()}
+            # A damaged archive is never copied, so it counts only as far as no node could need a copy.
+            everywhere = min(
+                max(live[node.name].archived, live[node.name].served) if node.name in live else 0
+                for node in self._settings.nodes
+            )
             archived = [
-                live[node.name].archived if node.name in live else 0 for node in self._settings.replicas
+                max(live[node.name].archived, everywhere) if node.name in live else 0
+                for node in self._settings.replicas
             ]
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())

@@ -63,6 +63,8 @@ class Progress(msgspec.Struct, frozen=True):
     taken_up: list[Origin] = []
     # The names that its settings list. None from an earlier release.
     replicas: list[str] | None = None
+    # As `archived`, though an old block be damaged. 0 unless the node is ready.
+    served: int = 0
 
 
 class _Listed(msgspec.Struct):

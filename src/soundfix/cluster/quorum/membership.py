@@ -38,6 +38,8 @@ class Majority:
     # None while the cluster is being founded.
     origin: Origin | None
     timeout_s: float
+    # As `Member.read_origin`.
+    stamp: bytes = b""
 
     async def places(self) -> list[Place]:
         # etcd 3.4 lists members from local state, so that is first brought up to date.
@@ -111,8 +113,8 @@ async def find_majority(members: Sequence[Member], election_timeout_s: float) ->
             if "leader changed" not in (error.details() or ""):
                 raise
             return await ask(member)
-        origin = None if stored is None else Origin.decode(stored)
-        return Majority(member, origin, _CHANGE_TIMEOUT * election_timeout_s)
+        origin = None if stored is None else Origin.decode(stored.splitlines(keepends=True)[0])
+        return Majority(member, origin, _CHANGE_TIMEOUT * election_timeout_s, stored or b"")
 
     asking = [asyncio.create_task(ask(member)) for member in members]
     try:
