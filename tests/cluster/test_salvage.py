@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import itertools
 import shutil
 import sqlite3
 from unittest import mock
@@ -17,9 +18,12 @@ from soundfix.store.archive_files import RESTORED_POSITION, check_archive
 from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
+from soundfix.store.senders import Sender
 from tests.cluster.folders import leave_in_log, refusal, reports_for, soundfix, writing
 from tests.cluster.simulation import Cluster
+from tests.cluster.test_copies import at_level, bring, withdraw
 from tests.cluster.test_service import stored_reports
+from tests.cluster.test_withdrawals import HONEST, ROGUE
 from tests.store.ledgers import BASE, START_S, name_of, report
 from tests.web.locating import calibration
 
@@ -85,6 +89,44 @@ def test_a_restored_site_serves_all_but_the_damaged_blocks(old, monkeypatch, tmp
         again = [report(seq=seq, time=START_S + seq**0.5) for seq in (5, 5000)]
         assert cluster.call(node, node.service.submit(again)) == {}
         assert [each["seq"] for each in stored_reports(cluster, node)[-2:]] == [9002, 5000]
+
+
+@pytest.mark.parametrize(
+    ("table", "where", "at_first"),
+    [("reports", "first = 0", "honest"), ("reports", "first = 4096", "rogue"), ("copies", "true", "rogue")],
+    ids=["the report", "its reserves", "its copies"],
+)
+def test_one_version_of_a_report_counts_whichever_part_was_lost(
+    monkeypatch, tmp_path, table, where, at_first
+):
+    def bring_all():
+        for sender, level_db in senders.items():
+            bring(cluster, sender, at_level(level_db, 3))
+            bring(cluster, Sender("other"), [report("other", seq=next(seqs)) for _ in range(fill.pop())])
+
+    def counting():
+        stored = stored_reports(cluster, cluster.nodes[0])
+        return [each["token"] for each in stored if each["token"] != "other" and not each.get("withdrawn")]
+
+    senders = {ROGUE: 10.0, HONEST: 20.0, Sender("third"): 30.0}
+    # The first three reports begin the first block, and all their reserves are in the second.
+    seqs, fill = itertools.count(), [1, 1, 4096, 1, 4093]
+    with Cluster(monkeypatch, old := tmp_path / "old", calibration(), START_S, 0, 1) as cluster:
+        cluster.start()
+        bring_all()
+        cluster.run(2)
+    spoil(old, table, where)
+    salvaged(old)[1].thing.close()
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S + 1000, 0, 1, RESTORED_POSITION) as cluster:
+        cluster.start()
+        assert counting() == [at_first] * 3
+        del senders[ROGUE]
+        bring_all()
+        assert counting() == [at_first] * 3
+        withdraw(cluster, ROGUE)
+        assert counting() == ["honest"] * 3
+        withdraw(cluster, HONEST)
+        assert counting() == ["third"] * 3
 
 
 def test_an_event_whose_newest_line_is_lost_is_not_given_as_it_once_was(old):

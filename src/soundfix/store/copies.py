@@ -76,6 +76,15 @@ def standing_in(copies: Table) -> Ints:
     return np.where(rows["differs"], rows["next_id"], rows["id"])
 
 
+def succeeding(copies: Table) -> tuple[Ints, Table]:
+    """Given the differing copies of lost reports, return each one's first reserve, and the others as its."""
+    rows = copies[np.lexsort([copies["next_id"], copies["id"]])]
+    is_first = np.diff(rows["id"], prepend=-1) != 0
+    firsts = rows[is_first][np.cumsum(is_first) - 1]
+    rows["id"], rows["owner"], rows["first_s"] = firsts["next_id"], firsts["sender"], firsts["received_s"]
+    return rows["id"][is_first], rows[~is_first]
+
+
 def merged(tables: list[Table]) -> Table:
     """Return the first `COPY` of each report by each sender, in order of id."""
     rows = join(tables, COPY)

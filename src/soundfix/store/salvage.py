@@ -3,6 +3,8 @@
 The blocks that pass their checksums are copied, and every index is made anew from them. What is lost stays
 lost, and nothing takes its place that could be a wrong answer:
 - A report keeps its id, in a row that `is_lost`.
+- The first reserve of a lost report becomes the report. A reserve is lost with its `COPY` row, and that row
+  with it, so that its sender can bring it again.
 - Lines leave a hole in the feed. An event whose newest is lost leaves history: it may be retracted.
 - An epoch takes with it those that are stored as differences from it.
 
@@ -19,12 +21,15 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.site.withdrawals import is_reserve
 from soundfix.store.archive import CHUNK_REPORTS, Archive, connect, unpack_copies_block, unpack_reports_block
 from soundfix.store.archive_events import newest_cursors
 from soundfix.store.archive_files import ledger_after
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
+from soundfix.store.blocks import ArchiveDamaged, join, seal, unseal, verify
+from soundfix.store.copies import COPY, succeeding
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import Entry as LogEntry
 from soundfix.store.records import Entry, decode_outline
@@ -99,24 +104,60 @@ def _rows(source: Archive, table: str, *columns: str) -> Iterator[tuple[Any, ...
 
 def _copy_reports(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
     next_id, received_s = 0, 0.0
+    reserves, promoted = _copy_copies(source, writer, state, lost)
 
     def fill(stop_id: int, at_s: float) -> None:
         for first_id in range(next_id, stop_id, CHUNK_REPORTS):
-            rows = np.zeros(min(CHUNK_REPORTS, stop_id - first_id), REPORT)
-            rows["id"], rows["received_s"] = first_id + np.arange(len(rows)), at_s
-            rows["seq"], rows["kind"], rows["array_time_s"] = -1, HEARTBEAT_KIND, np.nan
-            writer.write(Changes(state, reports=rows))
-            lost.reports += len(rows)
+            ids = np.arange(first_id, min(first_id + CHUNK_REPORTS, stop_id))
+            writer.write(Changes(state, reports=_lost_rows(ids, at_s)))
+            lost.reports += len(ids)
 
     for *_, block in filter(None, _rows(source, "reports", "first")):
-        if (rows := unpack_reports_block(block))["id"][0] >= next_id:
+        if (rows := unpack_reports_block(block).copy())["id"][0] >= next_id:
             fill(int(rows["id"][0]), received_s or rows["received_s"][0])
+            rows["sender"][_is_among(rows["id"], promoted)] *= -1
+            if lost.blocks_of_copies:
+                orphans = is_reserve(rows) & ~_is_among(rows["id"], reserves)
+                rows[orphans] = _lost_rows(rows["id"][orphans], rows["received_s"][orphans])
+                lost.reports += int(orphans.sum())
             writer.write(Changes(state, reports=rows))
             next_id, received_s = int(rows["id"][-1]) + 1, rows["received_s"][-1]
     fill(state.next_report_id, received_s or state.received_s)
+
+
+def _lost_rows(ids: Ints, received_s: float | Floats) -> Table:
+    rows = np.zeros(len(ids), REPORT)
+    rows["id"], rows["received_s"] = ids, received_s
+    rows["seq"], rows["kind"], rows["array_time_s"] = -1, HEARTBEAT_KIND, np.nan
+    return rows
+
+
+def _copy_copies(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> tuple[Ints, Ints]:
+    """Return in order the ids of the reserves that stay so, and of those that become reports."""
+    blocks = filter(None, _rows(source, "reports", "first", "count"))
+    edges = np.array([edge for first, count, _ in blocks for edge in (first, first + count)], np.int64)
+
+    def is_readable(ids: Ints) -> Mask:
+        return np.asarray(np.searchsorted(edges, ids, "right") % 2 == 1)
+
+    reserves, promoted = [edges[:0]], [edges[:0]]
     for row in _rows(source, "copies", "key"):
-        lost.blocks_of_copies += row is None
-        writer.write(Changes(state, copies=[unpack_copies_block(row[-1])] if row else []))
+        if row is None:
+            lost.blocks_of_copies += 1
+            continue
+        copies = unpack_copies_block(row[-1])
+        copies = copies.compress(~copies["differs"] | is_readable(copies["next_id"]))
+        stays = is_readable(copies["id"])
+        firsts, later = succeeding(copies.compress(~stays & copies["differs"]))
+        copies = join([copies.compress(stays), later], COPY)
+        writer.write(Changes(state, copies=[copies] if len(copies) else []))
+        reserves.append(copies["next_id"][copies["differs"]])
+        promoted.append(firsts)
+    return np.sort(np.concatenate(reserves)), np.sort(np.concatenate(promoted))
+
+
+def _is_among(ids: Ints, in_order: Ints) -> Mask:
+    return np.asarray(np.searchsorted(in_order, ids) < np.searchsorted(in_order, ids, "right"))
 
 
 def _copy_lines(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
