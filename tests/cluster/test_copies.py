@@ -1,6 +1,10 @@
 """A report that several tokens brought counts until all of them are withdrawn. In virtual time."""
 
+import asyncio
 import functools
+import math
+from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,6 +12,7 @@ import pytest
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Exclude, Prepare, Spare
 from soundfix.model.calibration import Calibration
+from soundfix.site.withdrawals import Withdrawals, Withdrawn
 from soundfix.store.archive import CHUNK_REPORTS
 from soundfix.store.recent import RecentCopies
 from soundfix.store.senders import REVOKED, Sender
@@ -300,7 +305,6 @@ def test_copies_are_read_a_chunk_at_a_time_and_only_if_a_withdrawal_bears_on_the
     assert sum(sizes) == 3 * 9000
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/withdrawal-of-long-overlap-stalls-site.md")
 def test_the_log_goes_on_while_a_withdrawn_tokens_copies_are_read(cluster, monkeypatch):
     def note(*arguments):
         for table in read(*arguments):
@@ -314,6 +318,83 @@ def test_the_log_goes_on_while_a_withdrawn_tokens_copies_are_read(cluster, monke
     monkeypatch.setattr(copies, "of", functools.partial(note, copies))
     withdraw(cluster, ROGUE)
     assert len(moments) > 1
+
+
+def test_what_comes_while_the_nodes_read_ahead_counts_as_it_would_have(cluster, monkeypatch):
+    async def meanwhile():
+        while not service.census._ahead:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(1.5)
+        await service.submit([reports[1], reports[-1]], HONEST)
+        await service.withdraw(None, "a1", 0.0, 1.0, "Ada")
+        assert len(service.census.withdrawals) == 1
+
+    monkeypatch.setattr("soundfix.cluster.serving.sparing._SLICE_CHUNKS", 1)
+    monkeypatch.setattr("soundfix.cluster.serving.census._BETWEEN_SLICES_S", 2.0)
+    service, reports = (node := cluster.nodes[0]).service, numbered(9000)
+    bring(cluster, ROGUE, reports)
+    bring(cluster, HONEST, reports[::3])
+    cluster.run(2)
+    together(cluster, (node, service.withdraw(ROGUE.name, None, 0.0, None, "Ada")), (node, meanwhile()))
+    assert counted(cluster) == sorted([1, 8999, *range(0, 9000, 3)])
+    withdrawals = service.census.withdrawals
+    restart(cluster)
+    assert cluster.nodes[1].service.census.withdrawals == withdrawals
+
+
+def copies_read_at_once(monkeypatch, cluster):
+    """Returns a count, from now on, of the rows that are read at each moment by each node."""
+
+    def note(copies, *arguments):
+        for table in read(copies, *arguments):
+            counts[id(copies), cluster.wall_s] += len(table)
+            yield table
+
+    counts, read = Counter(), RecentCopies.of
+    monkeypatch.setattr(RecentCopies, "of", note)
+    monkeypatch.setattr("soundfix.cluster.serving.sparing._SLICE_CHUNKS", 1)
+    monkeypatch.setattr("soundfix.cluster.serving.census._BETWEEN_SLICES_S", 0.5)
+    for sender in (ROGUE, HONEST):
+        bring(cluster, sender, numbered(9000))
+    cluster.run(2)
+    return counts
+
+
+def test_no_node_reads_all_copies_at_once_for_a_withdrawal_or_its_cancellation(cluster, monkeypatch):
+    counts = copies_read_at_once(monkeypatch, cluster)
+    withdraw(cluster, ROGUE)
+    withdrawal = withdraw(cluster, HONEST)
+    assert counted(cluster) == []
+    cancel(cluster, withdrawal)
+    assert counted(cluster) == list(range(9000))
+    assert max(counts.values()) == CHUNK_REPORTS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/withdrawal-of-long-overlap-stalls-site.md"
+)
+def test_a_node_starts_without_reading_all_of_a_withdrawn_tokens_copies(cluster, monkeypatch):
+    counts = copies_read_at_once(monkeypatch, cluster)
+    withdraw(cluster, ROGUE)
+    cluster.run(2)
+    counts.clear()
+    restart(cluster)
+    assert max(counts.values(), default=0) < 9000
+
+
+@pytest.mark.parametrize(("late_id", "owed_from"), [(799_001, 760_000), (9, 0)])
+def test_a_new_leader_owes_only_the_newest_copies_unless_older_ones_have_come(late_id, owed_from):
+    def owed(progress, spared):
+        withdrawals = Withdrawals(None, SimpleNamespace(cursor=0), None, None, progress)
+        withdrawals.take([Withdrawn("w", "sender", 1, 0.0, math.inf, 0, spared=bytes(spared))], 10**6)
+        return list(withdrawals.newly_spared(10**6)), withdrawals.progress
+
+    spans, progress = owed({}, spared := bytearray(b"\x01" * 100_000))
+    assert spans == [range(799_993)]
+    assert owed(progress, spared)[0] == []
+    spared[late_id // 8] |= 1 << late_id % 8
+    [span], _ = owed(progress, spared + b"\x01")
+    assert owed_from <= span.start <= late_id < 800_000 < span.stop
 
 
 TOO_LATE = pytest.mark.xfail(strict=True, reason="the locators wait only 1 s for a copy")

@@ -12,6 +12,9 @@ from soundfix.client import Client
 from soundfix.formats.times import format_time
 from soundfix.model.report import MAX_TIME_S
 
+# The nodes first read every copy that other tokens brought of the reports.
+_WORKING_S = 300.0
+
 
 @click.command()
 @click.option("--of-token", "sender", metavar="ID", help="A token's id, or mqtt/NAME for a broker.")
@@ -21,7 +24,7 @@ from soundfix.model.report import MAX_TIME_S
 @click.option(
     "--cancel", metavar="ID", help="Cancel this withdrawal instead, so that its reports count again."
 )
-@with_client("admin")
+@with_client("admin", _WORKING_S)
 async def withdraw(client: Client, sender: str | None, cancel: str | None, **wish: str | None) -> None:
     """Withdraw reports. Events that rested on them are located again without them, or retracted.
 

@@ -137,7 +137,7 @@ class Service(SendersDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
-        parts += [self.census.run, self._upgrade.run]
+        parts += [self.census.run, self.census.keep_reading_ahead, self._upgrade.run]
         try:
             async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
                 await self._watch_readiness()

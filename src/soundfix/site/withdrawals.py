@@ -23,6 +23,9 @@ from soundfix.site.refit import read_reports
 DONE = 0
 """In place of a cursor, once a withdrawal has been carried out."""
 
+# Copies seldom come for a report that has this many spared ids after it: a minute of a large site.
+_UNSETTLED_IDS = 2**15
+
 Screen = Callable[[Proposal, Epoch], tuple[Proposal, Epoch]]
 
 
@@ -102,6 +105,10 @@ def _spared_key(withdrawn: Withdrawn) -> str:
     return f"{withdrawn.name.partition('+')[0]}/spared"
 
 
+def _below(bits: int, stop: int) -> int:
+    return bits & ((1 << stop) - 1)
+
+
 class Withdrawals:
     """One leader's work on the withdrawals."""
 
@@ -150,14 +157,23 @@ class Withdrawals:
             key = _spared_key(each)
             bits = int.from_bytes(each.spared, "little")
             if (num_read := max(stop_id - each.first_id, 0)) < bits.bit_length():
-                bits &= (1 << num_read) - 1
+                bits = _below(bits, num_read)
             # What an earlier leader knew is not kept, but the count shows whether there is more.
             is_same = self.progress.get(key, 0) == bits.bit_count()
-            if new := bits & ~self._spared.get(key, bits if is_same else 0):
+            if key not in self._spared:
+                self._spared[key] = bits if is_same else self._settled(key, bits)
+            if new := bits & ~self._spared[key]:
                 yield range(each.first_id + (new & -new).bit_length() - 1, each.first_id + new.bit_length())
             self._spared[key] = bits
             if not is_same:
                 self.progress[key] = bits.bit_count()
+                stop = self.progress[f"{key}/stop"] = max(bits.bit_length() - _UNSETTLED_IDS, 0)
+                self.progress[f"{key}/settled"] = _below(bits, stop).bit_count()
+
+    def _settled(self, key: str, bits: int) -> int:
+        """Return all but the newest bits if an earlier leader counted as many there, or else none."""
+        older = _below(bits, self.progress.get(f"{key}/stop", 0))
+        return older if older.bit_count() == self.progress.get(f"{key}/settled") else 0
 
     def work(self) -> bool:
         """Take one small step of each reading. Return whether any has finished."""

@@ -244,6 +244,14 @@ class Archive:
             ):
                 yield unpack_copies_block(block)
 
+    def copies_stop(self, owner: int, first_id: int, num_chunks: int) -> int:
+        """Return the id at which a sender's copies go on after so many chunks of them, or 0 if they end."""
+        if not self.select("SELECT 1 FROM sqlite_master WHERE name = 'copies'"):
+            return 0
+        sql = "SELECT key FROM copies WHERE key >= ? AND key < ? ORDER BY key LIMIT 1 OFFSET ?"
+        found = self.select(sql, copies_key(owner, first_id), copies_key(owner + 1, 0), num_chunks)
+        return int(found[0][0] - copies_key(owner, 0)) * CHUNK_REPORTS if found else 0
+
     def line_chunk(self, chunk: int) -> dict[int, Entry]:
         """Return one chunk's lines by cursor, in order."""
         entries = self._lines.get(chunk)

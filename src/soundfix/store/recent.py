@@ -71,6 +71,10 @@ class RecentCopies:
         """Drop those through this position, which the archive now has."""
         self._tables = [each for each in self._tables if each[0] > position]
 
+    def stop_after(self, owner: int, first_id: int, num_chunks: int) -> int:
+        """As `Archive.copies_stop`."""
+        return self._archive.copies_stop(owner, first_id, num_chunks)
+
     def of(self, owner: int, first_id: int, stop_id: int, until_s: float) -> Iterator[Table]:
         """Yield those of a sender's reports with first_id <= id < stop_id, received before a time.
 

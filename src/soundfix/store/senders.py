@@ -17,6 +17,8 @@ from soundfix.store.state import Setting
 SENDER_PREFIX = "sender/"
 """The ledger itself writes these: a sender's number, and its name."""
 WITHDRAWAL_PREFIX = "withdrawal/"
+NOTICE_KEY = "next withdrawal"
+"""A `Withdrawal` that may be about to be stored. It has no effect but to let the nodes prepare."""
 RETIREMENT_PREFIX = "retirement/"
 RETURN_PREFIX = "return/"
 """The ledger itself writes these, by array: when it first reported again after a retirement."""

@@ -6,6 +6,9 @@ It keeps its number, which its stored reports need, and its next report makes it
 
 Quotas are applied before the log. Each node counts its own records that are on their way, but cannot see the
 others'. So a record says how much room its senders had, and the ledger takes off what has come since.
+
+A withdrawal takes effect on every node as its record is applied. If that would mean reading many copies, a
+notice of it is written first, and the nodes read them between their other work.
 """
 
 import asyncio
@@ -21,16 +24,16 @@ import numpy as np
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.sparing import Sparing
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import MAX_ARRAYS, Report
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
-from soundfix.store.copies import standing_in
 from soundfix.store.ledger import Outcome
-from soundfix.store.recent import RecentCopies
 from soundfix.store.records import Put, Record, Regained
 from soundfix.store.senders import (
+    NOTICE_KEY,
     RETIREMENT_PREFIX,
     RETURN_PREFIX,
     WITHDRAWAL_PREFIX,
@@ -46,6 +49,7 @@ from soundfix.store.settings import TOKEN_PREFIX, token_id_of
 LAPSE_S = 86_400.0
 _LOOK_EVERY_S = 1.0
 _READ_EPOCH_EVERY_S = 10.0  # a large site's takes tens of milliseconds to unpack
+_BETWEEN_SLICES_S = 0.001
 _NOBODY = -1
 _LAGS_KEPT, _LAGS_KEPT_S = 256, 3600.0
 _LAG_MARGIN, _LAG_SLACK_S = 1.25, 0.05
@@ -58,8 +62,10 @@ class Census:
         self.withdrawals: list[Withdrawn] = []
         self.on_change: list[Callable[[], None]] = []
         """Told when `withdrawals` or `absent` may have changed."""
-        self._plain: list[Withdrawn] = []
-        """The same, before anything is spared."""
+        self._sparing = Sparing([], replica.ledger.copies)
+        self._ahead: list[Sparing] = []
+        """The same for the withdrawals as they will be, if there has been a notice."""
+        self._noticed, self._read_ahead = asyncio.Event(), asyncio.Event()
         self._lags: deque[tuple[float, float]] = deque(maxlen=_LAGS_KEPT)
         """When copies of withdrawn reports last came, and how long after those."""
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
@@ -83,6 +89,33 @@ class Census:
                 with contextlib.suppress(Unavailable):
                     await self.read_epoch()
             self._tell()
+
+    async def keep_reading_ahead(self) -> NoReturn:
+        """Work until cancelled."""
+        while True:
+            await self._noticed.wait()
+            while any(each.read_slice() for each in self._ahead):
+                await asyncio.sleep(_BETWEEN_SLICES_S)
+            self._noticed.clear()
+            self._read_ahead.set()
+
+    def needs_notice(self, withdrawal: Withdrawal) -> bool:
+        """Return whether storing it now would hold the node up."""
+        return self._sparing_with(withdrawal).is_long()
+
+    async def until_read_ahead(self) -> None:
+        """Return once this node has done all that a notice allows."""
+        while self._noticed.is_set():
+            self._read_ahead.clear()
+            await self._read_ahead.wait()
+
+    def _sparing_with(self, withdrawal: Withdrawal) -> Sparing:
+        stored = {each.id: each for each in read_all(self._ledger.settings, WITHDRAWAL_PREFIX, Withdrawal)}
+        return self._sparing_of([*(stored | {withdrawal.id: withdrawal}).values()])
+
+    def _sparing_of(self, stored: list[Withdrawal]) -> Sparing:
+        plain = [_as_withdrawn(each, self._number_of(each)) for each in stored]
+        return Sparing(plain, self._ledger.copies, [self._sparing, *self._ahead])
 
     async def read_epoch(self) -> None:
         """Learn which names the newest stored calibration has placed."""
@@ -199,28 +232,25 @@ class Census:
         self._placed[arrays] = True
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
+        if outcome.copies is not None:
+            for sparing in (self._sparing, *self._ahead):
+                sparing.note(outcome.copies)
+            earlier, self.withdrawals = self.withdrawals, self._sparing.withdrawals
+            if self.withdrawals != earlier:
+                came_s = float(outcome.copies["received_s"].max())
+                self._lags.append((came_s, came_s - float(outcome.copies["first_s"].min())))
         if isinstance(record, Put) and outcome.taken:
             revokes = record.key.startswith(TOKEN_PREFIX) and record.value is None
             if revokes or record.key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
                 self._read_settings()
                 self._tell()
+            elif record.key == NOTICE_KEY and record.value:
+                self._ahead = [self._sparing_with(msgspec.msgpack.decode(record.value, type=Withdrawal))]
+                self._noticed.set()
         elif outcome.reports is not None and self._awaited and self._awaited != self._unknown():
             # After a restore, a withdrawal may be older than its sender's first report.
             self._read_settings()
             self._tell()
-        elif outcome.copies is not None:
-            ids = range(outcome.copies["id"].min(), outcome.copies["id"].max() + 1)
-            owners, copies = set(outcome.copies["owner"].tolist()), self._ledger.copies
-            earlier, self.withdrawals = (
-                self.withdrawals,
-                [
-                    sparing(each, ids, self._plain, copies) if each.number in owners else each
-                    for each in self.withdrawals
-                ],
-            )
-            if self.withdrawals != earlier:
-                came_s = float(outcome.copies["received_s"].max())
-                self._lags.append((came_s, came_s - float(outcome.copies["first_s"].min())))
 
     def _tell(self) -> None:
         for tell in self.on_change:
@@ -238,18 +268,10 @@ class Census:
     def _read_settings(self) -> None:
         settings, roster = self._ledger.settings, self._ledger.roster
         stored = read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
-        if (plain := [_as_withdrawn(each, self._number_of(each)) for each in stored]) != self._plain:
-            ids = range(self._ledger.state.next_report_id)
-            # Reading a sender's copies takes long, and only another sender's withdrawals alter the answer.
-            changed = {each.number for each in {*plain} ^ {*self._plain} if each.column == "sender"}
-            known = dict(zip(self._plain, self.withdrawals, strict=True))
-            self.withdrawals = [
-                known[each]
-                if each in known and changed <= {each.number}
-                else sparing(each, ids, plain, self._ledger.copies)
-                for each in plain
-            ]
-            self._plain = plain
+        self._sparing = self._sparing_of(stored)
+        self._sparing.read_rest(self._ledger.state.next_report_id)
+        self.withdrawals = self._sparing.withdrawals
+        self._ahead = [each for each in self._ahead if not {*each.plain} <= {*self._sparing.plain}]
         self._awaited: list[Withdrawal] = [each for each in stored if self._number_of(each) == _NOBODY]
         self._retired_s = np.full(len(roster.arrays), -np.inf)
         for retirement in read_all(settings, RETIREMENT_PREFIX, Retirement):
@@ -289,25 +311,6 @@ def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
         until_s=math.inf if withdrawal.until is None else withdrawal.until,
         first_id=withdrawal.first_report,
         cancelled=withdrawal.cancelled,
-    )
-
-
-def sparing(withdrawn: Withdrawn, ids: range, others: list[Withdrawn], known: RecentCopies) -> Withdrawn:
-    """Return it with those of these reports, or their reserves, spared too that the `others` leave."""
-    if withdrawn.column != "sender" or withdrawn.cancelled or withdrawn.number == _NOBODY:
-        return withdrawn
-    (name, *strikers), spared = withdrawn.name.split("+"), bytearray(withdrawn.spared)
-    for copies in known.of(withdrawn.number, max(ids.start, withdrawn.first_id), ids.stop, withdrawn.until_s):
-        counts = copies["first_s"] >= withdrawn.since_s
-        for other in others:
-            if other.column == "sender" and (struck := is_withdrawn(copies, [other])).any():
-                strikers.append(other.name)
-                counts &= ~struck
-        offsets = standing_in(copies.compress(counts)) - withdrawn.first_id
-        spared += bytes(max(offsets.max(initial=-1) // 8 + 1 - len(spared), 0))
-        np.bitwise_or.at(np.frombuffer(spared, np.uint8), offsets // 8, (1 << offsets % 8).astype(np.uint8))
-    return msgspec.structs.replace(
-        withdrawn, name="+".join([name, *sorted(set(strikers))]), spared=bytes(spared)
     )
 
 

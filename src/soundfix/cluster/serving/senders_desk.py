@@ -14,7 +14,14 @@ from soundfix.model.errors import InputError
 from soundfix.site.leader import Checkpoint
 from soundfix.site.withdrawals import DONE
 from soundfix.store.archive import Archive
-from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
+from soundfix.store.senders import (
+    NOTICE_KEY,
+    RETIREMENT_PREFIX,
+    WITHDRAWAL_PREFIX,
+    Retirement,
+    Withdrawal,
+    read_all,
+)
 from soundfix.store.settings import Token
 
 _ID_BYTES = 6
@@ -92,6 +99,7 @@ class SendersDesk(SettingsDesk):
             )
             return Change(WITHDRAWAL_PREFIX + name, _encode(new))
 
+        await self._give_notice(decide(), caller)
         withdrawal = self._read((await write(self._replica, caller, decide)).key, Withdrawal)
         assert withdrawal is not None, "no withdrawal is ever deleted"
         return withdrawal
@@ -101,8 +109,16 @@ class SendersDesk(SettingsDesk):
         await self._replica.barrier()
         if withdrawal := self._read(key := WITHDRAWAL_PREFIX + withdrawal_id, Withdrawal):
             cancelled = _encode(msgspec.structs.replace(withdrawal, cancelled=True))
+            await self._give_notice(Change(key, cancelled), caller)
             await write(self._replica, caller, lambda: Change(key, cancelled))
         return withdrawal is not None
+
+    async def _give_notice(self, change: Change | str, caller: Caller) -> None:
+        """The nodes go on reading if the request is given up, so a repeat of it waits only for the rest."""
+        value = change.value if isinstance(change, Change) else None
+        if value and self.census.needs_notice(msgspec.msgpack.decode(value, type=Withdrawal)):
+            await write(self._replica, Caller(caller.secret), lambda: Change(NOTICE_KEY, value))
+            await self.census.until_read_ahead()
 
     async def withdrawals(self) -> list[tuple[Withdrawal, bool]]:
         """Return every withdrawal, oldest first, and whether the feed has been put right."""
