@@ -53,3 +53,25 @@ A second independent check, by another model, read the changes made after the fi
 
 `cluster/test_stalls.py`, `calibrate/test_coarse_times.py`, `site/test_warm.py` and `store/test_archive.py` are stricter. Several tests are no
 longer expected to fail. The rest follow a new argument or module.
+
+## The last changes
+
+A third independent check, by another model, read the changes from 3c64bd5 to f84cc2a. It ran neither the old forms nor the new. No limit or seed was eased.
+Three expected failures were closed by a fix together with a different test, and their old forms are not met. They come first.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cluster/test_intake.py`, 40,000 arrays | Removed, for `test_overload.py`. | Not the same check. The old one wanted a refusal by count, an [option that lost](bugs/r57-overload-collapses-the-site.md). The new ones slow the nodes and want the excess refused, and what is left is a strict expected failure. No test in its place sends 40,000 arrays. |
+| `site/test_chair.py`, an unreachable crew | Its links are cut, where its cores were paused. A paused crew must now keep its part. | The fault is changed, to the one that the name and [the bug](bugs/r54-crew-cut-off-from-the-leader.md) describe. The 5 s are the same, and it also checks the return and the results. A crew whose cores are both stuck is still not replaced that soon. |
+| `cluster/test_other_machines.py`, a restored broker | The node must refuse to start, where `init` had to keep the broker. | Asks for less: the copy still drops the broker. But no node then runs without it, so it costs time and no uplink. Both ways out are checked. |
+| `cluster/test_forks.py`, naming a worker | The worker is compared with the best log, and no longer with an archive. | As strict. It is tried level with the log and one past it. The old case, a worker ahead of only the archive, is no longer named, since the log has those records. |
+| `cluster/test_lineage.py`, limits | The helper dates the limit. The expected failure passes. | The cases and assertions are the same. Limits with no date, as 0.4.0 stored them, are no longer what these tests set. |
+| `connectors/test_rangers_work_stands.py`, a takeover | A revision is no news, and a new sound is. | As strict, as in the table above. |
+| `calibrate/test_lone_sounds.py`, a queued sound | The old case passes, and two at 790 s are added, one as an expected failure. | Stricter: five reports must also be dated rightly, so withholding all does not pass. |
+| `calibrate/test_links.py`, a silence | Also 30 days. | Stricter. The case of two days has the same seed, hourly heartbeats and limits. |
+| `web/test_feed_stream.py`, a client that is behind | It must catch up in under six reads, where it had to gain. | Stricter, with the same 500 and 300 lines. Every line is checked. |
+| `site/test_any_order.py`, `cluster/test_etcd_damage.py` | More seeds, and one more damage. | Stricter. Seeds 129 and 305 are new expected failures. |
+
+These lost their mark as expected failures, with their bodies unchanged: a damaged block in `cluster/test_archive_faults.py`, an altered report in `cluster/test_copies.py`,
+a high index in `cluster/test_etcd_damage.py`, a withdrawn map in `cluster/test_unlearning.py`, a slower backhaul in `calibrate/test_lone_sounds.py`, and
+`site/test_rifles_after_a_power_cut.py`. The rest follow a new argument or return value.
