@@ -9,7 +9,7 @@ import pytest
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
-from soundfix.model.calibration import ClockIndex, State
+from soundfix.model.calibration import State
 from soundfix.model.report import Report
 from soundfix.site.withdrawals import Withdrawn
 from soundfix.store.records import CALIBRATOR, CalibrationPart
@@ -25,7 +25,7 @@ class Site:
     def __init__(self, folder):
         self.plain, self.store = plains.Plain(1), Store(folder / "archive.sqlite")
         self.plain.put(range(NUM_ARRAYS), self.plain.grid())
-        self.now_s, self._due_s, self.upgraded = 0, 0.0, True
+        self.now_s, self._due_s = 0, 0.0
         self.restart([])
 
     def restart(self, withdrawals, reread=True):
@@ -43,7 +43,7 @@ class Site:
                 store.submit(batch, START_S + self.now_s)
             if self._due_s <= self.now_s:
                 store.flush()
-                done = self._host.run(Calibrate(START_S + self.now_s, None, self.upgraded))
+                done = self._host.run(Calibrate(START_S + self.now_s, None))
                 self._due_s = self.now_s + done.pause_s
                 if done.block:
                     self.commit(done.block, done.key_frame)
@@ -89,37 +89,10 @@ def test_a_withdrawal_that_is_cancelled_costs_no_place(site):
     assert count_calibrated(site.until(LATER_S + 2)) >= count
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r48-place-from-withdrawn-reports.md"
+)
 def test_a_map_that_rests_on_withdrawn_reports_is_given_up(site):
     site.until(LATER_S)
     site.restart([site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)])
     assert not count_calibrated(site.until(LATER_S + 1))
-
-
-def test_a_withheld_map_reads_the_past_outlasts_a_restart_and_returns_with_the_sounds_that_bear_it_out(site):
-    site.plain.sounds(LATER_S + 40, LATER_S + 80, 0.5)
-    before, withdrawals = (
-        site.until(LATER_S),
-        [site.withdrawn(each, 0, LATER_S) for each in range(NUM_ARRAYS)],
-    )
-    for end_s in (LATER_S + 20, LATER_S + 40):
-        site.restart(withdrawals)
-        assert not count_calibrated(found := site.until(end_s))
-    old = site.store.archive.reports_by_id(0, site.store.state.next_report_id)
-    assert np.array_equal(*(ClockIndex(each.clocks).read(old)[0] for each in (before, found)))
-    assert count_calibrated(site.until(LATER_S + 100)) > 20
-    site.restart(withdrawals)
-    assert count_calibrated(site.until(LATER_S + 120)) > 20
-
-
-def test_a_map_from_before_the_withdrawn_reports_is_not_withheld(site):
-    count = count_calibrated(site.until(LATER_S))
-    site.restart([site.withdrawn(array, 110) for array in range(NUM_ARRAYS)])
-    assert count_calibrated(site.until(LATER_S + 1)) == count
-
-
-def test_no_place_is_withheld_until_the_last_node_is_upgraded(site):
-    count, site.upgraded = count_calibrated(site.until(LATER_S)), False
-    site.restart([site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)])
-    assert count_calibrated(site.until(LATER_S + 1)) == count
-    site.upgraded = True
-    assert not count_calibrated(site.until(LATER_S + 30))

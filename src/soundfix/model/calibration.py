@@ -193,9 +193,6 @@ LAG = np.dtype([("array", "i4"), ("delay_s", "f4")], align=True)
 # An array whose clock has been set by receipts since the last sound that bore its placement out.
 UNHEARD = np.dtype([("array", "i4"), ("since_s", "f8")], align=True)
 
-# An array whose present clock row is published as ended, since its place rests on withdrawn reports.
-WITHHELD = np.dtype([("array", "i4"), ("clock", "i4"), ("since_s", "f8")], align=True)
-
 # A tie that is in use or was set aside. One that still waits for a map, or for a second tie, has no row.
 JUDGED_TIE = np.dtype(
     [
@@ -274,9 +271,6 @@ class Calibration:
     """By frame: how far it has ever been from where it was first published, if that is more than a little."""
     ties: Table = field(default_factory=lambda: np.zeros(0, JUDGED_TIE))
     unheard: Table = field(default_factory=lambda: np.zeros(0, UNHEARD))
-    withheld: Table = field(default_factory=lambda: np.zeros(0, WITHHELD))
-    heeded: tuple[str, ...] = ()
-    """The withdrawals that `withheld` allows for."""
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
     lags: Table = field(default_factory=lambda: np.zeros(0, LAG))

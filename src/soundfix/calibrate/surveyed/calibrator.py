@@ -20,7 +20,7 @@ from soundfix.calibrate.surveyed.layout import Stay
 from soundfix.calibrate.surveyed.survey_map import SurveyMap, is_surveyed
 from soundfix.calibrate.workers import Workers
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, last_numbers
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -67,11 +67,6 @@ class SurveyedCalibrator:
         self._calibrator.set_ties(ties)
         self._survey.set_ties(ties)
         self._due_s = -math.inf
-
-    @property
-    def heard_s(self) -> Floats:
-        """By array: the site time of the last sound that bore out its place in the map from sounds."""
-        return self._calibrator.heard_s
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""

@@ -16,7 +16,6 @@ from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
 from soundfix.cluster.roles.shortlist import Shortlist
-from soundfix.cluster.roles.unlearning import heeding, released, withholding
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, Calibration
@@ -81,7 +80,7 @@ class CalibratorHost:
 
     def _begin(self, stored: Calibration) -> _Work:
         prepare, state, roster = self._prepare, self._archive.state(), self._archive.roster()
-        listed, next_id = Shortlist(roster, released(stored)), state.next_report_id
+        listed, next_id = Shortlist(roster, stored), state.next_report_id
         if prepare.reread:
             since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
             first_id = self._archive.first_id_since(since_s, next_id)
@@ -103,10 +102,6 @@ class CalibratorHost:
         ):
             # A survey can locate with an array's only report, which was passed over while it had no tie.
             self._work = self._begin(self._work.newest)
-        if request.widened:  # a calibrator of an earlier release would not open a withheld clock again
-            before = self._work.newest
-            self._work.newest = heeding(before, self._archive, self._prepare.exclude.withdrawals)
-            self._unsent |= not np.array_equal(self._work.newest.withheld, before.withheld)
         work, pause_s, is_new = self._work, 0.0, self._unsent
         if not self._unsent:
             try:
@@ -139,12 +134,8 @@ class CalibratorHost:
                 "times in whole seconds are too coarse to place %d arrays, such as %r", len(news), min(news)
             )
             self._coarse |= news
-        withheld = work.newest.withheld
-        unheard = work.shortlist.by_array(work.calibrator.heard_s, withheld["array"]) < withheld["since_s"]
-        if outcome.calibration is not None or not unheard.all():
-            found = outcome.calibration
-            whole = work.shortlist.for_site(found) if found else released(work.newest)
-            work.newest = withholding(whole, withheld[unheard], work.newest.heeded)
+        if outcome.calibration is not None:
+            work.newest = work.shortlist.for_site(outcome.calibration)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):
             work.grew_s = request.now_s
         self._unsaved_s += outcome.delay_s

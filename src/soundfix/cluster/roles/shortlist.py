@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.numbering import UNNUMBERED, Numbering, arrays_named
 from soundfix.model.report import Roster
@@ -45,10 +45,6 @@ class Shortlist:
     def for_site(self, calibration: Calibration) -> Calibration:
         """Return one of the calibrator's calibrations in the site's numbers."""
         return self._numbering.widen(calibration)
-
-    def by_array(self, values: Floats, arrays: Ints) -> Floats:
-        """Return the values of some of the site's listed arrays, given them in the calibrator's numbers."""
-        return values[self._numbering.of(arrays)]
 
     def _add(self, arrays: Ints) -> None:
         self._numbering = self._numbering.extended(arrays)
