@@ -86,6 +86,31 @@ def test_a_saw_s_sounds_of_another_kind_reach_a_tool_after_a_restart(site):  # n
     assert site.first.all[-1]["data"]["events"] == 2
 
 
+def test_a_shot_revised_into_an_engine_s_incident_does_not_announce_that(site):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        fired, truck = node.publish(node.line(), node.line(kind="other", sort="lasting"))
+        until_served(node)
+        node.publish(node.line(revises=fired, kind="other", sort="lasting", incident=truck.incident))
+        until_served(node)
+    with site.node() as node:
+        node.publish(node.line(kind="other", sort="lasting", incident=truck.incident))
+        until_served(node)
+    assert {name for _, name in site.first.news} == {fired.incident}
+
+
+def test_a_successor_still_asks_whether_an_engine_concerns_the_tool():
+    run = Run()
+    truck = run.publish(kind="other", sort="lasting")
+    run.wait(1)
+    restart(run)
+    run.publish(kind="other", sort="lasting", incident=truck.incident)
+    run.outbox.read(run.feed[-1:], run.now_s)
+    assert run.outbox.may_not_concern([truck.incident]) == [truck.incident]
+    restart(run)
+    assert run.outbox.may_not_concern([truck.incident]) == [truck.incident]
+
+
 @pytest.mark.parametrize("why", ["failed", "untied", "untied in two frames", "retracted", "delayed"])
 def test_a_revision_opens_a_shot_that_a_tool_never_had(why):
     run = Run()

@@ -85,7 +85,12 @@ class Outbox:
         self._kinds = {kind_key(kind) for kind in kinds}
         self._debts = {
             name: Debt(
-                opening, 0.0, True, no_news=bit_of(place.no_news, row), no_line=bit_of(place.no_line, row)
+                opening,
+                0.0,
+                True,
+                no_news=bit_of(place.no_news, row),
+                no_line=bit_of(place.no_line, row),
+                other_kind=bit_of(place.other_kind, row),
             )
             for row, (name, opening) in enumerate(place.owed.items())
         }
@@ -136,6 +141,7 @@ class Outbox:
             half_done=dict(itertools.islice(reversed(self.half_done.items()), _STORED_HALF_DONE)),
             no_news=pack_bits(debt is None or debt.no_news for debt in debts),
             no_line=pack_bits(debt is None or debt.no_line for debt in debts),
+            other_kind=pack_bits(debt is not None and debt.other_kind for debt in debts),
             passed_over=dict(self._unsent.passed_over),
             under_review=dict(self._unsent.under_review),
             upgraded_cursor=self.upgraded_cursor,

@@ -37,6 +37,8 @@ class Place(msgspec.Struct, frozen=True):
     """A bit for each of `owed`, lowest first. It is set if that has gained no sound."""
     no_line: bytes = b""
     """Likewise, if it is only a correction or a repeat."""
+    other_kind: bytes = b""
+    """Likewise, if only sounds of kinds that the tool does not take have made it due."""
     passed_over: Spans = {}
     under_review: Spans = {}
     """See `Unsent`."""

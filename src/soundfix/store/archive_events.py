@@ -129,15 +129,17 @@ def find_unannounced(
     """
     wanted = set(map(kind_key, kinds))
 
-    def is_wanted(line: Line) -> bool:
-        return line.location.status == "located" and kind_key(line.location.kind) in wanted
+    def is_wanted(line: Line, incident: int) -> bool:
+        at = line.location
+        is_own = at.incident is not None and number_of(at.incident) == incident
+        return is_own and at.status == "located" and kind_key(at.kind) in wanted
 
     def was_news(lines: list[Line], incident: int) -> bool:
         earlier = [line for line in lines if line.cursor <= first_cursor]
         later = lines[len(earlier) :]
-        if incident <= first_cursor and earlier and is_wanted(earlier[-1]):
+        if incident <= first_cursor and earlier and is_wanted(earlier[-1], incident):
             return any(line.cursor <= upgraded_cursor for line in later)
-        return any(map(is_wanted, later))
+        return any(is_wanted(line, incident) for line in later)
 
     def is_unannounced(incident: int) -> bool:
         own = archive.select(f"SELECT id FROM {BY_INCIDENT} WHERE incident = ?", incident)
