@@ -100,3 +100,13 @@ def test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_
     stage = Stage(held_until(two_guns(70), 100))
     stage.until(150)
     assert stage.times_s() == [20, 20.1]
+
+
+def test_a_faint_second_shot_is_no_copy_of_the_first_although_clocks_are_vague():
+    x_m, y_m = SPOTS_M[0]
+    reports = numbered(hear(GROVE, x_m, y_m, 20, 23), hear(GROVE, x_m + 10, y_m, 21.5, 5))
+    stage = Stage(held_until(reports, 100))
+    stage.until(150)
+    stage.history.calibrations = lambda *_: iter([(1, changed(GROVE, "clocks", offset_sigma_s=0.08))])
+    assert stage.times_s() == [20, 21.5]
+    assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(len(reports))))

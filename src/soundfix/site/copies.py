@@ -4,9 +4,6 @@ Clocks that differ by a fraction of a second may never be set right for the past
 report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
 Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
 by the errors that they do not share and by their directions.
-
-By vague clocks, a shot's cracks and echoes fit a second event beside it, which shares its arrays. That too is
-one sound with it if their own ellipses meet, and few of the arrays have heard two sounds from that way.
 """
 
 import math
@@ -30,14 +27,13 @@ from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
 from soundfix.site.restating import Survey
-from soundfix.site.second_look import VAGUE_S, Opener
+from soundfix.site.second_look import Opener
 
 # Clocks that differ by more than this, and these sigmas of their errors, are told apart by their receipts.
 _APART_S, _CLOCK_SIGMAS = 2.0, 3.0
 _MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to within the second
 # Where more events than this are so near in place and time, a vague one may well be a sound of its own.
 _MOST_NEAR, _NEAR_M, _NEAR_S = 3, 1000.0, 6.0
-_CRACKED_SHARE = 0.4  # of a shot's arrays; so many may have a crack or an echo from the muzzle's way
 _MOST_LOG_ODDS, _NUM_SPOTS = 5.0, 11  # of two spots by the directions, against the best of those between them
 _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
@@ -116,19 +112,17 @@ def find_copies(
 
 
 def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
-    """Return which of two events is a copy or a remnant of the other, if either is."""
+    """Return which of two events is a copy of the other, if either is."""
     apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
-    reports, sizes = joined(parts[0][1], parts[1][1]), [len(own) for _, own, _ in parts]
+    reports = joined(parts[0][1], parts[1][1])
     sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
     near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
     disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
-    is_copy = near and disjoint and _at_one_spot(parts)
-    is_remnant = apart_s <= _APART_S and sigmas_s[np.argmin(sizes)] > VAGUE_S
-    if not ((is_copy or is_remnant) and _own_ellipses_meet(parts)):
+    if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
-    if _share_heard_twice(reports, apart_s, history) >= (_CRACKED_SHARE if is_remnant else _BOTH_SHARE):
+    if _share_heard_twice(reports, apart_s, history) >= _BOTH_SHARE:
         return None
-    mistimed = is_copy and apart_s > _MISTIMED_S
+    mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
 
