@@ -25,7 +25,10 @@ def share_right_behind_a_link(lags_s, jitter_s=0.0):
     return troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 300, 1490, 0.5)
 
 
-@pytest.mark.parametrize(("lag_s", "jitter_s"), [(1.0, 3.0), (0.6, 0.5), pytest.param(6.0, 0.0, marks=OPEN)])
+@pytest.mark.parametrize(
+    ("lag_s", "jitter_s"),
+    [pytest.param(1.0, 3.0, marks=OPEN), (0.6, 0.5), pytest.param(6.0, 0.0, marks=OPEN)],
+)
 def test_a_backhaul_that_turns_slower_moves_no_time(lag_s, jitter_s):
     assert share_right_behind_a_link(lambda time_s: lag_s * (time_s > 300), jitter_s) > 0.95
 

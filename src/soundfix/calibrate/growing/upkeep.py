@@ -8,7 +8,6 @@ from soundfix.calibrate.growing.site_clock import lag_began, live_lag_s
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.links import LONGEST_LAG_S
 from soundfix.calibrate.state.motion import Motion
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW, Reason
@@ -23,8 +22,7 @@ _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 # A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
 _DOUBTFUL_LAG_S, _SECOND_CHECK_S, _SECOND_CHECK_REPORTS = 0.5, 60.0, 10
-_MOST_SHARED_DRIFT, _FASTEST_DRIFT = 3 * SHARED_DRIFT_SIGMA, 45e-6  # in usual weather, and in a hard frost
-_UNSTEADY_S, _UNSTEADY_SHARE = 86_400.0, 0.75  # a time source that has stepped often does so again soon
+_MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 # A quiet frame would wait days for that many reports. After this long, a few sounds' worth will do. Their
 # median is known to within this share of the radio's spread.
 _OVERDUE_S, _OVERDUE_REPORTS, _OVERDUE_SIGMAS = 3 * 3600.0, 60, 0.5
@@ -45,8 +43,6 @@ class Upkeep:
         """By frame: when its clocks were last checked, and the newest report's id then."""
         self._met_s: dict[int, float] = {}
         self._doubted_s: dict[int, float] = {}
-        self._lags_s: dict[int, tuple[float, float]] = {}
-        """By frame: the lag that its last check left, and how much of that is put down to its link."""
         self._hastened: dict[int, float] = {}
         """By frame: the reports an array at which it is refined, if it has not been by then."""
 
@@ -145,35 +141,8 @@ class Upkeep:
             return None
         self._checked[frame] = now_s, intake.last_id
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * chart.radio.sigma_s)
-        longest_s = 0.0 if self._have_stepped(own, now_s) else LONGEST_LAG_S
-        shift_s = self._less_link_s(frame, shift_s, tolerance_s, unchecked_s, longest_s)
         believed = self._is_believed(frame, shift_s, tolerance_s, _MOST_SHARED_DRIFT * unchecked_s)
-        if not believed or abs(shift_s) <= tolerance_s:
-            return None
-        self._lags_s[frame] = (self._lags_s[frame][1],) * 2
-        return shift_s
-
-    def _have_stepped(self, arrays: Mask, now_s: float) -> bool:
-        """Return whether most of these clocks have lately stepped, and so share an unsteady time source."""
-        changes = self._chart.changes.table
-        steps = changes[(changes["what"] == Reason.CLOCK_STEPPED) & (changes["time_s"] > now_s - _UNSTEADY_S)]
-        stepped = np.unique(steps["array"][np.abs(steps["step_s"]) > _DOUBTFUL_LAG_S])
-        return bool(arrays[stepped].sum() > _UNSTEADY_SHARE * arrays.sum())
-
-    def _less_link_s(
-        self, frame: int, lag_s: float, tolerance_s: float, unchecked_s: float, longest_s: float
-    ) -> float:
-        """Return a lag without the part that came faster than crystals drift, and so is the link's.
-
-        Receipts cannot tell that from a step back that nothing has proved, so it is given up slowly.
-        """
-        before_s, link_s = self._lags_s.get(frame, (0.0, 0.0))
-        link_s -= SHARED_DRIFT_SIGMA * unchecked_s
-        if lag_s - before_s > tolerance_s + _FASTEST_DRIFT * unchecked_s:
-            link_s = max(link_s, 0.0) + lag_s - before_s
-        link_s = max(min(link_s, lag_s), 0.0) if lag_s < longest_s else 0.0
-        self._lags_s[frame] = lag_s, link_s
-        return lag_s - link_s
+        return shift_s if believed and abs(shift_s) > tolerance_s else None
 
     def _replace_guess(self, frame: int, own: Mask) -> float | None:
         """Return the shift that a frame from a backlog needs, once its arrays deliver live."""
