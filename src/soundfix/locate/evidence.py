@@ -129,8 +129,8 @@ def agreement(scene: Scene, memory: Memory, track: Record) -> float:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         odds += log_odds(laws, track, heard, compare(laws, track, heard))
-    height_q = ground_row(track).residual ** 2 / track["ground_var"]
-    odds -= (height_q + math.log(2 * math.pi * track["ground_var"])) / 2
+    ground = ground_row(track)
+    odds -= (ground.residual**2 / ground.variance + math.log(2 * math.pi * ground.variance)) / 2
     track["sounds_hz_per_m2"] = _sounds_hz_per_m2(scene, memory, track)
     rate = laws["kind_share"][track["family"]] * track["sounds_hz_per_m2"]
     return float(odds + math.log(rate) + track["log_volume"])

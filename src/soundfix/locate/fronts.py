@@ -11,6 +11,7 @@ import math
 from soundfix.locate.drafts import is_readable
 from soundfix.locate.evidence import LAST_HEARD, place_of_array
 from soundfix.locate.fuse import update
+from soundfix.locate.hills import highest_hill_m
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import (
     Comparison,
@@ -65,7 +66,7 @@ _MOST_ANCHORS = 3
 _ANCHOR_ODDS = 4.0
 # With this many reports, a front warns of a storm at the first log odds, and takes them at the second.
 _LEAST_REPORTS, _LIKELY_ODDS, _REAL_ODDS = 6, 3.0, 12.0
-# No ground rises above the arrays about it by more than this, and this many sigmas of its prior.
+# Hills aside, no ground rises above the arrays about it by more than this and this many sigmas of its prior.
 _HIGHEST_M, _HIGHEST_SIGMAS = 80.0, 3.0
 # Fronts that pass a place in a second: at any time, and where one has just passed, fading over this long.
 _CALM_HZ, _STORM_HZ, _STORM_S = 0.0005, 0.2, 120.0
@@ -286,7 +287,8 @@ def is_off_the_ground(memory: Memory, track: Record) -> bool:
     nearest_m = math.inf
     for k in range(track["count"]):
         nearest_m = min(nearest_m, arrival(track, at(memory.heard, track["members"][k]))[0])
-    highest_m = track["ground_m"] + _HIGHEST_M + _HIGHEST_SIGMAS * math.sqrt(track["ground_var"])
+    rough_m = _HIGHEST_M + _HIGHEST_SIGMAS * math.sqrt(track["ground_var"])
+    highest_m = track["ground_m"] + max(rough_m, highest_hill_m(track))
     return bool(nearest_m > LAST_HEARD * track["half_range_m"] or track["source"][2] > highest_m)
 
 

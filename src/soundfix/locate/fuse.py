@@ -6,6 +6,7 @@ These kernels change only the track that they are given, so they serve drafts to
 
 import math
 
+from soundfix.locate.hills import height_var_m2
 from soundfix.locate.inverse import invert
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import (
@@ -211,7 +212,8 @@ def ground_row(track: Record) -> Row:
         (track["ground_gradient"][0], track["ground_gradient"][1]),
     )
     ground_m = track["ground_m"] + east * (source[0] - at_m[0]) + north * (source[1] - at_m[1])
-    return Row(ground_m - source[2], track["ground_var"], (-east, -north, 1.0, 0.0))
+    rise_m = source[2] - ground_m
+    return Row(-rise_m, height_var_m2(track, rise_m), (-east, -north, 1.0, 0.0))
 
 
 @kernel

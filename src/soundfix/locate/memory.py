@@ -107,6 +107,7 @@ RUN = extended(
     ("shown_s", "f8"),  # when it last had one
     ("anchor", "f8", 3),  # x and y when it was last seen to have moved, and their variance
     ("moved_s", "f8"),  # that time, or -inf
+    ("anchored_s", "f8"),  # when the anchor was set, as it also is when the run's place becomes much surer
     ("kin_ids", "i8", MAX_KIN),  # some of the reports that its last line listed
     ("num_kin", "i4"),
     ("crag_odds", "f8"),  # log odds that it is only the echoes of other sounds: see runs/crags.py

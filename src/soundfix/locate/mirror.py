@@ -70,7 +70,8 @@ def _reflected(memory: Memory, line: Record) -> tuple[float, float]:
 @kernel
 def _merit(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the log of how well a fitted source explains the members, and the other arrays' silence."""
-    merit = track["log_volume"] - ground_row(track).residual ** 2 / track["ground_var"] / 2
+    ground = ground_row(track)
+    merit = track["log_volume"] - ground.residual**2 / ground.variance / 2
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         merit += log_odds(scene.laws, track, heard, compare(scene.laws, track, heard))

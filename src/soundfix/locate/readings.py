@@ -11,6 +11,7 @@ from soundfix.locate.bullets import HEADING, TAILS, aim_shot, cone_rad, fit_shot
 from soundfix.locate.cracks import MOST_CRACKS, bullet_share, has_rifles
 from soundfix.locate.drafts import gain_by_joining
 from soundfix.locate.evidence import find_witnesses, place_of_array
+from soundfix.locate.hills import height_var_m2
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, detection, spread
 from soundfix.locate.memory import (
@@ -200,7 +201,8 @@ def _start(
         for j in range(4):
             covariance[i, j] = 0.0
     covariance[0, 0] = covariance[1, 1] = _MUZZLE_SIGMA_M**2
-    covariance[2, 2] = (line["ground_var"] + (laws["ground_slope"] * _GROUND_M) ** 2) / TAILS
+    height_var = height_var_m2(line, line["source"][2] - line["ground_m"])
+    covariance[2, 2] = (height_var + (laws["ground_slope"] * _GROUND_M) ** 2) / TAILS
     covariance[3, 3], muzzle["source"][2] = _MUZZLE_SIGMA_S**2, line["ground_m"]
     if cracks == (1 << line["count"]) - 1:
         _bring_near(memory, muzzle)

@@ -8,6 +8,7 @@ import math
 
 from soundfix.locate.beams import place_for, swerve_var
 from soundfix.locate.fuse import settle
+from soundfix.locate.hills import height_var_m2
 from soundfix.locate.inverse import invert
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, compare, foreseen, robust_weights
@@ -221,9 +222,9 @@ def _accumulate(work: Record, row: Row, by_position: float, since_s: float, prec
 def _solve(work: Record, run: Record, sort: int) -> float:
     """Set the covariance and the next step under a sort's prior, and return the log of its evidence."""
     state, known, pull, step = run["state"], run["state_covariance"], work["pull"], work["step"]
-    height_m, height_var = run["ground_m"], run["ground_var"]
+    height_m, height_var = run["ground_m"], height_var_m2(run, state[2] - run["ground_m"])
     if sort == ALOFT:
-        height_m, height_var = height_m + _ALOFT_M, height_var + _ALOFT_SIGMA_M**2
+        height_m, height_var = height_m + _ALOFT_M, run["ground_var"] + _ALOFT_SIGMA_M**2
     velocity_var = _VELOCITY_MPS[sort] ** 2
     means = (state[0], state[1], height_m, 0.0, 0.0)
     variances = (_DAMPING_M**2, _DAMPING_M**2, height_var, velocity_var, velocity_var)

@@ -4,6 +4,7 @@ import math
 
 from soundfix.locate.beams import SWEEP_S
 from soundfix.locate.events import retract
+from soundfix.locate.hills import is_on_hill
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, Memory, at
 from soundfix.locate.runs.fit import fit, learn_sort, move_to
@@ -22,7 +23,7 @@ from soundfix.locate.runs.listen import NEVER, aim_beams, learn_rate, listen
 from soundfix.locate.runs.rivals import LOST_S, explain_past, has_twin, is_lost, retract_mistaken, succeed
 from soundfix.locate.runs.seeds import LONG_S
 from soundfix.locate.runs.volley import volley_odds
-from soundfix.locate.runs.workspace import LAG_S, STILL
+from soundfix.locate.runs.workspace import ALOFT, LAG_S, STILL
 from soundfix.locate.scene import Scene
 from soundfix.model.arrays import Table
 
@@ -39,6 +40,8 @@ _MOVING_SPAN_S = 6.0
 _FAINT_ODDS = 15.0
 # A run that has left its anchor is no likelier than this to be still.
 _STILL_IF_MOVED = math.log(0.05)
+# An aircraft that is under way makes this speed, and would be seen to in this long at the least.
+_SLOW_AIRCRAFT_MPS, _LEAST_UNSEEN_S = 15.0, 10.0
 # Bearings whose mean has this length lie within about a quadrant.
 _PARALLEL_RESULTANT = 0.85
 
@@ -84,6 +87,8 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
         news = min(max(run["state_s"] - last_s, 0.0) / heard_for_s, 1.0)
         learn_labels(scene.laws, memory, run, news, 1.0)
         fit(scene, memory, work, run, news)
+        if _stays_on_hill(run):
+            run["sort_odds"][ALOFT] = -math.inf
         learn_sort(work, run, news)
         learn_rate(scene, memory, work, run)
         _watch_anchor(run)
@@ -123,6 +128,17 @@ def _may_be_arriving(memory: Memory, run: Record) -> bool:
 
 
 @kernel
+def _stays_on_hill(run: Record) -> bool:
+    """Return whether a run has stayed put where there may be a hill, for longer than an aircraft would.
+
+    Its height and its loudness are the same at every fit, and must not add up to outweigh that.
+    """
+    unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_AIRCRAFT_MPS, _LEAST_UNSEEN_S)
+    stayed = run["state_s"] > run["anchored_s"] + unseen_s
+    return bool(stayed and is_on_hill(run, run["state"][2] - run["ground_m"]))
+
+
+@kernel
 def _watch_anchor(run: Record) -> None:
     """Notice a motion that is too slow to show within one span."""
     state, anchor = run["state"], run["anchor"]
@@ -136,6 +152,7 @@ def _watch_anchor(run: Record) -> None:
         )
     if moved or variance < anchor[2] / 3:
         anchor[0], anchor[1], anchor[2] = state[0], state[1], variance
+        run["anchored_s"] = run["state_s"]
 
 
 @kernel

@@ -1,0 +1,34 @@
+"""How far the ground may leave the plane through a source's arrays.
+
+The site's roughness is measured where arrays stand, which is mostly on the easy ground. It says nothing of a
+valley's sides, or of a knoll or a gorge between them. So the prior on a source's height has heavy tails,
+which end where no slope could reach.
+"""
+
+from soundfix.locate.kernel import Record, kernel
+
+# From the nearest array to a source, the ground rises or falls by no more than this slope, which is 35°.
+_STEEPEST = 0.7
+# What is heard from farther than this many half ranges is too loud to be taken for a sound on a hill.
+_FARTHEST_HALF_RANGES = 1.5
+# However high a hill is, it counts as this many sigmas from the plane.
+_HILL_SIGMAS = 2.0
+
+
+@kernel
+def highest_hill_m(track: Record) -> float:
+    """Return how far from its plane the ground under a track or a run could be."""
+    near = track["nearest_m"] < _FARTHEST_HALF_RANGES * track["half_range_m"]
+    return float(_STEEPEST * track["nearest_m"] * near)
+
+
+@kernel
+def is_on_hill(track: Record, rise_m: float) -> bool:
+    """Return whether a source with this rise, up or down, is off its plane but may be on the ground."""
+    return bool(_HILL_SIGMAS**2 * track["ground_var"] < rise_m**2 < highest_hill_m(track) ** 2)
+
+
+@kernel
+def height_var_m2(track: Record, rise_m: float) -> float:
+    """Return the variance of the prior that a source is on the ground, for a fit that has this rise."""
+    return (rise_m / _HILL_SIGMAS) ** 2 if is_on_hill(track, rise_m) else float(track["ground_var"])
