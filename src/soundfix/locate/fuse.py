@@ -6,7 +6,7 @@ These kernels change only the track that they are given, so they serve drafts to
 
 import math
 
-from soundfix.locate.hills import height_var_m2
+from soundfix.locate.hills import guess_rise_m, height_var_m2
 from soundfix.locate.inverse import invert
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import (
@@ -48,7 +48,7 @@ def start(scene: Scene, memory: Memory, track: Record, x_m: float, y_m: float) -
     source = track["source"]
     source[0], source[1], source[3] = x_m, y_m, at(memory.heard, track["members"][0])["time_s"]
     settle(scene, memory, track)
-    source[2] = track["ground_m"]
+    source[2] = track["ground_m"] + guess_rise_m(memory, track)
     early_s = 0.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])

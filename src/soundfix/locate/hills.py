@@ -5,10 +5,14 @@ valley's sides, or of a knoll or a gorge between them. So the prior on a source'
 which end where no slope could reach.
 """
 
-from soundfix.locate.kernel import Record, kernel
+import math
 
-# From the nearest array to a source, the ground rises or falls by no more than this slope, which is 35°.
-_STEEPEST = 0.7
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.memory import Memory, at
+from soundfix.model.measurement import Sensing
+
+STEEPEST = 0.7
+"""From an array to a source, the ground rises or falls by no more than this slope, which is 35°."""
 # What is heard from farther than this many half ranges is too loud to be taken for a sound on a hill.
 _FARTHEST_HALF_RANGES = 1.5
 # However high a hill is, it counts as this many sigmas from the plane.
@@ -19,7 +23,7 @@ _HILL_SIGMAS = 2.0
 def highest_hill_m(track: Record) -> float:
     """Return how far from its plane the ground under a track or a run could be."""
     near = track["nearest_m"] < _FARTHEST_HALF_RANGES * track["half_range_m"]
-    return float(_STEEPEST * track["nearest_m"] * near)
+    return float(STEEPEST * track["nearest_m"] * near)
 
 
 @kernel
@@ -32,3 +36,22 @@ def is_on_hill(track: Record, rise_m: float) -> bool:
 def height_var_m2(track: Record, rise_m: float) -> float:
     """Return the variance of the prior that a source is on the ground, for a fit that has this rise."""
     return (rise_m / _HILL_SIGMAS) ** 2 if is_on_hill(track, rise_m) else float(track["ground_var"])
+
+
+@kernel
+def guess_rise_m(memory: Memory, track: Record) -> float:
+    """Return the least rise of the hill that every member points to, or zero if they do not all.
+
+    A robust fit that began on the plane would take their elevations for outliers, and stay there.
+    """
+    source, lowest_m, highest_m = track["source"], math.inf, -math.inf
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        if not (heard["aimed"] and heard["sensing"] == Sensing.FULL):
+            return 0.0
+        level_m = math.hypot(source[0] - heard["x_m"], source[1] - heard["y_m"])
+        slope = heard["toward_z"] / math.hypot(heard["toward_x"], heard["toward_y"])
+        rise_m = heard["z_m"] + slope * level_m - track["ground_m"]
+        lowest_m, highest_m = min(lowest_m, rise_m), max(highest_m, rise_m)
+    rise_m = max(lowest_m, 0.0) + min(highest_m, 0.0)
+    return float(rise_m) if is_on_hill(track, rise_m) else 0.0
