@@ -53,3 +53,8 @@ def test_a_saw_on_the_side_of_a_valley_is_located(height_m, half_range_m):
 def test_a_helicopter_that_hovers_over_the_arrays_is_not_taken_for_a_hill():
     reports = drone(VALLEY, np.array([100, 100, 250]), 0, 60, half_range_m=1700)
     assert standing(play(Locator(VALLEY), reports)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steeper than 35°, it looks like an aircraft")
+def test_a_saw_on_top_of_a_cliff_is_located():
+    assert standing(play(Locator(VALLEY), drone(VALLEY, np.array([0, 1000, 250]), 0, 60)))
