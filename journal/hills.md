@@ -49,3 +49,6 @@ In `sky`, seeds 41 to 44 of both generators without ties, every run meets every 
 |---|---|---|---|
 | First | 0.37% before, 0.37% after | 99.82%, 99.82% | 0.06%, 0.05% |
 | Second | 0.62%, 0.58% | 99.67%, 99.65% | 0.10%, 0.10% |
+
+The calibrator's batches allow no hills. With them, a mirrored district took 36 s to be noticed, where 30 is promised, and a step of
+the clocks was mended less well. Whether by chance or because a hill excuses the misfits of a wrong map was not settled.

@@ -60,6 +60,8 @@ MATCH = np.dtype(
 # Nobody waits for a batch, so it asks for more evidence than the stream and searches less. Noise is
 # learned from its members, so it keeps those in the tails.
 BATCH_OPTIONS = LocatorOptions(
+    # On a wrong map, a hill would excuse the misfits that show the fault.
+    steepest_hill=0.0,
     split_odds=np.inf,
     publish_odds=3.0,
     closing_odds=3.0,

@@ -11,7 +11,6 @@ import math
 from soundfix.locate.drafts import is_readable
 from soundfix.locate.evidence import LAST_HEARD, place_of_array
 from soundfix.locate.fuse import update
-from soundfix.locate.hills import highest_hill_m
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import (
     Comparison,
@@ -288,7 +287,7 @@ def is_off_the_ground(memory: Memory, track: Record) -> bool:
     for k in range(track["count"]):
         nearest_m = min(nearest_m, arrival(track, at(memory.heard, track["members"][k]))[0])
     rough_m = _HIGHEST_M + _HIGHEST_SIGMAS * math.sqrt(track["ground_var"])
-    highest_m = track["ground_m"] + max(rough_m, highest_hill_m(track))
+    highest_m = track["ground_m"] + max(rough_m, track["hill_m"])
     return bool(nearest_m > LAST_HEARD * track["half_range_m"] or track["source"][2] > highest_m)
 
 

@@ -6,7 +6,7 @@ These kernels change only the track that they are given, so they serve drafts to
 
 import math
 
-from soundfix.locate.hills import guess_rise_m, height_var_m2
+from soundfix.locate.hills import guess_rise_m, height_var_m2, highest_hill_m
 from soundfix.locate.inverse import invert
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import (
@@ -171,6 +171,7 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     track["speed_var"] = region["speed_sigma_mps"] ** 2 + min(_SPEED_VAR_PER_S * age_s, _SPEED_VAR_LIMIT)
     track["wind_var"] = region["wind_sigma_mps"] ** 2 + min(_WIND_VAR_PER_S * age_s, _WIND_VAR_LIMIT)
     _judge_kind(scene.laws, memory, track)
+    track["hill_m"] = highest_hill_m(scene.options, track)
 
 
 @kernel

@@ -11,8 +11,6 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import Memory, at
 from soundfix.model.measurement import Sensing
 
-STEEPEST = 0.7
-"""From an array to a source, the ground rises or falls by no more than this slope, which is 35°."""
 # What is heard from farther than this many half ranges is too loud to be taken for a sound on a hill.
 _FARTHEST_HALF_RANGES = 1.5
 # However high a hill is, it counts as this many sigmas from the plane.
@@ -20,16 +18,16 @@ _HILL_SIGMAS = 2.0
 
 
 @kernel
-def highest_hill_m(track: Record) -> float:
+def highest_hill_m(options: Record, track: Record) -> float:
     """Return how far from its plane the ground under a track or a run could be."""
     near = track["nearest_m"] < _FARTHEST_HALF_RANGES * track["half_range_m"]
-    return float(STEEPEST * track["nearest_m"] * near)
+    return float(options["steepest_hill"] * track["nearest_m"] * near)
 
 
 @kernel
 def is_on_hill(track: Record, rise_m: float) -> bool:
     """Return whether a source with this rise, up or down, is off its plane but may be on the ground."""
-    return bool(_HILL_SIGMAS**2 * track["ground_var"] < rise_m**2 < highest_hill_m(track) ** 2)
+    return bool(_HILL_SIGMAS**2 * track["ground_var"] < rise_m**2 < track["hill_m"] ** 2)
 
 
 @kernel

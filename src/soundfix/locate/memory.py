@@ -76,6 +76,7 @@ TRACK = np.dtype(
         ("ground_at", "f8", 2),
         ("ground_gradient", "f8", 2),
         ("ground_var", "f8"),
+        ("hill_m", "f8"),  # how far from that plane a hill could put it: see hills.py
         ("speed_var", "f8"),
         ("wind_var", "f8"),
         ("region", "i4"),

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.locate.batch import associate
+from soundfix.locate.batch import BATCH_OPTIONS, associate
+from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.runs.again import fit_again
 from soundfix.model.arrays import Table
@@ -14,6 +15,8 @@ from soundfix.site.hindsight import suited_to
 from soundfix.site.history import History
 
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
+# The sound was published already, and may be on a hill.
+_OPTIONS = replace(BATCH_OPTIONS, steepest_hill=LocatorOptions().steepest_hill)
 
 
 def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = Sort.BANG) -> Proposal | None:
@@ -34,7 +37,8 @@ def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = So
     narrow = replace(calibration, arrays=np.zeros(0, ARRAY), placements=placements, clocks=clocks)
     if sort != Sort.BANG:
         return fit_again(reports, narrow, sort)
-    return max(associate(reports, narrow).proposals(), key=lambda sound: len(sound.report_ids), default=None)
+    sounds = associate(reports, narrow, options=_OPTIONS).proposals()
+    return max(sounds, key=lambda sound: len(sound.report_ids), default=None)
 
 
 def read_reports(report_ids: list[int], history: History) -> Table:

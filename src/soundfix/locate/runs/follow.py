@@ -4,7 +4,7 @@ import math
 
 from soundfix.locate.beams import SWEEP_S
 from soundfix.locate.events import retract
-from soundfix.locate.hills import STEEPEST, is_on_hill
+from soundfix.locate.hills import is_on_hill
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, Memory, at
 from soundfix.locate.runs.fit import fit, learn_sort, move_to
@@ -135,13 +135,13 @@ def _stays_on_hill(scene: Scene, memory: Memory, run: Record) -> bool:
     Its witnesses are on the desk.
     """
     unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_AIRCRAFT_MPS, _LEAST_UNSEEN_S)
-    state = run["state"]
+    state, steepest = run["state"], scene.options["steepest_hill"]
     if run["state_s"] < run["anchored_s"] + unseen_s or not is_on_hill(run, state[2] - run["ground_m"]):
         return False
     # The members may all be far off, as when its sound has just ended, while another array stands below it.
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
-        if state[2] - post["z_m"] > STEEPEST * math.hypot(state[0] - post["x_m"], state[1] - post["y_m"]):
+        if state[2] - post["z_m"] > steepest * math.hypot(state[0] - post["x_m"], state[1] - post["y_m"]):
             return False
     return True
 
