@@ -73,5 +73,5 @@ Three expected failures were closed by a fix together with a different test, and
 | `site/test_any_order.py`, `cluster/test_etcd_damage.py` | More seeds, and one more damage. | Stricter. Seeds 129 and 305 are new expected failures. |
 
 These lost their mark as expected failures, with their bodies unchanged: a damaged block in `cluster/test_archive_faults.py`, an altered report in `cluster/test_copies.py`,
-a high index in `cluster/test_etcd_damage.py`, a withdrawn map in `cluster/test_unlearning.py`, a slower backhaul in `calibrate/test_lone_sounds.py`, and
+a high index in `cluster/test_etcd_damage.py`, a slower backhaul in `calibrate/test_lone_sounds.py`, and
 `site/test_rifles_after_a_power_cut.py`. The rest follow a new argument or return value.
