@@ -83,3 +83,9 @@ def test_sounds_are_located_when_they_come_eighteen_times_as_thick(tmp_path):
     kept = (stage.sounds["time_s"] > 110) | (np.random.default_rng(0).random(len(stage.sounds)) < 1 / 18)
     write_stage(replace(stage, sounds=stage.sounds[kept]), tmp_path)
     assert replay_and_score(tmp_path).figures["recall.three"] >= 0.99
+
+
+@known("five-worlds-worse-than-0.4.0")
+@pytest.mark.parametrize(("scenario", "seed"), [("offpeak", 41001), ("mountains", 41005)])
+def test_a_world_that_release_0_4_0_got_right_is_still_right(tmp_path, scenario, seed):
+    assert not run_trial(tmp_path, scenario, seed, tied=True).failures

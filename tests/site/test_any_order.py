@@ -114,7 +114,7 @@ OPEN = {
     5: "two shots at nearly one place and time swap reports while the clocks are rough",
     12: "a shot between two steps, 2 s apart, is read by the clocks from before both",
     129: "a slight step of all clocks, a minute after a reboot, moves the shots before it",
-    305: "a step back of all clocks by under 4 s, in an outage, passes for slower links",
+    305: "a step back of all clocks by under 4 s, in an outage, is never noticed",
 }
 
 

@@ -1,0 +1,11 @@
+# A server clock that was put forward left shots dated early for days
+
+- **Found by** an independent test of new fixes (by a model).
+- **How it showed.** The server's clock was put right by 3 s. Hours later 180 of 180 shots were dated 3 s early, and marked
+  `delayed`.
+- **Cause.** The [fix for a slower backhaul](slower-backhaul-moves-time.md) put any sudden lag under 4 s down to the link. A
+  step of the service's clock looks the same.
+- **Fix.** That rule is undone, since a slow link misdates shots only while it lasts. They are now dated 0.08 s out, and one
+  is marked. Giving the link the benefit of the doubt for only an hour has not been tried.
+- **Test.** `tests/calibrate/test_site_time.py`: `test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes` and the
+  next test a lag that stays, in receipts that are those of this case. No test steps a node's own clock for long enough.
