@@ -7,5 +7,4 @@
   step of the service's clock looks the same.
 - **Fix.** That rule is undone, since a slow link misdates shots only while it lasts. They are now dated 0.08 s out, and one
   is marked. Giving the link the benefit of the doubt for only an hour has not been tried.
-- **Test.** `tests/calibrate/test_site_time.py`: `test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes` and the
-  next test a lag that stays, in receipts that are those of this case. No test steps a node's own clock for long enough.
+- **Test.** `tests/calibrate/test_site_time.py`: `test_a_lag_that_stays_is_followed_without_evidence`.

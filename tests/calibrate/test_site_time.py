@@ -49,3 +49,10 @@ def test_clocks_that_have_lately_stepped_together_need_no_evidence_for_a_step_ba
     troubles = Troubles(WORLD).step(220, 3.0).hush(260, but_every_s=10, heartbeats=False).step(400, -1.5)
     troubles._reports["seq"] = 0
     assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 260, 1490, 0.5) > 0.95
+
+
+def test_a_lag_that_stays_is_followed_without_evidence():
+    """The receipts are also those of a service whose own clock is put forward."""
+    troubles = Troubles(WORLD).hush(240, but_every_s=10, heartbeats=False).step(300, -3.0)
+    troubles._reports["seq"] = 0
+    assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 1200, 1490, 0.5) > 0.95
