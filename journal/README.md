@@ -38,6 +38,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Growing the map: from linked fragments to one frame](growing-the-map.md)
 - [Guarded records: tokens and repeats are judged in the ledger](guarded-records.md)
 - [Holding uplinks on the node's disk](held-uplinks.md)
+- [Hills where no array stands](hills.md)
 - [Joining two parts across a thin strip](joining-across-a-strip.md)
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
@@ -109,7 +110,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
-- [A report that a token alters and brings first displaces the true one (open)](bugs/altered-report-displaces-true-one.md)
+- [A report that a token altered and brought first displaced the true one](bugs/altered-report-displaces-true-one.md)
 - [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
 - [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
 - [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
@@ -121,6 +122,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After a reboot, a backlog waited for some other sound](bugs/backlog-waits-after-reboot.md)
 - [A backup took a history that had been replaced](bugs/backup-copies-replaced-history.md)
 - [A backup of a ready node lacked acknowledged reports](bugs/backup-misses-acknowledged.md)
+- [A backup of the folder above a replica's data passed for whole](bugs/backup-of-data-folder-is-stale.md)
 - [A backup of a stopped replica was stale](bugs/backup-of-stopped-replica-is-stale.md)
 - [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
 - [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
@@ -138,13 +140,16 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
+- [A server clock that was put forward left shots dated early for days](bugs/corrected-server-clock-not-followed.md)
 - [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
 - [A correction made again the events that rangers had deleted, and replaced their titles](bugs/correction-undoes-rangers-work.md)
+- [While a tool's queue was full, corrected ties reached none of its incidents](bugs/corrections-wait-behind-backlog.md)
 - [Corrections and retractions waited for a lull](bugs/corrections-wait-for-a-lull.md)
 - [A crag's echoes were published as a running saw](bugs/crag-published-as-a-saw.md)
 - [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
 - [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](bugs/damage-not-recognised.md)
+- [With a damaged block on most replicas, the log was never trimmed](bugs/damaged-archives-stop-trimming.md)
 - [One damaged old block ended a single node's backups](bugs/damaged-block-ends-backups.md)
 - [A flipped bit in `uplinks.sqlite` stopped the node](bugs/damaged-hold-stops-node.md)
 - [Damage to an index hid an event from searches until the daily check](bugs/damaged-index-hides-event.md)
@@ -155,11 +160,13 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A restart forgot the `delayed` lines](bugs/delayed-never-resolved.md)
 - [`--dir` lost to the variables](bugs/dir-option-loses-to-variables.md)
 - [A False that the ranger had discarded landed later, and hid a confirmed shot](bugs/discarded-false-lands-later.md)
+- [A discarded False still landed, if the Confirmed came just before the tap](bugs/discarded-false-passes-unseen-confirm.md)
 - [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
 - [After a power cut that cost one machine, a slow clock beat the right one](bugs/early-clock-wins-after-power-cut.md)
 - [A proxy's 404 passed for a finished retraction](bugs/earthranger-404-drops-retraction.md)
+- [EarthRanger kept a time that had been corrected](bugs/earthranger-keeps-wrong-time.md)
 - [An update changed an EarthRanger event's state](bugs/earthranger-update-changes-state.md)
 - [Echoes drew one shot of a volley 100 m from the others](bugs/echoes-draw-a-shot-away.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
@@ -177,6 +184,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
+- [Five of 240 worlds break a target that release 0.4.0 met (open)](bugs/five-worlds-worse-than-0.4.0.md)
 - [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
 - [Voters that the settings no longer listed went unnoticed](bugs/forgotten-voter-hides-lost-redundancy.md)
 - [Restoring a later backup over a served restore of an earlier one dropped its ties and limits](bugs/forked-histories-drop-ties-and-limits.md)
@@ -186,11 +194,16 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A stopped node on a full or read-only disk could not be backed up](bugs/full-disk-blocks-backup.md)
 - [A full disk gave a traceback and left part of a file](bugs/full-disk-in-backup-or-restore.md)
 - [After its disk had been full, a replica looked well but had no vote](bugs/full-disk-silent-loss-of-vote.md)
+- [A restore took a replica with a full disk for one with no history](bugs/full-replica-not-heeded.md)
+- [One world of islands has too many ghosts (open)](bugs/ghosts-on-islands.md)
 - [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
+- [After a restart, a tool for gunshots alone was sent a retraction of a live saw](bugs/gunshot-table-retracts-live-saw.md)
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
+- [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
 - [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
 - [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
+- [An incident stayed a chainsaw when its only chainsaw was retracted](bugs/incident-keeps-kind-of-retracted-sound.md)
 - [An incident vanished with its marks when its event changed kind](bugs/incident-vanishes-on-change-of-kind.md)
 - [Paging dropped the one incident that was active](bugs/incidents-newest-skips.md)
 - [A later `init` dropped the alerts that a restore had added](bugs/init-drops-restored-settings.md)
@@ -211,6 +224,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](bugs/live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
+- [Detectors that are deaf for long hide the second of two close shots (open)](bugs/long-dead-time-hides-a-shot.md)
+- [A reserve that was lost to damage did not count when it was sent again](bugs/lost-reserve-cannot-be-resent.md)
 - [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
 - [A very loud shot was published twice](bugs/loud-shot-published-twice.md)
 - [Debts were dropped when boot counters went lower](bugs/lower-boot-drops-debts.md)
@@ -225,6 +240,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
 - [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
+- [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
 - [A new frame took its scale from air that another had measured long before](bugs/new-frame-borrows-stale-air.md)
 - [New labels turned a known kind into `other`](bugs/new-labels-crowd-out-known-kind.md)
@@ -234,11 +250,15 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [The way back from an upgrade ended in a traceback](bugs/no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
 - [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
+- [A disk that was copied just after a restore made its node exit after a later one](bugs/old-copy-of-restored-disk-exits.md)
 - [A drill's withdrawals, limits and revocations entered a real restore](bugs/old-drill-overrules-newer-backup.md)
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
+- [A site that 0.3.0 or 0.4.0 had restored was taken for a trial](bugs/old-release-history-taken-for-trial.md)
+- [Ellipses of a rehung site left out how far its arrays had been carried](bugs/old-ties-hold-rehung-site-too-tightly.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
 - [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
+- [The past was read with a line from the other side of a step](bugs/older-line-from-across-a-step.md)
 - [One device under two names counted as two witnesses](bugs/one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
 - [Shots from one spot confirmed the headings of a site that had been rehung](bugs/one-spot-confirms-rehung-headings.md)
@@ -250,6 +270,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A core that had fallen behind marked an outage late](bugs/outage-marked-late-after-catching-up.md)
 - [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
 - [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
+- [Overlapping sweeps could starve an older debt](bugs/overlapping-sweeps-starve-a-debt.md)
+- [A False that waited overruled a later Confirmed, if the ranger had first tapped Confirmed](bugs/own-verdict-hides-rival.md)
 - [From after Until showed and exported the old span](bugs/page-backward-span.md)
 - [A page that was behind the feed said Live](bugs/page-behind-says-live.md)
 - [The page did not say that the site had no majority](bugs/page-hides-no-majority.md)
@@ -267,7 +289,9 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
 - [A False that waited hid a confirmed shot if somebody had since tapped Seen](bugs/queued-false-passes-seen.md)
+- [A queued shot from rebooted arrays was dated by its receipt](bugs/queued-shot-after-a-reboot.md)
 - [A shot that waited in a gateway's queue was dated by its receipt](bugs/queued-shot-dated-by-its-receipt.md)
+- [A withdrawal that was cancelled within a second left shots retracted](bugs/quick-cancel-loses-copied-shots.md)
 - [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
 - [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
 - [A burst to several nodes passed a token's quota of names](bugs/quota-passed-by-a-burst.md)
@@ -294,12 +318,18 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [R4: a backlog that drained at its own pace passed for a second device](bugs/r4-backlog-passes-for-a-namesake.md)
 - [A downpour in one district cost a chorus in another its faint shots (partly open)](bugs/r42-surges-in-two-districts.md)
 - [Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (no fix is possible)](bugs/r44-heights.md)
+- [During an upgrade, a node of an earlier release keeps that release's faults (cannot be fixed)](bugs/r46-r60-old-nodes-keep-their-faults.md)
 - [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
+- [A device token may speak for any array until it is limited (open)](bugs/r48-any-token-any-array.md)
 - [A place that was learned from withdrawn reports stays](bugs/r48-place-from-withdrawn-reports.md)
 - [An old copy can vote after a memory snapshot, or after `recover --without` (open)](bugs/r5-r6-an-old-copy-that-votes.md)
+- [Tokens can travel in clear, nodes' keys never lapse, and viewers see where arrays are dense (open)](bugs/r50-r51-exposure.md)
 - [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
+- [A client that was behind a busy feed never caught up](bugs/r53-feed-outruns-a-client.md)
 - [Slowness on sites far larger than Fernmoor (open)](bugs/r53-r60-sites-past-their-size.md)
+- [A leader that reached neither node of a crew waited 20 s](bugs/r54-crew-cut-off-from-the-leader.md)
 - [The backfill was held for good after six crashes, and a harmful array's half minute was dropped](bugs/r56-backfill-held-for-good.md)
+- [Past its capacity a site stored almost nothing, and kept changing its leader](bugs/r57-overload-collapses-the-site.md)
 - [A running saw is located after 4 s, and 2 s are promised (open)](bugs/r62-saws-take-four-seconds.md)
 - [With eight ties, the median ellipse was over 15 m (regression fixed; open for vague ties)](bugs/r63-tied-ellipses-over-15-m.md)
 - [Without heartbeats, an outage of the whole site is not marked (open)](bugs/r64-whole-site-outage-unmarked.md)
@@ -319,16 +349,22 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
+- [A site that was rehung on nearby trees swung off its ties (mostly fixed)](bugs/rehung-on-nearby-trees.md)
+- [Far shots from one side calibrated a rehung site at wrong places](bugs/rehung-site-misplaced-by-far-shots.md)
 - [After all arrays were rehung, the map turned away from its ties](bugs/rehung-site-turns-off-its-ties.md)
 - [A replica that rejoined waited for a silent peer, though a majority answered](bugs/rejoin-waits-for-silent-peer.md)
+- [After a restore, a removed replica took its vote back](bugs/removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](bugs/removed-replica-takes-its-vote-back.md)
 - [With clocks at 1970, recognising one repeat read the whole history](bugs/repeat-lookup-reads-all-history.md)
+- [A repeated retraction resolved an event that rangers had reopened](bugs/repeat-resolves-reopened-event.md)
 - [A webhook kept the position of ties that were undone](bugs/repeated-opening-hides-undo.md)
 - [`--kind gunshot --kind chainsaw` left out the gunshots](bugs/repeated-option-drops-gunshots.md)
 - [A replaced machine came back, and the two took the vote from each other](bugs/replaced-machine-returns-and-fights.md)
 - [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
+- [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
+- [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
 - [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
@@ -341,6 +377,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A restore could leave no admin](bugs/restore-leaves-no-admin.md)
 - [A restore lifted the limit of a first token that was newer than the backup](bugs/restore-lifts-limit-of-first-token.md)
 - [One backup restored on every machine at once gave three feeds](bugs/restore-on-each-machine-splits-site.md)
+- [A restore overlooked some histories](bugs/restore-overlooks-histories.md)
 - [After a restore, frames' names and ties' versions were given again](bugs/restore-reuses-frame-names.md)
 - [`restore --revoke` refused a token that then came back from another machine](bugs/restore-revoke-refused-token-returns.md)
 - [A restore under a clock that was ahead moved the service's clock for good](bugs/restore-takes-wrong-clock.md)
@@ -351,10 +388,13 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A restored site acknowledged reports while one disk had the only archive](bugs/restored-site-acknowledges-on-one-disk.md)
 - [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
 - [A surveyed site that was moved and surveyed again ignored the survey](bugs/resurvey-ignored.md)
+- [Taking one tie again unplaced every array that had none (mostly fixed)](bugs/retaken-tie-unplaces-the-rest.md)
+- [Retired arrays kept `SoundfixArraysOutOfUse` firing](bugs/retired-arrays-hold-alert.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
 - [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
 - [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
 - [Retired names that returned to several nodes at once passed a token's quota](bugs/returning-names-pass-a-quota.md)
+- [A node that returned late after a lossy `recover --without` overwrote the only copy](bugs/returning-node-destroys-records.md)
 - [A node that came back after a lossy `recover --without` kept a history of its own](bugs/returning-node-diverges.md)
 - [One reused array kept a new district from calibrating](bugs/reused-array-blocks-new-district.md)
 - [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
@@ -363,15 +403,23 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (open)](bugs/rifle-after-power-cut-stands-twice.md)
+- [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
+- [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
 - [Two backups or exports to one name shared a draft](bugs/same-name-backups-spoil-file.md)
 - [A running saw made a surveyed site throw its true headings away](bugs/saw-discredits-survey-headings.md)
+- [A saw on a hill was taken for an aircraft, and never reported](bugs/saw-on-a-hill-never-reported.md)
 - [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
+- [After a withdrawal that reached back to the installation, saws were not located](bugs/saw-unseen-after-withdrawal.md)
+- [Saws in a quiet forest took good arrays off the map](bugs/saws-in-a-quiet-forest-unplace-arrays.md)
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
+- [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
 - [`Client.send` repeated a batch that could never arrive, and did not say so](bugs/send-never-ends-on-slow-link.md)
 - [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
+- [Send stored nothing, on a mark whose first try had landed](bugs/send-stores-nothing.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
+- [A cancelled withdrawal did not bring back a shot at the edge](bugs/shot-taken-for-an-aircraft.md)
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
@@ -381,15 +429,19 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
-- [A backhaul that turns slower moves the site's time](bugs/slower-backhaul-moves-time.md)
+- [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
+- [A withdrawal that reached far back made a node end its core again and again](bugs/spared-bitmap-kills-core.md)
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
 - [A restore on a machine that was behind undid what the other machines knew](bugs/stale-replica-revives-token.md)
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
+- [After a restart, `status` did not list a dead node](bugs/status-forgets-dead-replica.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
 - [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
 - [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
+- [A step in an outage moved all that a stand-in had dated](bugs/step-in-an-outage-voids-a-stand-in.md)
 - [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
+- [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [Clock steps in a quiet forest misdated shots (partly open)](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
@@ -402,6 +454,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A survey whose names had slipped a row stayed in force](bugs/survey-with-slipped-names.md)
 - [A busy surveyed site ran full rounds every 1.5 s, not every 8](bugs/surveyed-site-runs-rounds-too-often.md)
 - [A fresh install stopped for a minute at its first calibrated report](bugs/sweep-compiled-while-leading.md)
+- [Two shots at nearly one spot ended as three events](bugs/sweep-leaves-a-third-event.md)
+- [While copies flowed, each takeover swept every spared report again](bugs/takeover-owes-every-spared-report.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
 - [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
@@ -413,6 +467,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
 - [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
+- [After a takeover, a tool missed a saw's sounds of another kind](bugs/tool-misses-other-kinds.md)
 - [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](bugs/tools-keep-old-release-s-positions.md)
 - [A request that came as a node became ready was cut off, with a traceback](bugs/transport-closed-at-changeover.md)
 - [A trial whose nodes were written by hand got its tools back](bugs/trial-gets-its-tools-back.md)
@@ -427,23 +482,29 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [On a site with a worker, an upgrade ended after a few seconds' silence](bugs/upgrade-ends-early-with-worker.md)
 - [An upgrade sent a tool that was added under 0.3.0 every incident from before it was added](bugs/upgrade-floods-earthranger.md)
 - [A rolling upgrade stopped all three nodes at once](bugs/upgrade-indexing-stops-site.md)
+- [On an upgraded site, clearing the ties and putting them back made deleted events again](bugs/upgraded-site-remakes-deleted-events.md)
+- [On a site upgraded from 0.4.0 before its first ties, TAK misses incidents over a day old (open)](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
-- [A well region is marked degraded among busy camps](bugs/well-region-degraded-in-camps.md)
+- [A well region is marked degraded among busy camps (open)](bugs/well-region-degraded-in-camps.md)
 - [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
 - [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
 - [A withdrawal retracted sounds that new ties had moved](bugs/withdrawal-after-new-ties-loses-shots.md)
 - [A withdrawal retracted a shot that five other arrays had reported](bugs/withdrawal-ignores-unlisted-reports.md)
 - [A lost answer made two withdrawals, or two tokens](bugs/withdrawal-made-twice.md)
 - [A withdrawal retracted sounds whose other reports had come late from far-off clocks](bugs/withdrawal-misses-backlog-of-unset-clocks.md)
+- [Withdrawing a token whose reports a second token had also brought stalled every node (in part open)](bugs/withdrawal-of-long-overlap-stalls-site.md)
+- [A withdrawal opened incidents from before a tool was added](bugs/withdrawal-opens-old-incidents.md)
 - [Withdrawing one array retracted a saw that seven others heard](bugs/withdrawal-retracts-saws.md)
 - [A withdrawal retracted shots of a week before, and blurred the rest](bugs/withdrawal-spoils-old-events.md)
+- [After a restart, a withdrawal made deleted EarthRanger events again and replaced rangers' titles](bugs/withdrawal-undoes-rangers-work.md)
 - [Withdrawn reports ended a retirement that came before their `since`](bugs/withdrawn-reports-end-retirement.md)
 - [Withdrawn reports revived a retired array, and counted in a replay](bugs/withdrawn-reports-still-counted.md)
+- [The advice to go on from a worker lost reports that a replica had](bugs/worker-advice-loses-reports.md)
 - [A write that reached EarthRanger or TAK over five minutes late stood](bugs/write-over-five-minutes-late.md)
 - [A wrong clock let a restore overrule later history, or put cursors back](bugs/wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)

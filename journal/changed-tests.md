@@ -75,3 +75,7 @@ Three expected failures were closed by a fix together with a different test, and
 These lost their mark as expected failures, with their bodies unchanged: a damaged block in `cluster/test_archive_faults.py`, an altered report in `cluster/test_copies.py`,
 a high index in `cluster/test_etcd_damage.py`, a slower backhaul in `calibrate/test_lone_sounds.py`, and
 `site/test_rifles_after_a_power_cut.py`. The rest follow a new argument or return value.
+
+Three fixes were undone after that check, and nobody independent has read these changes. `cluster/test_unlearning.py` lost its three tests of withheld places, and
+`site/test_rifles_after_a_power_cut.py` and the slower backhaul of `calibrate/test_lone_sounds.py` are expected to fail again, as they were before those fixes.
+One case of `calibrate/test_site_time.py`, which came with the undone rule, is expected to fail too.
