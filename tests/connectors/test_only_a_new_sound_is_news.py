@@ -8,7 +8,7 @@ import pytest
 
 from soundfix.connectors.earthranger import event_id
 from soundfix.connectors.outbox import MAX_OWED, Outbox
-from soundfix.connectors.place import Place
+from soundfix.connectors.place import Place, read_place
 from soundfix.site.incidents import ALERT_KINDS
 from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
 from tests.connectors.test_outbox import Run
@@ -253,3 +253,39 @@ def test_a_repeat_leaves_an_event_that_rangers_have_reopened_under_its_first_tit
     site.event.update(state="active", title=site.event["title"].removeprefix("RETRACTED: "))
     send(site, "er", dataclasses.replace(retraction, only_check=True))
     assert site.event["state"] == "active"
+
+
+def known(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@known("withdrawal-undoes-rangers-work")
+def test_a_trifling_revision_is_not_sent_after_a_restart():
+    run = Run()
+    fired = run.publish()
+    run.wait(3)
+    restart(run)
+    run.publish(500.1, revises=fired)
+    run.wait(10)
+    assert not run.sent
+
+
+@known("withdrawal-undoes-rangers-work")
+def test_a_deleted_event_stays_deleted_when_its_shot_is_retracted_and_revived(site):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        (line,) = node.publish(node.line())
+        until_served(node)
+        del site.ranger.events[str(event_id(line.incident))]
+        for status in ("retracted", "located"):
+            (line,) = node.publish(node.line(revises=line, status=status))
+            until_served(node)
+    assert not site.ranger.events
+
+
+@known("upgraded-untied-site-tak-gets-nothing")
+def test_tak_is_owed_what_an_untied_site_of_0_4_0_never_sent_it():
+    place = read_place(msgspec.msgpack.encode({"cursor": 100, "first_cursor": 10, "version": 1}))
+    box = Outbox(place, 100, ALERT_KINDS, shown_for_s=3600.0)
+    box.correct([], 1)
+    assert box.sweep_span(0.0)[0] <= 10
