@@ -8,3 +8,5 @@
   replaces, and once every node is upgraded an old one that returns answers 503.
 - **Test.** None can show it, since the old code is not in this tree. `tests/cluster/test_upgrades.py` tests the upgraded
   nodes' side.
+- **Seen under load.** In an upgrade from 0.3.0, a node that was still of that release, a second after it had been cut off, let an admin token issue
+  another just after its revocation. No upgraded node did. So after an upgrade, look through `soundfix token list` for tokens that you do not know.
