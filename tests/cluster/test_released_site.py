@@ -8,7 +8,6 @@ That of 0.4.0 also holds the backup which that release made just before the last
 import itertools
 import json
 import shutil
-import tarfile
 import urllib.request
 from pathlib import Path
 
@@ -44,8 +43,7 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     site.launcher.terminate()
     site.launcher.wait()
     shutil.rmtree(site.nodes[0]["dir"])
-    with tarfile.open(Path(__file__).with_name(f"site-{release}.tar.xz")) as stored:
-        stored.extractall(site.folder, filter="data")
+    shutil.unpack_archive(Path(__file__).with_name(f"site-{release}.tar.xz"), site.folder)
     given = json.loads((site.folder / "given.json").read_text())
     if is_backup:
         shutil.rmtree(site.nodes[0]["dir"])

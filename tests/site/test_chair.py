@@ -44,6 +44,8 @@ class Nodes(Run):
         self.cores, self.parts, self.paused = {}, {}, set()
         self.cut = set()
         """The nodes that have no link with the first."""
+        self.muted = set()
+        """The nodes that can open no link, though others can open theirs to them."""
         self._loss, self._random, self._terms = loss, random.Random(1), iter(range(1, 100))
         for name in names:
             self.join(name)
@@ -78,7 +80,7 @@ class Nodes(Run):
             self.history.commit(batch)
             self.feed += batch.revisions
         name = next(name for name, core in self.cores.items() if core is site)
-        for node, message in site.outbox:
+        for node, message in [] if name in self.muted else site.outbox:
             if node in self.cores and not self._is_cut(name, node) and self._random.random() >= self._loss:
                 self.cores[node].take(message, self.now_s)
         site.outbox.clear()
@@ -214,6 +216,17 @@ def test_a_crew_that_only_the_leader_cannot_reach_is_replaced_within_seconds(wor
     assert run.held() == {"a": 0, "b": 2, "c": 2, "d": 2, "e": 2}
     run.until(DURATION_S + 40)
     assert_as_good(run, whole)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r54-crew-cut-off-from-the-leader.md"
+)
+def test_a_crew_whose_answers_alone_are_blocked_is_replaced_within_seconds(world):
+    run = Nodes(world, "abcde")
+    run.until(15)
+    run.muted.update(run.parts["a"].crews[0])
+    run.until(20)
+    assert run.muted.isdisjoint(node for crew in run.parts["a"].crews for node in crew)
 
 
 def test_a_crew_whose_cores_are_only_slow_keeps_its_part(world):
