@@ -5,5 +5,5 @@
 - **Cause.** The [second attempt on places from withdrawn reports](r48-place-from-withdrawn-reports.md) withheld them until a
   bang bore them out. A saw is no bang.
 - **Fix.** That attempt is undone.
-- **Test.** It has none of its own, since the code that withheld places is gone. The test's own script was run again on a
-  live node.
+- **Test.** `tests/cluster/test_unlearning.py`: `test_a_saw_is_located_after_a_withdrawal_that_reaches_back_to_the_installation`,
+  which fails with that attempt put back. The test after it does the same for a lone shot.

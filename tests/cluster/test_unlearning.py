@@ -1,5 +1,6 @@
 """What a withdrawal does to the places that were learned from its reports. Over a real archive."""
 
+import itertools
 import math
 
 import msgspec
@@ -10,20 +11,32 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State
-from soundfix.model.report import Report
+from soundfix.model.report import Report, Roster
 from soundfix.site.withdrawals import Withdrawn
 from soundfix.store.records import CALIBRATOR, CalibrationPart
 from tests.calibrate import plain as plains
+from tests.locate.forest import CHAINSAW
+from tests.site.stage import Stage
 from tests.store.ledgers import START_S, Store
 
 NUM_ARRAYS, LATER_S = 25, 150
+
+
+class Clearing(plains.Plain):
+    def saw(self, since_s, until_s, place):
+        """It has no onset: each array within range reports it every 2 to 4 s."""
+        for array, here in self.places.items():
+            path, times_s = place - here, since_s + self.rng.uniform(2, 4, int(until_s - since_s)).cumsum()
+            for time_s in times_s[(times_s < until_s) & (abs(path) < 650)]:
+                doa = np.array([path.real, path.imag, 0.0]) / abs(path) + self.rng.normal(0, 0.04, 3)
+                self._report(array, time_s, doa, CHAINSAW)
 
 
 class Site:
     """A plain's reports in a store, and a calibrator's process over it."""
 
     def __init__(self, folder):
-        self.plain, self.store = plains.Plain(1), Store(folder / "archive.sqlite")
+        self.plain, self.store = Clearing(1), Store(folder / "archive.sqlite")
         self.plain.put(range(NUM_ARRAYS), self.plain.grid())
         self.now_s, self._due_s = 0, 0.0
         self.restart([])
@@ -55,6 +68,20 @@ class Site:
         store.apply(CalibrationPart(*store._fence(CALIBRATOR), key_frame, True, block))
         store.publish(epoch=store.state.stored_epoch, published_s=START_S + self.now_s)
 
+    def feed_until(self, end_s):
+        """Return the lines that stand once a core has had the further reports, and each epoch in its time."""
+        store, since_s, first_id = self.store, self.now_s, self.store.state.next_report_id
+        epochs = [(self.until(now_s), store.state.stored_epoch) for now_s in range(since_s + 1, end_s + 1)]
+        stage = Stage(
+            store.archive.reports_by_id(first_id, store.state.next_report_id), calibration=epochs[0][0]
+        )
+        stage.leap(since_s + 1)
+        for (_, before), (calibration, epoch) in itertools.pairwise(epochs):
+            stage.until(stage.now_s + 1)
+            if epoch != before:
+                stage.adopt(calibration)
+        return stage.standing()
+
     def number(self, array):
         return self.store.ledger.roster.arrays.index[f"a{array}"]
 
@@ -65,7 +92,8 @@ class Site:
 def _as_sent(row):
     fields = {name: row[name].tolist() for name in ("boot", "seq", "doa", "reliability", "temperature_c")}
     time_s = float(row["array_time_s"]) - plains.START_S + START_S
-    return msgspec.convert(fields | {"array": f"a{row['array']}", "time": time_s, "kind": "gunshot"}, Report)
+    kind = Roster().kinds.names[row["kind"]]
+    return msgspec.convert(fields | {"array": f"a{row['array']}", "time": time_s, "kind": kind}, Report)
 
 
 @pytest.fixture
@@ -87,6 +115,26 @@ def test_a_withdrawal_that_is_cancelled_costs_no_place(site):
     site.until(LATER_S + 1)
     site.restart([msgspec.structs.replace(each, cancelled=True) for each in withdrawals])
     assert count_calibrated(site.until(LATER_S + 2)) >= count
+
+
+def withdraw_all(site):
+    site.until(LATER_S)
+    site.restart([site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)])
+
+
+def test_a_saw_is_located_after_a_withdrawal_that_reaches_back_to_the_installation(site):
+    site.plain.saw(LATER_S + 10, LATER_S + 40, 100 + 50j)
+    withdraw_all(site)
+    lines = site.feed_until(LATER_S + 40)
+    assert {line.sort for line in lines} == {"lasting"} and len({line.incident for line in lines}) == 1
+    assert min(line.published for line in lines) < START_S + LATER_S + 30
+
+
+def test_a_lone_shot_is_located_after_a_withdrawal_that_reaches_back_to_the_installation(site):
+    site.plain.sound(LATER_S + 10, 100 + 50j)
+    withdraw_all(site)
+    (line,) = site.feed_until(LATER_S + 40)
+    assert line.time == pytest.approx(START_S + LATER_S + 10, abs=0.5)
 
 
 @pytest.mark.xfail(
