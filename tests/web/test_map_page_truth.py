@@ -409,3 +409,33 @@ def test_send_puts_a_verdict_in_force_though_its_first_try_had_landed(node, visi
     page.unroute(MARK)
     page.click("#unsent button:text('Send')")
     wait_for(lambda: [verdict for verdict, _ in words(node, line)] == ["confirmed", "false", "confirmed"])
+
+
+def test_a_ranger_s_own_seen_does_not_show_that_he_knew_of_the_verdict_before_it(node, visit):
+    line, page = opened(node, visit)
+    tries = []
+    page.route(re.compile(r"/v1/(marks|incidents)(?!.*/mark$)"), lambda route: route.abort())
+    mark(node, line, "confirmed", token="admin")
+    page.click("#verdicts [value=seen]")
+    expect(page.locator("#marks")).to_contain_text("Seen")
+    page.route(MARK, lambda route: (tries.append(route.request), route.abort()))
+    page.click("#verdicts [value=false]")
+    until(page, lambda: tries)
+    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
+    path = f"/v1/incidents/{line.incident}/mark"
+    late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
+    assert (late.status, words(node, line)) == (409, [("confirmed", ""), ("seen", "")])
+
+
+def test_a_verdict_on_a_withdrawn_incident_does_not_cover_the_shot_that_revives_it(node, visit):
+    line, page = opened(node, visit)
+    node.publish(node.line(revises=line, status="retracted"))
+    expect(page.locator("#detail-title")).to_have_text("Withdrawn")
+    held = []
+    page.route(MARK, lambda route: held.append(route))
+    page.click("#verdicts [value=false]")
+    until(page, lambda: held)
+    node.publish(node.line(incident=line.incident))
+    held[0].continue_()
+    expect(page.locator("#marks")).to_contain_text("False")
+    expect(rows(visit(node.url))).to_contain_text(["new since false"])

@@ -7,12 +7,16 @@ import { discard, Sender, unsentMarks } from "./unsent.js";
 const TONES = { seen: "other", confirmed: "good", false: "silent" };
 // A mark that takes longer than this is shown as not saved.
 const PATIENCE_MS = 3000;
+// A verdict with this cursor covers no sound. With none it would cover all that come before it is stored.
+const NOTHING_SHOWN = "1";
 
 const titleOf = (mark) => (isNote(mark) ? "Note" : capital(mark.verdict));
 
 export class Marking {
   #id = null;
   #hasTapped = false;
+  /** That of the incident as it was last shown, which outlasts its withdrawal. */
+  #cursor = NOTHING_SHOWN;
   #ranger;
   #sender;
 
@@ -39,7 +43,7 @@ export class Marking {
   /** Turn to another incident, or with null to none. */
   select(id) {
     this.saveNote();
-    [this.#id, this.#hasTapped] = [id, false];
+    [this.#id, this.#hasTapped, this.#cursor] = [id, false, NOTHING_SHOWN];
   }
 
   /** Resolves once what has been typed is saved, with every mark before it. */
@@ -51,6 +55,7 @@ export class Marking {
   render() {
     const { store } = this.#ranger;
     const [incident, standing] = [store.incidents.get(this.#id), store.standingMark(this.#id)];
+    this.#cursor = incident?.cursor ?? this.#cursor;
     for (const button of byId("verdicts").children) button.ariaPressed = button.value === standing?.verdict;
     const tagOf = (mark) =>
       mark.incident !== this.#id
@@ -89,7 +94,8 @@ export class Marking {
   /** With no verdict it is only a note, which leaves the verdict as it is. */
   #add(verdict) {
     const incident = this.#ranger.store.incidents.get(this.#id);
-    const wish = { ...(verdict ? { verdict, cursor: incident?.cursor } : NOTE), note: byId("note").value.trim() };
+    const cursor = incident?.cursor ?? this.#cursor;
+    const wish = { ...(verdict ? { verdict, cursor } : NOTE), note: byId("note").value.trim() };
     const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
     this.#sender.add(this.#id, about, wish, this.#ranger.store.verdictsOf(this.#id));
     byId("note").value = "";

@@ -28,8 +28,7 @@ export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 async function overtaking({ incident, wish, shown, own = [], madeMs }) {
   if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
   const { marks = [] } = await get(`incidents/${incident}`);
-  // Seen gives no verdict on the sound, so it does not take back the one before it. Nor does a mark of his own
-  // that waited with this one.
+  // Seen gives no verdict on the sound, so it does not take back the one before it. Nor does a mark of his own.
   const isVerdict = (each) => each.incident === incident && each.verdict !== "seen";
   const mark = marks.findLast((each) => isVerdict(each) && !own.includes(each.time));
   return mark && mark.verdict !== wish.verdict && !shown.includes(nameOf(mark)) && mark;
@@ -40,6 +39,8 @@ export class Sender {
   failure = "";
   #sending = null;
   #onSaved;
+  /** The marks that this page has saved. To have been shown one says nothing of those before it. */
+  #saved = new Set();
 
   constructor(onSaved) {
     this.#onSaved = onSaved;
@@ -49,9 +50,11 @@ export class Sender {
   /** `wish` is the request's body, and `about` names the incident for the ranger, who was shown `verdicts`. */
   add(incident, about, wish, verdicts) {
     const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
-    const shown = isNote(wish) ? undefined : verdicts.map(nameOf);
+    const isOwn = (mark) => this.#saved.has(nameOf(mark));
+    const shown = isNote(wish) ? undefined : verdicts.filter((mark) => !isOwn(mark)).map(nameOf);
+    const own = verdicts.filter(isOwn).map((mark) => mark.time);
     const made = { madeMs: Date.now(), madeS: nowS() };
-    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, signIn: signInId() });
+    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, signIn: signInId() });
     this.send();
   }
 
@@ -83,6 +86,7 @@ export class Sender {
         }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
         discard(unsent);
+        this.#saved.add(nameOf(mark));
         for (const later of unsentMarks().filter((each) => each.incident === mark.incident))
           keep({ ...later, own: [...(later.own ?? []), mark.time] });
         this.failure = "";
