@@ -1,0 +1,23 @@
+# Rounding decides some of the checker's verdicts (open)
+
+- **Found by** the project's own tests, when their arithmetic was rounded differently.
+- **How it showed.** Three cases of `tests/calibrate/test_checker.py` failed. A mirrored district was withdrawn after 42 s,
+  against a limit of 30. After a step of 0.2 s, 87% of reports were timed rightly, against 95%. A ridge with a pass ended
+  `DETACHED`. And `offpeak` 41001 in `test_limits.py`, which is expected to fail, passed.
+- **To repeat it,** move each report's time by its last bit, 0.24 µs. A nanosecond is too little to change a float of that size.
+  The mirror failed in one of three such draws (35 s). The step and the ridge each failed in one of six, the same one.
+- **Cause.** A cold start magnifies the change, which is 0.08 mm of path. The median array moves 0.25 mm in linking, 5 mm in
+  the solve by directions, and 3 cm in refining. In the last map it is 6 cm, and the worst is 0.5 m. Rounds are timed by
+  the work that they count, so they shift by milliseconds too. Such maps are as good as each other, but each case lies
+  at a threshold of the checker:
+  - *Mirror.* The checker looks about every 8 s, and a district is deaf once its misses reach a sum. One look more passes the
+    limit. With 24 choices of district on several maps, 82 of 84 runs took 15 to 28 s, and two took 36 s.
+  - *Step.* The receipts race the checker. In four of six draws that were traced, the checker withdrew 24 to 49 arrays as
+    warped or lagging, where 40 had stepped. With the step at eight moments on four maps, 31 of 32 runs met 95%, and one had 89%.
+  - *Ridge.* `_answer_severance` examines the best joint once, and parts the frame if the verdict is `UNKNOWN`. In the draw that
+    failed, the pass was borne out 18 s later. With restarts at eight moments on six maps, one of 48 runs was parted.
+  - *`offpeak`.* Its twins come from [a second frame that lasts 50 s](five-worlds-worse-than-0.4.0.md). It was not nudged.
+- **Fix.** None has been tried. A steadier solve would only fix which side of a threshold these seeds fall on. Waiting for a second
+  `UNKNOWN` might spare the ridge, but would keep a district that has really come away in use for longer.
+- **Test.** `tests/calibrate/test_rounding.py` is expected to fail, and shows the magnification. The wrong verdicts are too rare for a
+  test that fails on every processor. The four cases above are unchanged, so they can still fail on another.
