@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import shlex
 import shutil
 import stat
 
@@ -88,7 +89,7 @@ def test_a_site_restored_on_a_new_machine_alerts_the_same_tool(tmp_path, old, to
     new = tmp_path / "new"
     if settings_come == "before":
         init(new)
-    assert "The site will alert room." in soundfix("restore", backup, "--dir", new)
+    assert "The site will alert room." in soundfix("restore", backup, "--dir", new, "--real")
     if settings_come == "after":
         init(new)
     settings = load_settings(new / SETTINGS_FILE)
@@ -102,6 +103,44 @@ def test_a_site_restored_on_a_new_machine_alerts_the_same_tool(tmp_path, old, to
         wait_for(lambda: len(tool.by_id) == 1)
 
 
+@pytest.fixture
+def backup(tmp_path, old):
+    with node_of(old):
+        pass
+    soundfix("backup", path := tmp_path / "monday's backup", "--dir", old)
+    return path
+
+
+def contents(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+@pytest.mark.parametrize("settings_come", ["before", "after"])
+def test_a_restore_changes_nothing_until_it_is_told_whether_it_is_a_trial(tmp_path, backup, settings_come):
+    new = tmp_path / "new"
+    if settings_come == "before":
+        init(new)
+    before = contents(tmp_path)
+    said = refusal("restore", backup, "--dir", new, "--keep-tokens", "--replace")
+    assert "not both" in refusal("restore", backup, "--dir", new, "--real", "--trial")
+    assert "alerts `room`, mqtt `forest`" in said and contents(tmp_path) == before
+    real, trial = (shlex.split(line)[1:] for line in said.splitlines() if line.startswith("  soundfix "))
+    assert "This is a trial" in soundfix(*trial)
+    if settings_come == "after":
+        init(new)
+    settings = load_settings(new / SETTINGS_FILE)
+    assert (settings.mqtt, settings.alerts, settings.calibration.humidity_percent) == ((), (), 80)
+    assert "The site will alert room." in soundfix(*real)
+    settings = load_settings(new / SETTINGS_FILE)
+    assert (settings.mqtt[0].name, settings.alerts[0].secret_file.read_text()) == ("forest", SECRET)
+
+
+def test_a_trial_is_refused_in_a_folder_that_has_the_real_settings(tmp_path, old, backup):
+    before = contents(tmp_path)
+    assert "has [[mqtt]] or [[alerts]]" in refusal("restore", backup, "--dir", old, "--replace", "--trial")
+    assert contents(tmp_path) == before
+
+
 @pytest.mark.parametrize("keys", ["the same", "new"])
 def test_a_tool_that_was_removed_since_the_backup_stays_removed_and_the_restore_says_so(tmp_path, old, keys):
     with node_of(old):
@@ -111,7 +150,7 @@ def test_a_tool_that_was_removed_since_the_backup_stays_removed_and_the_restore_
     if keys == "new":
         shutil.rmtree(old / "keys")
         soundfix("init", old)
-    said = soundfix("restore", backup, "--dir", old, "--replace")
+    said = soundfix("restore", backup, "--dir", old, "--replace", "--real")
     assert "alerts `room`, but" in said and "ALERT NOBODY" in said
     assert (old / SETTINGS_FILE).read_text() == text
 
@@ -136,12 +175,12 @@ def test_a_restore_keeps_what_an_admin_took_away_or_names_the_tokens_that_return
         node.ask("POST", "/v1/withdrawals", json.dumps({"token": stolen["id"], "since": 0}))
     if history == "is lost":
         shutil.rmtree(old / "n1")
-    said = soundfix("restore", backup, "--dir", old, "--replace")
+    said = soundfix("restore", backup, "--dir", old, "--replace", "--real")
     assert narrowed["id"] in said
     assert ("stolen gateway" in said) == (history == "is lost")
     if history == "is lost":
         assert "stolen" not in soundfix(
-            "restore", backup, "--dir", old, "--replace", "--revoke", stolen["id"]
+            "restore", backup, "--dir", old, "--replace", "--real", "--revoke", stolen["id"]
         )
     with node_of(old, True) as node:
         assert node.ask("POST", "/v1/reports", "", token=stolen["token"]).status == 401
@@ -205,5 +244,6 @@ def test_a_rebuilt_machine_gets_the_files_that_its_settings_name(tmp_path, old):
     assert (old / "machines/n1/https.key").read_text() == "https.key"
     for path in files:
         path.unlink()
-    assert "basemap.geojson is MISSING" in soundfix("restore", tmp_path / "backup", "--dir", old, "--replace")
+    said = soundfix("restore", tmp_path / "backup", "--dir", old, "--replace", "--real")
+    assert "basemap.geojson is MISSING" in said
     assert {path: path.read_text() for path in files} == files

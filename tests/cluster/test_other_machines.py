@@ -297,7 +297,30 @@ def test_a_restore_by_a_slow_clock_is_not_taken_for_a_drill_when_it_is_undone(on
     assert gateways_arrays(one.n1) == {"oak"}
 
 
-@pytest.mark.xfail(strict=True, reason="a drill cannot be told from a real restore of the same backup")
+@pytest.mark.parametrize("first", ["--trial", "--real"])
+def test_only_a_real_restore_s_changes_enter_another_of_the_same_backup(one, tmp_path, first):
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", first)
+    limit_gateway(spare / "n1", "oak")
+    retire(spare / "n1")
+    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    assert gateways_arrays(spare / "n1") == (None if first == "--trial" else {"oak"})
+    assert (RETIREMENT_PREFIX + "1" in history_of(spare / "n1").settings) == (first == "--real")
+    limit_gateway(spare / "n1", "elm")
+    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    assert gateways_arrays(spare / "n1") == {"elm"}
+
+
+def test_a_trial_s_history_that_is_restored_as_real_is_no_trial(one, tmp_path):
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--trial")
+    soundfix("init", spare, "127.0.0.1", "--data", spare)
+    soundfix("backup", second := tmp_path / "second", "--dir", spare)
+    soundfix("restore", second, "--dir", spare, "--replace", "--real")
+    limit_gateway(spare / "n1", "oak")
+    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    assert gateways_arrays(spare / "n1") == {"oak"}
+
+
+@pytest.mark.xfail(strict=True, reason="a drill that is not given --trial cannot be told from a real restore")
 def test_a_drill_changes_nothing_of_the_backup_that_it_used(one, tmp_path):
     soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
     limit_gateway(spare / "n1", "drill")
@@ -314,13 +337,13 @@ def test_a_trial_can_be_kept_from_the_broker_before_it_first_starts(one, tmp_pat
         file.write(BROKER)
     soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
     new = tmp_path / "new"
-    assert "For a trial" in soundfix("restore", second, "--dir", new)
+    assert "take the uplinks of forest" in soundfix("restore", second, "--dir", new, "--real")
     assert list(tomllib.loads((new / SETTINGS_FILE).read_text())) == ["mqtt"]
     if is_trial:
         (new / SETTINGS_FILE).write_text("")
     soundfix("init", new, "127.0.0.1", "--data", new)
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == (not is_trial)
-    soundfix("restore", second, "--dir", new, "--replace")
+    soundfix("restore", second, "--dir", new, "--replace", "--real")
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == 1, "a real restore kept a trial's settings"
 
 
@@ -328,7 +351,7 @@ def test_a_trial_whose_nodes_are_written_by_hand_does_not_get_the_broker_back(on
     own = (one.dir / SETTINGS_FILE).read_text()
     (one.dir / SETTINGS_FILE).write_text(own + BROKER)
     soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
-    soundfix("restore", second, "--dir", new := tmp_path / "new")
+    soundfix("restore", second, "--dir", new := tmp_path / "new", "--real")
     (new / SETTINGS_FILE).write_text(own)
     soundfix("init", new)
     assert not load_settings(new / SETTINGS_FILE).mqtt
@@ -360,7 +383,7 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
     make_site(new := tmp_path / "new", ports)
     machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")
     start = ("node", "--settings", machine / SETTINGS_FILE, "--name", "n1")
-    soundfix("restore", with_broker, "--dir", machine)
+    soundfix("restore", with_broker, "--dir", machine, "--real")
     soundfix(*start)
     copy_out()
     assert "lacks mqtt `forest`" in refusal(*start)
@@ -378,9 +401,10 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
     assert (started[0], started[-1]) == (["forest"], [])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/trial-steals-real-uplinks.md")
 def test_a_trial_whose_settings_are_left_as_they_are_takes_no_uplinks(with_broker, tmp_path):
-    soundfix("restore", with_broker, "--dir", trial := tmp_path / "trial")
+    trial = tmp_path / "trial"
+    assert "--trial" in refusal("restore", with_broker, "--dir", trial)
+    soundfix("restore", with_broker, "--dir", trial, "--trial")
     soundfix("init", trial, "127.0.0.1", "--data", trial)
     assert not load_settings(trial / SETTINGS_FILE).mqtt
 

@@ -1,5 +1,6 @@
 """`soundfix restore`: a site from a backup, on one node or many."""
 
+import shlex
 from pathlib import Path
 
 import click
@@ -11,6 +12,7 @@ from soundfix.cluster.files.carried import RESTORED_FOLDER
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time
+from soundfix.model.errors import InputError
 from soundfix.store.settings import Token
 
 
@@ -23,6 +25,8 @@ from soundfix.store.settings import Token
     type=click.Path(file_okay=False, path_type=Path),
     help="The site's folder. It may be new.",
 )
+@click.option("--real", is_flag=True, help="This is the real site: it gets the backup's brokers and alerts.")
+@click.option("--trial", is_flag=True, help="This is a trial: it gets no broker, and alerts nobody.")
 @click.option("--name", help="The replica to restore to. By default the first that is on this machine.")
 @click.option("--replace", is_flag=True, help="Set aside the history that the site has now.")
 @click.option(
@@ -37,6 +41,8 @@ from soundfix.store.settings import Token
 def restore(
     file: Path,
     site_dir: Path,
+    real: bool,
+    trial: bool,
     name: str | None,
     replace: bool,
     revoke: tuple[str, ...],
@@ -46,20 +52,40 @@ def restore(
     """Make the backup in FILE a site's history. Stop every node first, and start them all afterwards.
 
     The site may have any number of nodes, whatever the backup's had. Epochs, revisions and cursors jump
-    past any that clients may have seen. A new site gets the backup's alerts, brokers and other settings.
+    past any that clients may have seen. A new site gets the backup's settings. If those have brokers or
+    alerts, --real or --trial must be given.
     Device tokens go on working. A viewer or admin token does only if an archive of the site survives on this
     machine, to show that it has not been revoked.
     """
-    restored = restoring.restore(
-        file, site_dir, name, replace, list(map(id_of, revoke)), keep_tokens, trust_clock
-    )
+    if real and trial:
+        raise InputError("give --real or --trial, not both")
+    purpose: restoring.Purpose | None = "real" if real else "trial" if trial else None
+    ids = list(map(id_of, revoke))
+    try:
+        restored = restoring.restore(file, site_dir, name, replace, ids, keep_tokens, trust_clock, purpose)
+    except restoring.PurposeUnknown as error:
+        flags = {"--replace": replace, "--keep-tokens": keep_tokens, "--trust-clock": trust_clock}
+        words = [
+            "soundfix",
+            "restore",
+            str(file),
+            "--dir",
+            str(site_dir),
+            *(["--name", name] if name else []),
+        ]
+        words += [*(f"--revoke={each}" for each in ids), *(flag for flag, given in flags.items() if given)]
+        raise InputError(
+            f"{error}. Nothing has been changed. Say which this is.\n"
+            f"The real site, which takes the uplinks and alerts the rangers:\n  {shlex.join(words)} --real\n"
+            f"A trial, which does neither:\n  {shlex.join(words)} --trial"
+        ) from None
     click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
-    _tell_of_settings(site_dir, restored)
+    _tell_of_settings(site_dir, restored, trial)
     _tell_of_tokens(site_dir, restored)
     click.echo("\nStart every node.")
 
 
-def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
+def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bool) -> None:
     carried, path = restored.carried, site_dir / SETTINGS_FILE
     settings = settings_in(site_dir)
     names = {each: carried.names(each) if carried else [] for each in ("alerts", "mqtt")}
@@ -88,10 +114,11 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored) -> None:
         )
     if names["mqtt"]:
         click.echo(
-            f"It will take the uplinks of {', '.join(names['mqtt'])}, from any site that has them now. "
-            f"For a trial, first take [[mqtt]] and [[alerts]] out of {path}."
+            f"It will take the uplinks of {', '.join(names['mqtt'])}, from any site that has them now."
         )
-    if names["alerts"]:
+    if is_trial:
+        click.echo("This is a trial: it will take no broker's uplinks, and ALERT NOBODY.")
+    elif names["alerts"]:
         click.echo(f"The site will alert {', '.join(names['alerts'])}.")
     else:
         click.echo(f"The site will ALERT NOBODY until {path} has [[alerts]].")

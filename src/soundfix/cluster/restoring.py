@@ -13,6 +13,7 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -37,6 +38,7 @@ from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.outlasting import Outlasting, outlast, tokens_in_force
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.stopped import (
+    TRIAL_KEY,
     UNREADABLE,
     History,
     local_folders,
@@ -58,6 +60,12 @@ from soundfix.store.archive_files import (
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
 from soundfix.store.state import Setting, State
+
+Purpose = Literal["real", "trial"]
+
+
+class PurposeUnknown(InputError):
+    """The backup has brokers or tools, which the real site must get and a trial must not."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -141,6 +149,7 @@ def restore(
     revoke: Collection[str] = (),
     keep_tokens: bool = False,
     trust_clock: bool = False,
+    purpose: Purpose | None = None,
 ) -> Restored:
     """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
 
@@ -158,6 +167,15 @@ def restore(
         carried, source = read_enclosure(backup, Carried), read_history(backup)
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
+    if purpose == "trial":
+        if settings and (settings.mqtt or settings.alerts):
+            raise InputError(
+                f"{site_dir / SETTINGS_FILE} has [[mqtt]] or [[alerts]], so a trial there could take the "
+                "real site's uplinks, or alert its rangers: give --dir a new folder, or take them out"
+            )
+        carried = carried and carried.for_trial()
+    elif not purpose and carried and carried.connectors():
+        raise PurposeUnknown(f"the backup has {', '.join(carried.connectors())}")
     if not trust_clock:
         # One machine's clock may have been ahead, and the service's is the majority's.
         _check_clock(backup, min(source.state.active_s, carried.taken_s if carried else math.inf))
@@ -181,6 +199,9 @@ def restore(
         if kept.unknown and not (settings and len(site.present) < len(settings.replicas) > 1):
             raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
         secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
+        if purpose and source.is_trial() != (purpose == "trial"):
+            version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
+            kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, b"1" if purpose == "trial" else None)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, revoke) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)

@@ -28,6 +28,8 @@ from soundfix.store.log import Entry, Trimmed
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import Setting, State
 
+TRIAL_KEY = "trial"
+"""The setting that marks a history as a trial's, wherever it is copied or set aside."""
 UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
 """What reading a history raises if its archive or its log is missing or damaged."""
 
@@ -58,8 +60,13 @@ class History:
         return mine.cursor_base == theirs.cursor_base and mine.floor_cursor > theirs.floor_cursor
 
     def was_trial_of(self, other: "History") -> bool:
-        """Return whether this was restored while the other was in service, and so never replaced it."""
-        return self.began_after(other) and 0 < self.begun_s < other.state.active_s
+        """Return whether this never replaced the other: it is a trial by name, or began while that served."""
+        is_declared = self.is_trial() and not other.is_trial()
+        return self.began_after(other) and (is_declared or 0 < self.begun_s < other.state.active_s)
+
+    def is_trial(self) -> bool:
+        """Return whether it comes from `restore --trial`."""
+        return bool(self.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).value)
 
     def has_served(self) -> bool:
         """Return whether the history in a node's folder has gone past its origin."""
