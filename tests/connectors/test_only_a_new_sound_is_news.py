@@ -2,6 +2,7 @@
 
 import dataclasses
 import time
+from unittest import mock
 
 import msgspec
 import pytest
@@ -283,9 +284,68 @@ def test_a_deleted_event_stays_deleted_when_its_shot_is_retracted_and_revived(si
     assert not site.ranger.events
 
 
-@known("upgraded-untied-site-tak-gets-nothing")
 def test_tak_is_owed_what_an_untied_site_of_0_4_0_never_sent_it():
     place = read_place(msgspec.msgpack.encode({"cursor": 100, "first_cursor": 10, "version": 1}))
     box = Outbox(place, 100, ALERT_KINDS, shown_for_s=3600.0)
     box.correct([], 1)
     assert box.sweep_span(0.0)[0] <= 10
+
+
+@pytest.mark.parametrize("was_tied", [False, True])
+def test_after_an_upgrade_tak_gets_the_old_incidents_that_it_never_had(site, monkeypatch, was_tied):  # noqa: F811
+    with monkeypatch.context() as earlier:
+        earlier.setattr(
+            Outbox, "place", lambda box: Place(box.cursor, version=1, first_cursor=box.first_cursor)
+        )
+        with site.node() as node:
+            until_placed(node)
+            beat(node)
+            adopt(node, axes := Axes("f1") if was_tied else Axes("f1", None))
+            node.publish(*(shot(node, axes, time=time.time() - 3 * DAY_S) for _ in range(3)))
+            until_served(node)
+            epoch = node.epoch
+    site.tak.items.clear()
+    site.tak.replayed.clear()
+    with site.node() as node:
+        node.epoch = epoch
+        wait_for(lambda: stored(node, "tak").get("upgrade_reviewed"))
+        assert not site.tak.replayed
+        adopt(node, Axes("f2"))
+        until_corrected(node, "tak")
+    assert len(site.tak.items) == (0 if was_tied else 6)
+
+
+def test_a_kind_that_a_tool_no_longer_takes_is_not_retracted_there(site):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        (saw,) = node.publish(node.line(kind="chainsaw", sort="lasting"))
+        until_served(node)
+    with Node(site.folder) as node:
+        node.publish(node.line(kind="chainsaw", sort="lasting", incident=saw.incident))
+        place = read_place(node.service._replica.ledger.setting("value/alerts/er").value)
+        owing = msgspec.structs.replace(place, cursor=node.cursor, owed={saw.incident: False})
+    site.edit('token_file = "er.token"', 'token_file = "er.token", kinds = ["gunshot"]')
+    with mock.patch("soundfix.connectors.courier.read_place", return_value=owing), site.node() as node:
+        node.publish(node.line())
+        until_served(node)
+    assert [event["state"] for event in site.ranger.all] == ["new", "new"]
+
+
+def test_a_table_does_not_retract_what_another_table_of_the_same_tool_takes(site):  # noqa: F811
+    address = f'url = "{site.ranger.url}", token_file = "er.token"'
+    site.edit(
+        f'tool = "webhook", url = "{site.first.url}/hush", secret_file = "hook.key"',
+        f'tool = "earthranger", {address}, kinds = ["other"]',
+    )
+    with site.node() as node:
+        until_placed(node)
+        (saw,) = node.publish(node.line(kind="chainsaw", sort="lasting"))
+        until_served(node)
+        (cut,) = node.publish(node.line(kind="other", sort="lasting", incident=saw.incident))
+        until_served(node)
+        (cut,) = node.publish(node.line(revises=cut, kind="chainsaw", sort="lasting"))
+        until_served(node)
+        assert (site.event["state"], count(node, "first", "retracted")) == ("new", None)
+        node.publish(*(node.line(revises=each, status="retracted") for each in (saw, cut)))
+        until_served(node)
+    assert site.event["state"] == "resolved"

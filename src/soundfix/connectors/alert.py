@@ -66,6 +66,8 @@ class Memo:
 class Tool(Protocol):
     """Somewhere that alerts go. Sending one twice must not make two incidents there."""
 
+    address: str
+    """Where it is. Tools with the same one share their incidents."""
     needs_ties: bool
     """Whether it can only show a latitude and longitude. An alert without them takes its position back."""
     keeps_newest: bool

@@ -37,8 +37,11 @@ def open_tool(settings: AlertSettings) -> Tool:
 def add_couriers(service: Service, tools: Sequence[AlertSettings]) -> None:
     """Call it before the service runs, so that its first term as leader has its couriers."""
     metrics = AlertMetrics(service.registry)
-    for tool in tools:
-        service.while_leading(Courier(service, tool.name, tool.kinds, open_tool(tool), metrics).run)
+    opened = [(settings, open_tool(settings)) for settings in tools]
+    for settings, tool in opened:
+        # Tables that lead to one place write the same event there, so none may retract what another takes.
+        standing = [kind for each, other in opened if other.address == tool.address for kind in each.kinds]
+        service.while_leading(Courier(service, settings.name, settings.kinds, standing, tool, metrics).run)
 
 
 class Radios:

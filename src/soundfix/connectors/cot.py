@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 from xml.etree.ElementTree import Element, SubElement, tostring
 
-from soundfix.cluster.files.settings import CotSettings
+from soundfix.cluster.files.settings import CotSettings, join_address
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
 from soundfix.formats.exports import NOT_XML
@@ -43,6 +43,7 @@ class CotTool:
 
     def __init__(self, settings: CotSettings) -> None:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
+        self.address = join_address(self._host, self._port)
         self._tls = client_tls(settings) if settings.tls else None
         self.shown_for_s = settings.stale_s
 

@@ -45,12 +45,19 @@ class Courier:
     """`run` is for `Service.while_leading`."""
 
     def __init__(
-        self, service: Service, name: str, kinds: Collection[str], tool: Tool, metrics: AlertMetrics
+        self,
+        service: Service,
+        name: str,
+        kinds: Collection[str],
+        standing_kinds: Collection[str],
+        tool: Tool,
+        metrics: AlertMetrics,
     ) -> None:
+        """A sound of `kinds` is news. An incident stands while it has one of `standing_kinds`."""
         self._service = service
         self._name = name
         self._key = f"alerts/{name}"
-        self._kinds = kinds
+        self._kinds, self._standing_kinds = kinds, standing_kinds
         self._tool = tool
         self._metrics = metrics
         self._rest_until_s = 0.0
@@ -163,7 +170,7 @@ class Courier:
                 outbox.pass_by(name)
                 names.remove(name)
         now_s = service.now_s()
-        revision, incidents = await service.incidents_of_kinds(names, self._kinds)
+        revision, incidents = await service.incidents_of_kinds(names, self._standing_kinds)
         alerts = []
         for incident in incidents:
             untied = self._tool.needs_ties and incident.status == "located" and incident.lat is None

@@ -64,7 +64,7 @@ class EarthRangerTool(HttpTool):
 
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)
-        self._root = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
+        self.address = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
         self._headers = {"Authorization": f"Bearer {read_secret(settings.token_file, 'alerts.token_file')}"}
         self._event_type = settings.event_type
         self._memo = Memo()
@@ -107,7 +107,7 @@ class EarthRangerTool(HttpTool):
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(
-            method, self._root + path, self._headers, None if body is None else msgspec.json.encode(body)
+            method, self.address + path, self._headers, None if body is None else msgspec.json.encode(body)
         )
 
 

@@ -195,7 +195,11 @@ class Outbox:
             # With no record of when it was added, only a tool that can amend may be sent what it never had.
             after = self.first_cursor or (0 if self._can_amend else self.upgraded_cursor)
             return after, self._sweep_cursor
-        return (self._first_shown(now_s) or self._sweep_cursor) - 1, self._sweep_cursor
+        # Besides what it may still show, the tool is owed whatever it may never have been sent.
+        firsts = [self._first_shown(now_s), self._unsent.first()]
+        if self.first_cursor and self._is_unreviewed(self.first_cursor + 1):
+            firsts.append(self.first_cursor + 1)
+        return min([self._sweep_cursor, *filter(None, firsts)]) - 1, self._sweep_cursor
 
     def sweep(self, names: list[str], rest_cursor: int, now_s: float) -> None:
         """Take the newest incidents of `sweep_span`. Others began before `rest_cursor`, unless that is 0."""
@@ -257,12 +261,20 @@ class Outbox:
         return list(dict.fromkeys(mending + newest))[:limit]
 
     def may_not_concern(self, names: list[str]) -> list[str]:
-        """Return those of these debts for which only the archive can say whether the tool ever had news."""
+        """Return those of these debts for which only the archive can say whether the tool ever had news.
+
+        An earlier leader's may be of kinds that the tool no longer takes, unless a correction found them.
+        """
+
+        def is_unsure(number: int, debt: Debt) -> bool:
+            is_inherited = number <= self._inherited_end and not debt.correction
+            return number <= self.first_cursor or debt.other_kind or is_inherited
+
         return [
             name
             for name in names
             if not ((told := self._told.get(name)) and told.incident)
-            and (number_of(name) <= self.first_cursor or self._debts[name].other_kind)
+            and is_unsure(number_of(name), self._debts[name])
         ]
 
     def pass_by(self, name: str) -> None:
@@ -280,7 +292,8 @@ class Outbox:
         known = None if debt.repeat or not told else told.incident
         news: Literal["opened", "updated", "retracted"] | None = None
         no_news = debt.no_news and not debt.opening
-        if incident.status == "located" and (not no_news or self._may_be_unsent(incident, now_s, shown)):
+        is_unsent = no_news and incident.status == "located" and self._may_be_unsent(incident, now_s, shown)
+        if is_unsent or (incident.status == "located" and not no_news):
             no_news = False
             if not shown:
                 self._unsent.add(_as_published(incident).frame or "", number_of(name))
@@ -290,7 +303,7 @@ class Outbox:
             news = None if known and known.status == "retracted" else "retracted"
         elif debt.opening:
             news = "opened"
-        elif shown and no_news and self._has_gone_stale(incident, now_s):
+        elif (no_news if shown else is_unsent) and self._has_gone_stale(incident, now_s):
             self._told.pop(name, None)
             self._told.forget(name)
         elif not (told and known and known.status == "located"):

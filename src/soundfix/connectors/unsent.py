@@ -31,6 +31,10 @@ class Unsent:
             for key, (first, last) in spans.items()
         )
 
+    def first(self) -> int | None:
+        """Return the oldest incident that the correction under way must look at again."""
+        return min((first for first, _ in self.under_review.values()), default=None)
+
     def begin_review(self) -> None:
         """A correction begins."""
         for frame, span in self.passed_over.items():

@@ -28,7 +28,7 @@ class WebhookTool(HttpTool):
 
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)
-        self._url = settings.url
+        self.address = settings.url
         self._signer = Webhook(_read_key(settings))
 
     async def send(self, alert: Alert, memo: Memo | None = None) -> None:
@@ -44,7 +44,7 @@ class WebhookTool(HttpTool):
             "webhook-timestamp": str(math.floor(now.timestamp())),
             "webhook-signature": self._signer.sign(message_id, now, body),
         }
-        answer = await self._call("POST", self._url, headers, body)
+        answer = await self._call("POST", self.address, headers, body)
         if answer.status == _GONE:
             raise Undelivered(f"it answered 410, so it is tried only every {MAX_REST_S} s", MAX_REST_S)
         answer.check()
