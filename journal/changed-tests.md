@@ -79,3 +79,7 @@ a high index in `cluster/test_etcd_damage.py`, a slower backhaul in `calibrate/t
 Three fixes were undone after that check, and nobody independent has read these changes. `cluster/test_unlearning.py` lost its three tests of withheld places, and
 `site/test_rifles_after_a_power_cut.py` and the slower backhaul of `calibrate/test_lone_sounds.py` are expected to fail again, as they were before those fixes.
 One case of `calibrate/test_site_time.py`, which came with the undone rule, is expected to fail too.
+
+`restore` now [needs `--real` or `--trial`](bugs/trial-steals-real-uplinks.md) for a backup with a broker or tools. Five such calls in `cluster/test_backups.py` and four in
+`cluster/test_other_machines.py` gained `--real`. One of those looks for "take the uplinks of forest", since the advice "For a trial" is gone. The test that was expected
+to fail now checks the refusal, and then gives `--trial`. Nobody independent has read these changes.

@@ -6,6 +6,6 @@
 - **Cause.** Any history that came from a later restore counted as the later word.
 - **Fix.** One that began while the backup's own log was still in service never replaced it, and is passed over. Only its
   revocations of viewers and admins stay, as those are cheap to make good. A drill and a real restore of the very same backup
-  cannot be told apart from two real restores, so there the drill's word stands.
+  cannot be told apart from two real restores, so there the drill's word stands, unless it was [given `--trial`](trial-steals-real-uplinks.md).
 - **Test.** `test_a_drill_changes_nothing_of_a_later_backup` in `tests/cluster/test_other_machines.py`.
   `test_a_drill_changes_nothing_of_the_backup_that_it_used` is expected to fail.

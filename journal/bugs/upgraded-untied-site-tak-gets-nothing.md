@@ -1,7 +1,7 @@
-# On a site upgraded from 0.4.0 before its first ties, TAK misses incidents over a day old (open)
+# On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old
 
 - **Found by** An independent test of the clients and connectors (by a model).
 - **How it showed.** Upgraded and tied after two days, TAK lacked 95 of 125 incidents, with nothing owed. EarthRanger had all.
-- **Cause, by reading.** 0.4.0's `Place` has no `blank` or `shown`, so `Outbox.sweep_span` gives TAK an empty span.
-- **Tried.** Nothing yet.
-- **Test.** `test_tak_is_owed_what_an_untied_site_of_0_4_0_never_sent_it` in `tests/connectors/test_only_a_new_sound_is_news.py` is expected to fail.
+- **Cause.** TAK's sweep went back only as far as its map may still show. 0.4.0's `Place` has no `blank` or `shown`, so that span was empty.
+- **Fix.** The sweep also covers whatever the tool may never have been sent: all since it was added, once after an upgrade, and then the spans of `Unsent`. An old incident that is still untied is noted, and nothing is sent. The first sweep reads the whole history once, as EarthRanger's does.
+- **Test.** `test_after_an_upgrade_tak_gets_the_old_incidents_that_it_never_had` in `tests/connectors/test_only_a_new_sound_is_news.py`.
