@@ -51,6 +51,7 @@ class Group:
         self._frame = int(chart.regions["frame"][self.regions[0]])
         xy_m, ranks = placements["position_m"][:, :2], range(1, min(_NEIGHBOURS + 1, len(rows)) + 1)
         self._nearest = KDTree(xy_m).query(xy_m, ranks)[1][:, 1:].copy()
+        self._age_air(time_s)
         self.covariance = np.zeros((2 * len(rows) + 3,) * 2)
         self.covariance[AIR, AIR] = np.diag(chart.regions["variance"][self.regions].max(axis=0))
         known = np.zeros(len(rows), bool)
@@ -75,8 +76,7 @@ class Group:
     def advance(self, time_s: float) -> None:
         """Let time pass, for the covariance and for the chart's air."""
         self._spread(time_s)
-        for region in self.regions:
-            age_air(self._chart.regions[region], time_s, _WIND_MEMORY_S)
+        self._age_air(time_s)
 
     def correct(self, gain: Floats, errors: Floats, alone: bool) -> Floats:
         """Take in whitened errors, and their (errors, unknowns) covariance with the unknowns.
@@ -100,6 +100,10 @@ class Group:
             for axis in range(3):
                 move_air(self._chart.regions[region], axis, step[AIR][axis], max(variances[axis], 0.0))
         return moved
+
+    def _age_air(self, time_s: float) -> None:
+        for region in self.regions:
+            age_air(self._chart.regions[region], time_s, _WIND_MEMORY_S)
 
     def _spread(self, time_s: float) -> None:
         covariance, count, passed_s = self.covariance, len(self.rows), max(time_s - self._time_s, 0.0)
