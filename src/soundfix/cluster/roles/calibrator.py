@@ -28,8 +28,8 @@ _CRASHES_TO_SKIP = 2
 # After this many endings with no round between them the cause may be this machine, so another gets a turn.
 _ENDINGS_TO_YIELD = 4
 _YIELD_S = 15.0
-# Fewer names that came to nothing do less harm than the loss of what a calibrator has in memory.
-_ABSENT_TO_RESTART = 50
+# Arrays may come back one by one. After a restart for some, the next waits this long, and then twice as long.
+_FIRST_RETURN_WAIT_S = 15.0
 # The longest wait for another sender's copy of a withdrawn report.
 _COPY_WAIT_S = 60.0
 
@@ -73,19 +73,19 @@ class CalibratorRole:
 
     async def calibrate(self, tenure: Tenure) -> NoReturn:
         """Calibrate for one term."""
+        resumes, return_wait_s = True, 0.0
         while True:
             try:
                 async with self._start(CALIBRATOR) as worker:
                     await self._replica.archiver.flush()
                     reread = len(self._crashes) < _CRASHES_TO_SKIP
                     path, census = str(self._replica.archiver.path), self._census
-                    exclude = Exclude.of(census.withdrawals, absent := census.absent())
-                    worker.send(Prepare(path, self._options, self._processes, reread, exclude))
-                    # A calibrator cannot unlearn reports or names, so another starts without them.
-                    most_absent = absent.sum() + _ABSENT_TO_RESTART
-                    names = names_of(exclude.withdrawals)
-                    while names_of(census.withdrawals) == names and census.absent().sum() < most_absent:
-                        await self._run_round(worker, tenure)
+                    exclude = Exclude.of(census.withdrawals, census.absent())
+                    worker.send(Prepare(path, self._options, self._processes, reread, exclude, resumes))
+                    resumes = True
+                    last = await self._run_rounds(worker, tenure, exclude, return_wait_s)
+                    resumes = not (last.crowded or last.lacking)
+                    return_wait_s = max(2 * return_wait_s, _FIRST_RETURN_WAIT_S) if last.lacking else 0.0
             except WorkerEnded as ended:
                 _logger.error("the calibrator ended, and will be restarted: %s", ended)
                 self._metrics.restarts.labels("calibrator").inc()
@@ -96,14 +96,30 @@ class CalibratorRole:
                     self._yielded_s = time.monotonic()
                     raise SeatLost("its calibrator keeps ending") from ended
 
-    async def _run_round(self, worker: Worker, tenure: Tenure) -> None:
+    async def _run_rounds(
+        self, worker: Worker, tenure: Tenure, exclude: Exclude, return_wait_s: float
+    ) -> Calibrated:
+        """Return the last result once another calibrator must start: one cannot unlearn, or read back."""
+        names, begun_s = names_of(exclude.withdrawals), time.monotonic()
+        while True:
+            result = await self._run_round(worker, tenure)
+            if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
+                return result
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(result.pause_s):
+                    await self._ties_changed.wait()
+            if names_of(self._census.withdrawals) != names:
+                return result
+
+    async def _run_round(self, worker: Worker, tenure: Tenure) -> Calibrated:
         now_s = self._presence.now_s()
         await self._replica.archiver.flush()
         self._ties_changed.clear()
         with self._metrics.calibration.time():
             ledger = self._replica.ledger
             ties, since_s = ledger.setting(TIES_KEY).value, self._census.awaited_since_s(_COPY_WAIT_S)
-            worker.send(Calibrate(now_s, ties, ledger.guarded, self._census.withdrawals, since_s))
+            exclude = Exclude.of(self._census.withdrawals, self._census.absent())
+            worker.send(Calibrate(now_s, ties, ledger.guarded, exclude, since_s))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0
@@ -112,9 +128,7 @@ class CalibratorRole:
             last = start + PART_BYTES >= len(block)
             data = block[start : start + PART_BYTES]
             await tenure.commit(CalibrationPart(tenure.term, tenure.sequence, result.key_frame, last, data))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(result.pause_s):
-                await self._ties_changed.wait()
+        return result
 
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Put) and record.key == TIES_KEY:

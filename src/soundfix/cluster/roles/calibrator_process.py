@@ -12,12 +12,12 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
-from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
+from soundfix.cluster.roles.absentees import Absentees, crowd
+from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
 from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.cluster.roles.worker import Parent, run_child
-from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
 from soundfix.site.withdrawals import before_awaited, without_withdrawn
@@ -45,8 +45,7 @@ class _Work:
     shortlist: Shortlist
     calibrator: AnyCalibrator
     next_id: int
-    absent: Ints
-    """Until the first round is over. A later report brings its array back."""
+    absentees: Absentees
     newest: Calibration
     """In the site's numbers. It may not have been committed yet."""
     committed: Calibration
@@ -64,6 +63,8 @@ class CalibratorHost:
         settings = msgspec.msgpack.encode([state.cursor_base, state.gaps, prepare.options, prepare.exclude])
         self._progress = Progress(Path(prepare.archive).with_name(_PROGRESS_FILE), settings, SiteWorkers)
         stored = self._archive.calibration(state.stored_epoch)
+        if not prepare.resumes:
+            self._progress.discard()
         saved: _Work | None = self._progress.load(self._workers) if prepare.reread else None
         if (
             saved
@@ -73,35 +74,48 @@ class CalibratorHost:
             self._work, self._unsent = saved, not _is_among(stored, saved.newest)
             self._workers.roster = saved.shortlist.roster
         else:
-            self._work, self._unsent = self._begin(stored), False
+            self._work, self._unsent = self._begin(stored, prepare.exclude), False
         self._base: Calibration | None = None
         self._coarse = set[str]()
         self._num_packed, self._unsaved_s = 0, 0.0
 
-    def _begin(self, stored: Calibration) -> _Work:
+    def _begin(self, stored: Calibration, exclude: Exclude) -> _Work:
         prepare, state, roster = self._prepare, self._archive.state(), self._archive.roster()
-        listed, next_id = Shortlist(roster, stored), state.next_report_id
-        if prepare.reread:
-            since_s = state.received_s - Calibrator.memory_s(stored, state.received_s)
-            first_id = self._archive.first_id_since(since_s, next_id)
-            first_id = min(first_id, next_id - Calibrator.memory_reports(stored))
-            next_id = max(first_id, next_id - _MOST_REREAD, 0)
+        listed = Shortlist(roster, stored)
         self._workers.roster = listed.roster
         # A restore's floor for revisions rises faster than frames can be named, so it serves for them too.
         options = dataclasses.replace(prepare.options, frame_floor=state.revision_floor)
         calibrator = calibrator_for(listed.roster, listed.previous, options, self._workers)
-        absent = np.flatnonzero(prepare.exclude.absent_mask())
-        return _Work(roster, listed, calibrator, next_id, absent, stored, stored)
+        absentees = Absentees(exclude.absent_mask(), state.next_report_id)
+        return _Work(roster, listed, calibrator, self._first_id(stored), absentees, stored, stored)
+
+    def _first_id(self, stored: Calibration) -> int:
+        """Return the first report that a calibrator reads if it begins now."""
+        state = self._archive.state()
+        if not self._prepare.reread:
+            return state.next_report_id
+        since_s, next_id = (
+            state.received_s - Calibrator.memory_s(stored, state.received_s),
+            state.next_report_id,
+        )
+        first_id = min(
+            self._archive.first_id_since(since_s, next_id), next_id - Calibrator.memory_reports(stored)
+        )
+        return max(first_id, next_id - _MOST_REREAD, 0)
 
     def run(self, request: Calibrate) -> Calibrated:
         """Run one round, or hand over a calibration that an earlier process did not see committed."""
+        exclude = request.exclude or self._prepare.exclude
+        absent = exclude.absent_mask()
+        if crowd(self._work.shortlist.newcomers, absent):
+            return Calibrated(None, False, 0.0, crowded=True)
         if (
             request.ties != self._work.ties
             and self._prepare.options.true_clocks
             and not self._work.newest.frames
         ):
             # A survey can locate with an array's only report, which was passed over while it had no tie.
-            self._work = self._begin(self._work.newest)
+            self._work = self._begin(self._work.newest, exclude)
         work, pause_s, is_new = self._work, 0.0, self._unsent
         if not self._unsent:
             try:
@@ -111,13 +125,15 @@ class CalibratorHost:
                 raise
             is_new = work.newest is not work.committed
         self._unsent = False
+        lacking = work.absentees.are_missed(absent, work.newest, lambda: self._first_id(work.newest))
         if not is_new:
-            return Calibrated(None, False, pause_s)
+            return Calibrated(None, False, pause_s, lacking=lacking)
         if not request.widened:
             work.newest = for_release_040(work.newest)
         base = self._base if self._num_packed % KEY_FRAME_EVERY else None
         self._base, self._num_packed = work.newest, self._num_packed + 1
-        return Calibrated(pack_calibration(work.newest, base, request.widened), base is None, pause_s)
+        block = pack_calibration(work.newest, base, request.widened)
+        return Calibrated(block, base is None, pause_s, lacking=lacking)
 
     def _run_round(self, request: Calibrate) -> float:
         """Return how long to wait before the next."""
@@ -148,20 +164,19 @@ class CalibratorHost:
 
     def _read_news(self, request: Calibrate) -> float:
         """Return the time up to which it has read."""
-        withdrawals, read_s = request.withdrawals or self._prepare.exclude.withdrawals, request.now_s
+        withdrawals, read_s = (request.exclude or self._prepare.exclude).withdrawals, request.now_s
         work, stop_id = self._work, self._archive.state().next_report_id
         roster = self._archive.roster()
         extend_roster(work.roster, roster.arrays.names, roster.kinds.names)
         for first_id in range(work.next_id, stop_id, _SLICE_REPORTS):
             stored = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
             settled = before_awaited(stored, withdrawals, request.awaited_since_s)
-            reports = without_withdrawn(settled, withdrawals)
-            reports = reports.compress(~np.isin(reports["array"], work.absent))
+            reports = work.absentees.pass_over(without_withdrawn(settled, withdrawals))
             work.calibrator.observe(work.shortlist.take(reports))
             if len(settled) < len(stored):
                 stop_id, read_s = first_id + len(settled), min(read_s, stored["received_s"][len(settled)])
                 break
-        work.next_id, work.absent = stop_id, work.absent[:0]
+        work.next_id = stop_id
         return float(read_s)
 
 

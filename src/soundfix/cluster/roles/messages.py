@@ -147,6 +147,8 @@ class Prepare(_Message):
     reread: bool
     """Whether to read the recent reports again. One of them may be what crashed it."""
     exclude: Exclude
+    resumes: bool = True
+    """Whether saved progress will do. That of a calibrator which asked to be replaced will not."""
 
 
 class Calibrate(_Message):
@@ -156,8 +158,8 @@ class Calibrate(_Message):
     ties: bytes | None
     widened: bool = True
     """The result's `StoredEpoch.widened`."""
-    withdrawals: list[Withdrawn] | None = None
-    """Those of `Prepare`, with what has been spared since."""
+    exclude: Exclude | None = None
+    """That of `Prepare`, with what has been spared since, and the arrays that are absent now."""
     awaited_since_s: float = math.inf
     """For `before_awaited`."""
 
@@ -168,6 +170,10 @@ class Calibrated(_Message):
     block: bytes | None
     key_frame: bool
     pause_s: float
+    crowded: bool = False
+    """Whether it holds many names that have come to nothing, which a new calibrator would be without."""
+    lacking: bool = False
+    """Whether it passed over reports that a new calibrator would read, since their array is back."""
 
 
 Message = (

@@ -32,6 +32,11 @@ class Shortlist:
         self.previous = self._numbering.narrow(previous)
         """The calibration to go on from, in the calibrator's numbers."""
 
+    @property
+    def newcomers(self) -> Ints:
+        """The arrays that are listed for their reports alone, in the site's numbers."""
+        return self._numbering.arrays[len(self.previous.arrays) :]
+
     def take(self, reports: Table) -> Table:
         """Return the reports of the listed arrays, in the calibrator's numbers."""
         index = self._site.arrays.index
