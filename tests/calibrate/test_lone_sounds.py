@@ -137,7 +137,6 @@ def test_a_restarted_calibrator_still_knows_the_radio():
     assert radio.sigma_s == pytest.approx(np.ptp(np.quantile(delays_s, [0.25, 0.75])), abs=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slower-backhaul-moves-time.md")
 def test_a_backhaul_that_turns_two_seconds_slower_moves_no_time():
     troubles = Troubles(WORLD).hush(240, but_every_s=10)
     troubles._reports["received_s"] += 2.0 * (troubles.made_s > 300)

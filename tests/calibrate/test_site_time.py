@@ -56,3 +56,28 @@ def test_a_lag_that_stays_is_followed_without_evidence():
     troubles = Troubles(WORLD).hush(240, but_every_s=10, heartbeats=False).step(300, -3.0)
     troubles._reports["seq"] = 0
     assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 1200, 1490, 0.5) > 0.95
+
+
+def behind_a_slow_link(world, lag_s, until_s=np.inf, heartbeats=True):
+    troubles = Troubles(world).hush(240, but_every_s=10, heartbeats=heartbeats)
+    troubles._reports["received_s"] += lag_s * ((troubles.made_s > 300) & (troubles.made_s < until_s))
+    return troubles
+
+
+def test_a_lag_that_no_step_explains_is_followed_without_changing_the_past():
+    troubles = behind_a_slow_link(WORLD, 2.0, heartbeats=False)
+    last = Drive(WORLD, troubles.reports).until(1490).last
+    assert troubles.share_right(last, 60, 800, 0.5) > 0.99
+    assert np.median(troubles.errors_s(last, 1300, 1490)) == pytest.approx(2.0, abs=0.2)
+
+
+def test_a_slow_spell_leaves_no_trace_and_one_of_over_an_hour_is_followed_from_then_on():
+    """The second has the receipts of a service whose own clock is put right."""
+    world = grove(1, 5400.0)
+    troubles = behind_a_slow_link(world, 2.0, 2300)
+    last = Drive(world, troubles.reports).until(3000).last
+    assert troubles.share_right(last, 60, 2990, 0.2) > 0.99 and not len(steps_of(last, 0.2))
+    troubles = behind_a_slow_link(world, 3.0)
+    last = Drive(world, troubles.reports).until(5390).last
+    assert troubles.share_right(last, 60, 3900, 0.5) > 0.99
+    assert np.median(troubles.errors_s(last, 5000, 5390)) == pytest.approx(3.0, abs=0.2)

@@ -114,7 +114,7 @@ OPEN = {
     5: "two shots at nearly one place and time swap reports while the clocks are rough",
     12: "a shot between two steps, 2 s apart, is read by the clocks from before both",
     129: "a slight step of all clocks, a minute after a reboot, moves the shots before it",
-    305: "a step back of all clocks by under 4 s, in an outage, is never noticed",
+    305: "a backlog that the radio has shuffled holds the 4 s that a step back made the clocks show twice",
 }
 
 
@@ -128,3 +128,8 @@ OPEN = {
 def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
     world = troubles.draw(seed)
     assert not faults_of(world), "\n".join(world.story)
+
+
+def test_a_slight_step_back_in_an_outage_misdates_only_the_times_that_the_clocks_showed_twice():
+    faults = faults_of(troubles.draw(305))
+    assert all(abs(time_s - 919) < 4 for times_s in faults.values() for time_s in times_s)

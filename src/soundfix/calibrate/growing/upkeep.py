@@ -4,12 +4,14 @@ from collections.abc import Callable
 
 import numpy as np
 
+from soundfix.calibrate.growing.lag_cause import are_unsteady, broke_the_beat, have_jumped, kept_the_beat
 from soundfix.calibrate.growing.site_clock import lag_began, live_lag_s
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.links import LONGEST_LAG_S
 from soundfix.calibrate.state.motion import Motion
-from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
@@ -22,6 +24,8 @@ _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 # A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
 _DOUBTFUL_LAG_S, _SECOND_CHECK_S, _SECOND_CHECK_REPORTS = 0.5, 60.0, 10
+# A link's slow spell mostly ends within this. A longer lag may be the service's clock, put right.
+_SLOW_SPELL_S = 3600.0
 _MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 # A quiet frame would wait days for that many reports. After this long, a few sounds' worth will do. Their
 # median is known to within this share of the radio's spread.
@@ -43,6 +47,8 @@ class Upkeep:
         """By frame: when its clocks were last checked, and the newest report's id then."""
         self._met_s: dict[int, float] = {}
         self._doubted_s: dict[int, float] = {}
+        self._excused_s: dict[int, float] = {}
+        """By frame: until when its present lag is put down to its link."""
         self._hastened: dict[int, float] = {}
         """By frame: the reports an array at which it is refined, if it has not been by then."""
 
@@ -89,20 +95,46 @@ class Upkeep:
             checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
             if (shift_s := self._shift_due_s(frame, now_s)) is not None:
                 sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
-                if not (sudden and self._step(frame, shift_s)):
-                    chart.shift_time(frame, shift_s)
-                    self._evidence.transform(frame, Motion(), shift_s)
+                if not sudden:
+                    self._shift(frame, shift_s)
+                elif not self._follow(frame, shift_s, now_s):
+                    continue
+                self._excused_s.pop(frame, None)
                 shifted = True
+        chart.radio.in_slow_spell = not self._excused_s.keys().isdisjoint(chart.frames())
         return shifted
 
-    def _step(self, frame: int, shift_s: float) -> bool:
-        """Mend a lag that has a start as a step of all the clocks, which leaves the past as it was."""
+    def _shift(self, frame: int, shift_s: float) -> None:
+        self._chart.shift_time(frame, shift_s)
+        self._evidence.transform(frame, Motion(), shift_s)
+
+    def _follow(self, frame: int, shift_s: float, now_s: float) -> bool:
+        """Follow a sudden lag, unless it is still put down to the link. Only a step's changes the past."""
+        chart, intake, own = self._chart, self._intake, self._chart.frame_of_arrays() == frame
+        stepped = not 0 < shift_s < LONGEST_LAG_S
+        if stepped or frame not in self._excused_s:
+            if (first := lag_began(own, shift_s, chart, intake)) is None:
+                # Of a frame that is older than every report held, the past is not known to have had the lag.
+                first = intake.reports[:1]
+                if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
+                    self._shift(frame, shift_s)
+                    return True
+            began_s = float(first["received_s"][0])
+            if not stepped and kept_the_beat(own, began_s, intake):
+                self._excused_s[frame] = began_s + _SLOW_SPELL_S
+            elif stepped or broke_the_beat(own, began_s, intake) or are_unsteady(own, now_s, chart):
+                self._step(frame, shift_s, first)
+                return True
+        if now_s < self._excused_s.get(frame, now_s):
+            return False
+        rows = chart.arrays["clock"][own]
+        chart.chosen_ends.update(chart.clocks["id"][rows[rows != NO_ROW]].tolist())
+        self._step(frame, shift_s, intake.reports[-1:])
+        return True
+
+    def _step(self, frame: int, shift_s: float, first: Table) -> None:
+        """Mend a lag from one report on, as a step of all the clocks, which leaves the past as it was."""
         chart, own = self._chart, self._chart.frame_of_arrays() == frame
-        if (first := lag_began(own, shift_s, chart, self._intake)) is None:
-            # Of a frame that is older than every report held, the past is not known to have had the lag.
-            first = self._intake.reports[:1]
-            if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
-                return False
         first_id, began_s = int(first["id"][0]), float(first["received_s"][0]) - chart.radio.excess_s
         clocks = chart.clocks
         later = (clocks["first_id"] > first_id) | (
@@ -117,7 +149,6 @@ class Upkeep:
         chart.note_steps(arrays, array_time_s(chart.clocks[rows], began_s) - shift_s)
         self._step_clocks(rows, -shift_s, 0.0, np.zeros(len(rows)))
         self._evidence.forget_span(frame, began_s)
-        return True
 
     def _shift_due_s(self, frame: int, now_s: float) -> float | None:
         """Check a frame's clocks if it is time to, and return any shift that they need."""
@@ -126,7 +157,10 @@ class Upkeep:
         if chart.clocks["rough"][chart.arrays["clock"][own & (chart.arrays["clock"] != NO_ROW)]].any():
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
-        if now_s - checked_s < (_SECOND_CHECK_S if frame in self._doubted_s else _CLOCK_CHECK_S):
+        soon = frame in self._doubted_s or (
+            have_jumped(own, checked_s, intake) and are_unsteady(own, now_s, chart)
+        )
+        if now_s - checked_s < (_SECOND_CHECK_S if soon else _CLOCK_CHECK_S):
             return None
         unchecked_s = now_s - max(checked_s, self._met_s[frame])
         count, few = int(own.sum()), unchecked_s > _OVERDUE_S
@@ -141,6 +175,8 @@ class Upkeep:
             return None
         self._checked[frame] = now_s, intake.last_id
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * chart.radio.sigma_s)
+        if shift_s < _DOUBTFUL_LAG_S:
+            self._excused_s.pop(frame, None)
         believed = self._is_believed(frame, shift_s, tolerance_s, _MOST_SHARED_DRIFT * unchecked_s)
         return shift_s if believed and abs(shift_s) > tolerance_s else None
 

@@ -153,7 +153,7 @@ class StepDater:
         if not (num_late := int(np.count_nonzero(chosen & (np.abs(old_late_s) > _LATE_S / 2)))):
             return None
         reports = reports[chosen]
-        order = np.argsort(reports["array_time_s" if size_s > -_SLACK_S else "id"], kind="stable")
+        order = np.argsort(reports["array_time_s" if size_s > -_SLACK_S else _order(reports)], kind="stable")
         return _Step(old, new, size_s, after_s, reports[order], num_late)
 
     def _lateness_s(self, reports: Table, clock: Table) -> Floats:
@@ -255,6 +255,12 @@ class StepDater:
             chart.changes.add(array, Reason.CLOCK_STEPPED, moment_s, since_id, step.size_s, again=True)
 
 
+def _order(reports: Table) -> str:
+    """Return the field that gives the order of one boot's reports. The radio shuffles a fast backlog."""
+    counted = len(np.unique(reports["seq"])) == len(reports) and np.ptp(reports["seq"]) < 2 * len(reports)
+    return "seq" if counted else "id"
+
+
 def _newest_steps(chart: Chart) -> tuple[Ints, Ints, Floats]:
     """Return the clock rows before and after each array's last step in its present boot and place, and it."""
     old, new = last_ended_clocks(chart), chart.arrays["clock"].astype(np.int64)
@@ -265,4 +271,5 @@ def _newest_steps(chart: Chart) -> tuple[Ints, Ints, Floats]:
     end_s = before["until_array_time_s"]
     sizes_s = array_time_s(after, site_time_s(before, end_s)) - end_s
     chosen = (before["placement"] == after["placement"]) & (np.abs(sizes_s) > _LEAST_STEP_S)
+    chosen &= ~np.isin(before["id"], list(chart.chosen_ends))
     return old[chosen], new[chosen], sizes_s[chosen]

@@ -153,6 +153,8 @@ class Chart:
     radio: Radio = field(default_factory=Radio)
     changes: ChangeLog = field(default_factory=ChangeLog)
     gaps: Gaps = field(default_factory=Gaps)
+    chosen_ends: set[int] = field(default_factory=set)
+    """The ids of the clocks that were ended to follow a lag, at a moment that no receipt is to move."""
     next_id: int = 0
     last_region: int = 0
 

@@ -46,6 +46,7 @@ JUMP = np.dtype(
         ("newest_array_time_s", "f8"),  # of the delivery with that counter
         ("beat_array_time_s", "f8"),  # of the last heartbeat
         ("beat_lead_s", "f8"),
+        ("even_received_s", "f8"),  # of the heartbeat that began the gaps which have kept the period
         ("period_s", "f8"),  # the heartbeats' last gap, or what that was a multiple of
         ("num_gaps", "i8"),  # in a row that have kept it
         # The run, if its score is above 0.
@@ -105,6 +106,12 @@ class Jumps:
     def are_slight(self, arrays: Ints) -> Mask:
         """Return whether these arrays' runs lie within the radio's own spread."""
         return np.asarray(np.abs(self.shifts_s(arrays)) < self.tolerance_s)
+
+    def on_beat_spans_s(self) -> tuple[Floats, Floats]:
+        """Return, by array, the first and last receipts of its regular heartbeats; infinity first if none."""
+        rows = self.rows
+        since_s = np.where(rows["num_gaps"] >= _REGULAR_GAPS, rows["even_received_s"], np.inf)
+        return since_s, rows["beat_array_time_s"] - rows["beat_lead_s"]
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the chart has noted their boots."""
@@ -200,9 +207,10 @@ def _note_beat(jump: Table, report: Table, lead_s: float, tolerance_s: float) ->
     on_beat = _is_on_beat(abs(gap_s), period_s, _ON_BEAT_S)
     if jump["num_gaps"] >= _REGULAR_GAPS and not on_beat and jump["score"] > 0 and fall_s > tolerance_s:
         jump["reversed"] |= _is_on_beat(gap_s + fall_s, period_s, min(tolerance_s, fall_s / 2))
-    jump["beat_array_time_s"], jump["beat_lead_s"] = report["array_time_s"], lead_s
     if not on_beat:
         jump["period_s"], jump["num_gaps"] = abs(gap_s), 0
+        jump["even_received_s"] = jump["beat_array_time_s"] - jump["beat_lead_s"]
+    jump["beat_array_time_s"], jump["beat_lead_s"] = report["array_time_s"], lead_s
     jump["num_gaps"] += 1
 
 

@@ -24,6 +24,8 @@ class Radio:
         self._weight = _SETTLED_WEIGHT if known_s else 0.0
         self._gathered_s = np.zeros(0)
         self.links = Links()
+        self.in_slow_spell = False
+        """Its delays are then not learned, or its usual ones would afterwards pass for a step."""
 
     @property
     def known_s(self) -> tuple[float, ...]:
@@ -55,6 +57,8 @@ class Radio:
 
     def learn(self, delays_s: Floats) -> None:
         """Take the delays of reports whose clocks are well known."""
+        if self.in_slow_spell:
+            return
         usual_s = self._gathered_s = np.append(self._gathered_s, delays_s[np.abs(delays_s) < LONGEST_DELAY_S])
         if len(usual_s) >= _LOOK_REPORTS:
             self._gathered_s = np.zeros(0)
