@@ -1,13 +1,33 @@
-# A backhaul that turns slower moved the site's time
+# A backhaul that turns slower moved the site's time (partly open)
 
 - **Found by** an independent test of new fixes (by a model).
 - **How it showed.** Every link was 2 s slower for 33 minutes. All 353 shots of that time were dated 2 s late. At 40e3c2e
   229 were, and in release 0.4.0, 122.
 - **Cause.** The check of the site's time believed any lag that it saw twice. Since 58ecfc8 it mended that as a step of all the clocks from its
   first moment, so the shots before the check were made wrong too.
-- **Still open: the first and third rules below were undone.** An independent test (by a model) put a server's clock forward by 3 s. Hours later all 180 shots
-  were 3 s early and marked `delayed`, and would have been for five days. The evidence of heartbeats stays. Not tried: trusting the link for an hour only,
-  and then following the lag from that moment on.
+- **Fix.** A sudden lag of under 4 s changes the past only if something bears a step out (`growing/lag_cause.py`).
+  - If most arrays' heartbeats kept their period through its start, their clocks did not step. The link gets an hour, and the lag is followed from then on.
+  - If they broke it just then, or most clocks have stepped in the last day, it is a step from its start, as before. Such unsteady clocks are
+    checked as soon as their leads have moved, and not at the next ten minutes.
+  - With neither, it is followed from the second check on.
+  - A backlog is put in order by its counters, where they run, before a step back is dated in it. By the order of delivery, world 305 had 23 shots misdated and 21 doubled.
+- **Result.** The calibrator alone on `grove`, with a shot every 5.6 s and links 2 s slower for 33 minutes. The share of that spell's reports that its
+  last calibration reads a second out is below. Release 0.4.0 also moved the time before the spell, but did not publish its shots again, so this is not its count of
+  misdated shots. The first test's own script was not at hand.
+
+  | | 0.4.0 | Before | Now |
+  |---|---|---|---|
+  | With heartbeats | 100% | 99% | 0% |
+  | Without | 100% | 99% | 72% |
+
+  Of 32 worlds of `tests/site/test_any_order.py`, 20 of them with a slight step back of all clocks, 12 and 305 fail before and after. 305 has 6 shots misdated, where it had 484.
+- **Wrong at first.** The dating of steps moved the chosen moment back to the lag's start, on the strength of a few reports that were held up. It now leaves
+  that moment alone, unless the calibrator restarts while it still has those reports. And the radio's delays were learned during the hour, so the link's recovery passed for a step of 0.4 s.
+- **Its cost.** With regular heartbeats, a server's clock that is put forward by under 4 s is followed after 60 to 75 minutes, where it took about eleven. So is a
+  step back of clocks whose heartbeats step with them, unless counters show it. Without evidence, the shots between a real step and the check stay early, as in 0.4.0.
+- **Still open.** Without regular heartbeats the lag is followed after about nine minutes in that run. Release 0.4.0 waited for three times as many reports at its second check,
+  and so published fewer late shots. Waiting as long would not meet `test_a_lag_that_stays_is_followed_without_evidence`, whose receipts are the same. A restart ends the hour early.
+- **An earlier fix was undone, but for its second rule.** After a server's clock was put forward by 3 s, it left shots [early for days](corrected-server-clock-not-followed.md). The rest of this file is of that fix.
 - **What was tried.** A shared link slows down far more often than all clocks step back, so a step now needs evidence.
   - A lag of under 4 s that has risen faster than crystals can drift is put down to the link (`growing/upkeep.py`). Drift on top of it is still followed.
   - Heartbeats give new evidence (`state/jumps.py`). Their timer runs on through a step, so one gap seems short by just as much as the reports have
@@ -16,7 +36,7 @@
     `tests/site/test_any_order.py` had 448 shots 1.8 s early.
 
   None of the 353 shots is now misdated, with lags of 2 or 3.5 s.
-- **Its cost.** A step back of all clocks by under 4 s with no evidence looks the same, and so does a step forward of the service's clock. They were mended in eleven minutes,
+- **What that cost.** A step back of all clocks by under 4 s with no evidence looks the same, and so does a step forward of the service's clock. They were mended in eleven minutes,
   and now by 0.6 s a day. A link that stays slow is followed at that rate too. Twelve of the first 400 worlds of `tests/site/test_any_order.py` step all
   their clocks back by 1 to 4 s. Of the ten that were run, 227 has no evidence and has 600 shots 3.8 s early, where it had none.
 
@@ -27,5 +47,5 @@
 | Judge by whether the clocks share a time source | Clocks that do are right while the link is slow, too. |
 | Allow crystals 21 ppm between checks | A quiet site with a shared drift of 25 ppm was 1.8 s out (p90), against 1.0 s. It is 45 ppm. |
 
-- **Test.** `tests/calibrate/test_site_time.py`, where lags of 1 and 6 s, and a quick repair of a step with no evidence, are expected to fail. So is
-  `test_a_backhaul_that_turns_two_seconds_slower_moves_no_time` in `test_lone_sounds.py`.
+- **Tests of the present fix.** `test_a_backhaul_that_turns_two_seconds_slower_moves_no_time` in `tests/calibrate/test_lone_sounds.py`, the last two of `tests/calibrate/test_site_time.py`,
+  and the last of `tests/site/test_any_order.py`. A lag of 1 s with irregular heartbeats, one of 6 s, and a quick repair of a step with no evidence are expected to fail.

@@ -28,11 +28,11 @@
 - **Traced since.** 102, 120, 135 and 242 pass, by the fixes of `sweep-leaves-a-third-event.md`, `shot-taken-for-an-aircraft.md` and
   `step-passes-for-drift-after-silence.md`. Of the fresh seeds 300 to 339, five failed. Two of those were then fixed: see `older-line-from-across-a-step.md`
   and `step-in-an-outage-voids-a-stand-in.md`. Of 400 to 439, five failed; 419 was then fixed, and 426 now loses two shots where it misdated 14.
-- **Open.** All but the first cost a few shots.
+- **Open.** Each costs a few shots.
 
   | Seeds | Cause | Tried |
   |---|---|---|
-  | 305 | All clocks step back by just under 4 s, in an outage, with no heartbeats. That passes for slower links, and all 484 later shots are 4 s early. | Remembering how far times went back in the backlog. Only 2 of 48 arrays then proved the step. |
+  | 305 | All clocks step back by just under 4 s, in an outage, with no heartbeats. All 484 later shots were 4 s early, until the fixes in `slower-backhaul-moves-time.md`. Six are still misdated and four doubled, in the 4 s that the clocks showed twice: the order of delivery chooses the clock there, and the radio has shuffled it. | Remembering how far times went back in the backlog. Only 2 of 48 arrays then proved the step. |
   | 129, 165 | All clocks step within two minutes of a reboot. The shots before it seem to have come over a slow link, and are dated by the later clock. | |
   | 12 | Two steps within seconds, with a shot between them. Its reports are late alike by 10 s, and it is not alone, so not all are pinned. | |
   | 5 | A step back of all a shot's arrays looks like a queue. Weeks later a sweep finds such shots, by clocks that were taken to run straight through the step. | Bounding the rate's error: five are misdated, where three were. |
