@@ -439,3 +439,21 @@ def test_a_verdict_on_a_withdrawn_incident_does_not_cover_the_shot_that_revives_
     held[0].continue_()
     expect(page.locator("#marks")).to_contain_text("False")
     expect(rows(visit(node.url))).to_contain_text(["new since false"])
+
+
+def test_a_verdict_does_not_cover_a_shot_that_has_come_but_is_not_drawn_yet(node, visit):
+    first, page = opened(node, visit)
+    expect(page.locator("#link")).to_have_text("Live")
+    page.evaluate("""() => {
+        for (let timer = setTimeout(() => {}); timer > 0; timer--) clearInterval(timer);
+        const parse = JSON.parse;
+        window.read = [];
+        JSON.parse = (text) => (read.push(text), parse(text));
+    }""")
+    (second,) = node.publish(node.line(incident=first.incident))
+    page.wait_for_function(
+        "(event) => read.some((text) => text.includes(JSON.stringify(event)))", arg=second.event
+    )
+    page.click("#verdicts [value=false]")
+    wait_for(lambda: words(node, first))
+    expect(rows(visit(node.url))).to_contain_text(["new since false"])

@@ -15,8 +15,9 @@ const titleOf = (mark) => (isNote(mark) ? "Note" : capital(mark.verdict));
 export class Marking {
   #id = null;
   #hasTapped = false;
-  /** That of the incident as it was last shown, which outlasts its withdrawal. */
+  /** The incident's cursor and verdicts as they were last drawn. The store may be ahead, or have dropped it. */
   #cursor = NOTHING_SHOWN;
+  #verdicts = [];
   #ranger;
   #sender;
 
@@ -43,7 +44,7 @@ export class Marking {
   /** Turn to another incident, or with null to none. */
   select(id) {
     this.saveNote();
-    [this.#id, this.#hasTapped, this.#cursor] = [id, false, NOTHING_SHOWN];
+    [this.#id, this.#hasTapped, this.#cursor, this.#verdicts] = [id, false, NOTHING_SHOWN, []];
   }
 
   /** Resolves once what has been typed is saved, with every mark before it. */
@@ -55,7 +56,7 @@ export class Marking {
   render() {
     const { store } = this.#ranger;
     const [incident, standing] = [store.incidents.get(this.#id), store.standingMark(this.#id)];
-    this.#cursor = incident?.cursor ?? this.#cursor;
+    [this.#cursor, this.#verdicts] = [incident?.cursor ?? this.#cursor, store.verdictsOf(this.#id)];
     for (const button of byId("verdicts").children) button.ariaPressed = button.value === standing?.verdict;
     const tagOf = (mark) =>
       mark.incident !== this.#id
@@ -94,10 +95,9 @@ export class Marking {
   /** With no verdict it is only a note, which leaves the verdict as it is. */
   #add(verdict) {
     const incident = this.#ranger.store.incidents.get(this.#id);
-    const cursor = incident?.cursor ?? this.#cursor;
-    const wish = { ...(verdict ? { verdict, cursor } : NOTE), note: byId("note").value.trim() };
+    const wish = { ...(verdict ? { verdict, cursor: this.#cursor } : NOTE), note: byId("note").value.trim() };
     const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
-    this.#sender.add(this.#id, about, wish, this.#ranger.store.verdictsOf(this.#id));
+    this.#sender.add(this.#id, about, wish, this.#verdicts);
     byId("note").value = "";
     this.#hasTapped = true;
     this.renderUnsent();
