@@ -5,11 +5,10 @@
   229 were, and in release 0.4.0, 122.
 - **Cause.** The check of the site's time believed any lag that it saw twice. Since 58ecfc8 it mended that as a step of all the clocks from its
   first moment, so the shots before the check were made wrong too.
-- **Fix.** A sudden lag of under 4 s changes the past only if something bears a step out (`growing/lag_cause.py`).
-  - If most arrays' heartbeats kept their period through its start, their clocks did not step. The link gets an hour, and the lag is followed from then on.
-  - If they broke it just then, or most clocks have stepped in the last day, it is a step from its start, as before. Such unsteady clocks are
-    checked as soon as their leads have moved, and not at the next ten minutes.
-  - With neither, it is followed from the second check on.
+- **Fix, for arrays with regular heartbeats** (`growing/lag_cause.py`).
+  - If most arrays' heartbeats kept their period through the start of a lag of under 4 s, their clocks did not step. The link gets an hour, and the lag is followed from then on.
+  - Any other sudden lag is a step from its start, as before.
+  - Clocks that stepped by over 20 s in the last day are checked as soon as their leads have moved, and not at the next ten minutes.
   - A backlog is put in order by its counters, where they run, before a step back is dated in it. By the order of delivery, world 305 had 23 shots misdated and 21 doubled.
 - **Result.** The calibrator alone on `grove`, with a shot every 5.6 s and links 2 s slower for 33 minutes. The share of that spell's reports that its
   last calibration reads a second out is below. Release 0.4.0 also moved the time before the spell, but did not publish its shots again, so this is not its count of
@@ -18,15 +17,16 @@
   | | 0.4.0 | Before | Now |
   |---|---|---|---|
   | With heartbeats | 100% | 99% | 0% |
-  | Without | 100% | 99% | 72% |
+  | Without | 100% | 99% | 99%, by the same rule |
 
-  Of 32 worlds of `tests/site/test_any_order.py`, 20 of them with a slight step back of all clocks, 12 and 305 fail before and after. 305 has 6 shots misdated, where it had 484.
+  World 305 of `tests/site/test_any_order.py` has a few shots misdated within 4 s of its step, where it had 484.
 - **Wrong at first.** The dating of steps moved the chosen moment back to the lag's start, on the strength of a few reports that were held up. It now leaves
   that moment alone, unless the calibrator restarts while it still has those reports. And the radio's delays were learned during the hour, so the link's recovery passed for a step of 0.4 s.
-- **Its cost.** With regular heartbeats, a server's clock that is put forward by under 4 s is followed after 60 to 75 minutes, where it took about eleven. So is a
-  step back of clocks whose heartbeats step with them, unless counters show it. Without evidence, the shots between a real step and the check stay early, as in 0.4.0.
-- **Still open.** Without regular heartbeats the lag is followed after about nine minutes in that run. Release 0.4.0 waited for three times as many reports at its second check,
-  and so published fewer late shots. Waiting as long would not meet `test_a_lag_that_stays_is_followed_without_evidence`, whose receipts are the same. A restart ends the hour early.
+- **Its cost.** With regular heartbeats, a server's clock that is put forward by under 4 s is followed after 60 to 75 minutes, where it took about eleven, and after up to five hours on a quiet site. So is a
+  step back of clocks whose heartbeats step with them, unless counters show it.
+- **Still open.** Without regular heartbeats, the reports of a slower link are those of a step back, byte for byte, so one of the two must be read wrongly.
+  Following such a lag only from the check on was tried. It misdated 72% of the slow spell's reports in place of 99%, but [left hours of shots early](quiet-step-back-stays-early.md) after a real step, and was undone.
+  A restart ends the hour early, and a link that is slower after an outage which lost heartbeats gets no hour. A step back within a slow spell left up to 11 shots doubled.
 - **An earlier fix was undone, but for its second rule.** After a server's clock was put forward by 3 s, it left shots [early for days](corrected-server-clock-not-followed.md). The rest of this file is of that fix.
 - **What was tried.** A shared link slows down far more often than all clocks step back, so a step now needs evidence.
   - A lag of under 4 s that has risen faster than crystals can drift is put down to the link (`growing/upkeep.py`). Drift on top of it is still followed.
@@ -47,5 +47,5 @@
 | Judge by whether the clocks share a time source | Clocks that do are right while the link is slow, too. |
 | Allow crystals 21 ppm between checks | A quiet site with a shared drift of 25 ppm was 1.8 s out (p90), against 1.0 s. It is 45 ppm. |
 
-- **Tests of the present fix.** `test_a_backhaul_that_turns_two_seconds_slower_moves_no_time` in `tests/calibrate/test_lone_sounds.py`, the last two of `tests/calibrate/test_site_time.py`,
-  and the last of `tests/site/test_any_order.py`. A lag of 1 s with irregular heartbeats, one of 6 s, and a quick repair of a step with no evidence are expected to fail.
+- **Tests of the present fix.** `test_a_backhaul_that_turns_two_seconds_slower_moves_no_time` in `tests/calibrate/test_lone_sounds.py`, the last three of `tests/calibrate/test_site_time.py`,
+  and the last of `tests/site/test_any_order.py`. A lag with no heartbeats or irregular ones, one of 6 s, and a quick repair of a step with no evidence are expected to fail.

@@ -64,6 +64,13 @@ def behind_a_slow_link(world, lag_s, until_s=np.inf, heartbeats=True):
     return troubles
 
 
+def test_a_step_back_with_no_evidence_is_mended_from_its_start():
+    troubles = Troubles(WORLD).hush(240, but_every_s=10, heartbeats=False).step(300, -2.0)
+    troubles._reports["seq"] = 0
+    assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 300, 1490, 0.5) > 0.95
+
+
+@OPEN
 def test_a_lag_that_no_step_explains_is_followed_without_changing_the_past():
     troubles = behind_a_slow_link(WORLD, 2.0, heartbeats=False)
     last = Drive(WORLD, troubles.reports).until(1490).last
@@ -81,3 +88,21 @@ def test_a_slow_spell_leaves_no_trace_and_one_of_over_an_hour_is_followed_from_t
     last = Drive(world, troubles.reports).until(5390).last
     assert troubles.share_right(last, 60, 3900, 0.5) > 0.99
     assert np.median(troubles.errors_s(last, 5000, 5390)) == pytest.approx(3.0, abs=0.2)
+
+
+def test_a_step_that_broke_the_beat_in_a_silence_is_mended_from_its_start():
+    world = grove(1, 2400.0)
+    troubles = Troubles(world).hush(240, but_every_s=10).step(350, -2.0)
+    reports, made_s = troubles._reports, troubles.made_s
+    reports["seq"] = 0
+    lost = (made_s > 300) & (made_s < np.where(reports["kind"] == HEARTBEAT_KIND, 600, 720))
+    troubles._sent &= ~lost
+    assert troubles.share_right(Drive(world, troubles.reports).until(2390).last, 720, 2390, 0.5) > 0.95
+
+
+def test_a_long_slow_spell_does_not_make_the_short_ones_after_it_pass_for_steps():
+    world = grove(1, 3600.0)
+    troubles = Troubles(world).hush(240, but_every_s=2, heartbeats=False)
+    for start_s, end_s in (400, 1500), (2000, 2240), (2700, 2940):
+        troubles._reports["received_s"] += 2.0 * ((troubles.made_s > start_s) & (troubles.made_s < end_s))
+    assert troubles.share_right(Drive(world, troubles.reports).until(3590).last, 2000, 3590, 0.5) > 0.95

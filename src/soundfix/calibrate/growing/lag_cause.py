@@ -8,38 +8,40 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.links import LEAST_LAG_S, LONGEST_LAG_S
-from soundfix.model.arrays import Mask
+from soundfix.calibrate.state.links import LONGEST_LAG_S
+from soundfix.calibrate.state.radio import LONGEST_DELAY_S
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Reason
 
 _UNSTEADY_S = 86_400.0  # a time source that has stepped often does so again soon
 _MOST_SHARE = 0.5
-_BROKEN_BEATS = 2  # a step spoils the gap that it is in, and the next is even again
 
 
-def are_unsteady(arrays: Mask, now_s: float, chart: Chart) -> bool:
-    """Return whether most of these clocks have lately stepped, and so share an unsteady time source."""
+def may_have_stepped_again(arrays: Mask, since_s: float, chart: Chart, intake: Intake) -> bool:
+    """Return whether most of these arrays have another lead since a time, and stepped in the day before.
+
+    Slighter steps than a link's longest delay do not count, since its slow spells are recorded as such.
+    """
+    if not _are_most(intake.jumps.rows["usual_since_s"] > since_s, arrays):
+        return False
     changes = chart.changes.table
-    steps = changes[(changes["what"] == Reason.CLOCK_STEPPED) & (changes["time_s"] > now_s - _UNSTEADY_S)]
-    stepped = np.unique(steps["array"][np.abs(steps["step_s"]) > LEAST_LAG_S])
+    steps = changes[(changes["what"] == Reason.CLOCK_STEPPED) & (changes["time_s"] > since_s - _UNSTEADY_S)]
+    stepped = steps["array"][np.abs(steps["step_s"]) > LONGEST_DELAY_S]
     return _are_most(np.isin(np.arange(len(arrays)), stepped), arrays)
 
 
-def have_jumped(arrays: Mask, since_s: float, intake: Intake) -> bool:
-    """Return whether most of these arrays have settled on another lead since a time."""
-    return _are_most(intake.jumps.rows["usual_since_s"] > since_s, arrays)
+def kept_the_beat(arrays: Mask, first: Table, intake: Intake) -> bool:
+    """Return whether most of these arrays' heartbeats ran on evenly into a lag, as through no step.
 
-
-def kept_the_beat(arrays: Mask, began_s: float, intake: Intake) -> bool:
-    """Return whether most of these arrays' heartbeats ran on evenly through a moment, as through no step."""
+    `first` is the first report with the lag, which may have begun at any time since the one before.
+    """
+    earlier = intake.reports[intake.reports["id"] < first["id"][0]]
+    earlier_s = earlier["received_s"][arrays[earlier["array"]]]
+    if not len(earlier_s):
+        return False
     since_s, until_s = intake.jumps.on_beat_spans_s()
-    return _are_most((since_s < began_s - LONGEST_LAG_S) & (until_s > began_s + LONGEST_LAG_S), arrays)
-
-
-def broke_the_beat(arrays: Mask, began_s: float, intake: Intake) -> bool:
-    """Return whether most of these arrays' heartbeats have been even since a moment, but not through it."""
-    after_s, period_s = intake.jumps.on_beat_spans_s()[0] - began_s, intake.jumps.rows["period_s"]
-    return _are_most((after_s > 0) & (after_s < _BROKEN_BEATS * period_s), arrays)
+    kept = (since_s < earlier_s[-1] - LONGEST_LAG_S) & (until_s > first["received_s"][0] + LONGEST_LAG_S)
+    return _are_most(kept, arrays)
 
 
 def _are_most(chosen: Mask, arrays: Mask) -> bool:

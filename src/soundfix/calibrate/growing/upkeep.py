@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from soundfix.calibrate.growing.lag_cause import are_unsteady, broke_the_beat, have_jumped, kept_the_beat
+from soundfix.calibrate.growing.lag_cause import kept_the_beat, may_have_stepped_again
 from soundfix.calibrate.growing.site_clock import lag_began, live_lag_s
 from soundfix.calibrate.state.chart import SHARED_DRIFT_SIGMA, Chart, array_time_s, site_time_s
 from soundfix.calibrate.state.evidence import Evidence
@@ -109,7 +109,7 @@ class Upkeep:
         self._evidence.transform(frame, Motion(), shift_s)
 
     def _follow(self, frame: int, shift_s: float, now_s: float) -> bool:
-        """Follow a sudden lag, unless it is still put down to the link. Only a step's changes the past."""
+        """Follow a sudden lag as a step, or from now on if it has outlasted a slow spell of the link."""
         chart, intake, own = self._chart, self._intake, self._chart.frame_of_arrays() == frame
         stepped = not 0 < shift_s < LONGEST_LAG_S
         if stepped or frame not in self._excused_s:
@@ -119,13 +119,11 @@ class Upkeep:
                 if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
                     self._shift(frame, shift_s)
                     return True
-            began_s = float(first["received_s"][0])
-            if not stepped and kept_the_beat(own, began_s, intake):
-                self._excused_s[frame] = began_s + _SLOW_SPELL_S
-            elif stepped or broke_the_beat(own, began_s, intake) or are_unsteady(own, now_s, chart):
+            if stepped or not kept_the_beat(own, first, intake):
                 self._step(frame, shift_s, first)
                 return True
-        if now_s < self._excused_s.get(frame, now_s):
+            self._excused_s[frame] = float(first["received_s"][0]) + _SLOW_SPELL_S
+        if now_s < self._excused_s[frame]:
             return False
         rows = chart.arrays["clock"][own]
         chart.chosen_ends.update(chart.clocks["id"][rows[rows != NO_ROW]].tolist())
@@ -157,9 +155,7 @@ class Upkeep:
         if chart.clocks["rough"][chart.arrays["clock"][own & (chart.arrays["clock"] != NO_ROW)]].any():
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
-        soon = frame in self._doubted_s or (
-            have_jumped(own, checked_s, intake) and are_unsteady(own, now_s, chart)
-        )
+        soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, chart, intake)
         if now_s - checked_s < (_SECOND_CHECK_S if soon else _CLOCK_CHECK_S):
             return None
         unchecked_s = now_s - max(checked_s, self._met_s[frame])
