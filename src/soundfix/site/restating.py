@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Ints
+from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW, Calibration, Frame
 from soundfix.model.location import SIGMAS_95, Ellipse, Location, Position
 from soundfix.site.epoch import geolocate
@@ -95,6 +95,11 @@ class Survey:
         stood = (rows >= 0) & (self.keys[rows] // _KEY_STEP_S == arrays) & (times_s < self.until_s[rows])
         return np.where(stood, rows, NO_ROW)
 
+    def elsewhere(self, rows: Ints, time_s: float) -> Mask:
+        """Return which of some placements have an array that stood in another of them at this time."""
+        standing = self.standing(self.keys[rows] // _KEY_STEP_S * _KEY_STEP_S + time_s)
+        return np.asarray((standing != rows) & np.isin(standing, rows))
+
     def map_covariance_m2(self, row: int, xy_m: complex) -> _Covariance:
         """Return the error of the map, ties and scale for a sound beside this placement."""
         (xx, xy), (_, yy) = self.shared_m2[row].tolist()
@@ -147,7 +152,9 @@ class Passage:
         partners = new.partners(old, self._rows)
         self._paired, self._partners = self._rows[partners != NO_ROW], partners[partners != NO_ROW]
         self._from_m = old.xy_m[self._paired]
-        self._motions: dict[int, _Motion | None] = {}
+        self._starts_s = np.unique(old.keys[self._paired] % _KEY_STEP_S)
+        self._motions: dict[tuple[int, int], _Motion | None] = {}
+        """By row, and by how many of those starts had passed."""
         surveyed = any(each.name == frame and each.is_surveyed for each in old.frames)
         self._left, self._successors = self._successions() if surveyed else (self._rows[:0], self._rows[:0])
         """A survey hears of a move only after it, so it went on using these rows in place of those."""
@@ -186,8 +193,8 @@ class Passage:
         assert line.x is not None and line.y is not None and line.z is not None and line.ellipse
         assert line.time is not None
         old, new, xy_m = self._old, self._new, complex(line.x, line.y)
-        row = self._nearest(xy_m, arrays)
-        if (motion := self._motion_of_hearers(arrays, line.time) or self._motion_at(row)) is None:
+        row = self._nearest(xy_m, arrays, line.time)
+        if (motion := self._motion_of_hearers(arrays, line.time) or self._motion_at(row, line.time)) is None:
             return line
         similarity, frame = motion.similarity, new.frames[new.frame[motion.row]]
         arm_m = xy_m - similarity.from_m
@@ -215,10 +222,12 @@ class Passage:
             as_published=Position.of(line),
         )
 
-    def _nearest(self, xy_m: complex, arrays: Sequence[int]) -> int:
+    def _nearest(self, xy_m: complex, arrays: Sequence[int], time_s: float) -> int:
         """Return the placement whose map error the locator gave to a sound."""
         old, frame = self._old, self._old.frame[self._rows[0]]
         rows = np.array([row for row in old.rows_of_arrays(arrays) if old.frame[row] == frame] or self._rows)
+        if len(self._starts_s) > 1:
+            rows = rows[~old.elsewhere(rows, time_s)]
         return int(rows[np.abs(old.xy_m[rows] - xy_m).argmin()])
 
     def _successions(self) -> tuple[Ints, Ints]:
@@ -240,17 +249,24 @@ class Passage:
             return None
         return self._motion(rows[known], partners[known])
 
-    def _neighbours(self, row: int) -> Ints:
-        """Return the pairs that are nearest to a placement, nearest first."""
-        away_m = np.abs(self._from_m - self._old.xy_m[row])
-        near = np.argpartition(away_m, min(_NEIGHBOURS, len(away_m)) - 1)[:_NEIGHBOURS]
-        return np.asarray(near[np.argsort(away_m[near], kind="stable")])
+    def _neighbours(self, row: int, time_s: float | None = None) -> Ints:
+        """Return the pairs that are nearest to a placement, nearest first.
 
-    def _motion_at(self, row: int) -> _Motion | None:
-        if row not in self._motions:
-            near = self._neighbours(row)
-            self._motions[row] = self._motion(self._paired[near], self._partners[near])
-        return self._motions[row]
+        New ties may part an array's placements, so at a given time only that in which it stood counts.
+        """
+        pairs = np.arange(len(self._paired))
+        if time_s is not None:
+            pairs = pairs[~self._old.elsewhere(self._paired, time_s)]
+        away_m = np.abs(self._from_m[pairs] - self._old.xy_m[row])
+        near = np.argpartition(away_m, min(_NEIGHBOURS, len(away_m)) - 1)[:_NEIGHBOURS]
+        return np.asarray(pairs[near[np.argsort(away_m[near], kind="stable")]])
+
+    def _motion_at(self, row: int, time_s: float | None = None) -> _Motion | None:
+        key = row, -1 if time_s is None else int(self._starts_s.searchsorted(time_s, "right"))
+        if key not in self._motions:
+            near = self._neighbours(row, time_s)
+            self._motions[key] = self._motion(self._paired[near], self._partners[near])
+        return self._motions[key]
 
     def _motion(self, rows: Ints, partners: Ints) -> _Motion | None:
         frames = self._new.frame[partners]

@@ -21,9 +21,8 @@ _LEAST_MOVES = 3
 def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) -> Floats:
     """Return each of a frame's placements' variance on each axis. `ties` are in use, and of these `rows`."""
     places_m, weights = placements["position_m"][:, :2] @ [1, 1j], sigmas_m(ties) ** -2.0
-    taken_s = np.array([-np.inf if tie.time is None else tie.time for tie in ties])
     variance_m2 = np.zeros(len(placements))
-    for time_s, old, new in _rehangings(placements, gaps):
+    for time_s, old, new in rehangings(placements, gaps):
         moved_m = np.abs(places_m[new] - places_m[old])
         scatter_m2 = np.mean(moved_m.clip(0, _FAR_MEDIANS * np.median(moved_m)) ** 2) / 2
         scatter_m2 += (
@@ -31,7 +30,7 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
         )  # moves that have yet to be measured
         link = _information(places_m[new], np.full(len(new), 1 / max(scatter_m2, _LEAST_SCATTER_M2)))
         before = placements["until_s"] <= placements["until_s"][old].max()
-        early = before[rows] | (taken_s <= time_s)
+        early = before[rows] | (taken_s(ties) <= time_s)
         one, other = (_information(places_m[rows], weights * side) for side in (early, ~early))
         both = np.maximum(one + other, 1e-12)
         # A map is drawn aside by the other's share of the ties. Ties in both help to lay them together.
@@ -41,13 +40,18 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
     return MARGIN * variance_m2
 
 
+def taken_s(ties: Sequence[Tie]) -> Floats:
+    """Return each tie's time. One that has none is older than any."""
+    return np.array([-np.inf if tie.time is None else tie.time for tie in ties])
+
+
 def _information(places_m: Floats, weights: Floats) -> Floats:
     """Return what points of these inverse variances tell of a shift, and of a turn or a stretch."""
     middle_m = weights @ places_m / (weights.sum() or 1.0)
     return np.array([weights.sum(), weights @ np.abs(places_m - middle_m) ** 2])
 
 
-def _rehangings(placements: Table, gaps: Table) -> Iterator[tuple[float, Ints, Ints]]:
+def rehangings(placements: Table, gaps: Table) -> Iterator[tuple[float, Ints, Ints]]:
     """Yield each time that lies in the gaps of most arrays, with their rows from before and after it."""
     order = np.argsort(placements["array"], kind="stable")
     same = np.diff(placements["array"][order]) == 0

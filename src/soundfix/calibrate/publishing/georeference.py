@@ -139,10 +139,10 @@ def georeference(
     """
     if len(ties) < 2:
         return None
-    origin = _origin(ties, origin_lat_lon)
+    origin = origin_for(ties, origin_lat_lon)
     map_variance_m2 = np.trace(position_covariance_m2, axis1=1, axis2=2) / 2
     map_sigma_m = np.sqrt(map_variance_m2)
-    sigma_m, fixes_m = sigmas_m(ties), _project(origin, ties)
+    sigma_m, fixes_m = sigmas_m(ties), project(origin, ties)
     hand = MIRROR if mirrored else np.ones(3)
     # When two ties disagree, one is as likely to be a blunder, whose error across their line is unseen.
     for doubt in _DOUBTS if len(ties) > 2 else _DOUBTS[:1]:
@@ -361,17 +361,18 @@ def _cause(miss_m: float) -> str:
     return f"it is {distance} from where the other ties put this array"
 
 
-def _origin(ties: Sequence[Tie], earlier: tuple[float, float] | None) -> tuple[float, float]:
+def origin_for(ties: Sequence[Tie], earlier: tuple[float, float] | None) -> tuple[float, float]:
     """Return a round point near the most central tie. Vectors know no date line and no pole."""
     lat, lon = np.radians([(tie.lat, tie.lon) for tie in ties]).T
     up = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
     central = ties[np.linalg.norm(up - np.median(up, axis=0), axis=1).argmin()]
-    if earlier is not None and abs(_project(earlier, [central])[0]) < _MAX_ORIGIN_DISTANCE_M:
+    if earlier is not None and abs(project(earlier, [central])[0]) < _MAX_ORIGIN_DISTANCE_M:
         return earlier
     return round(central.lat, _ORIGIN_DECIMALS), round(central.lon, _ORIGIN_DECIMALS)
 
 
-def _project(origin: tuple[float, float], ties: Sequence[Tie]) -> _Points:
+def project(origin: tuple[float, float], ties: Sequence[Tie]) -> _Points:
+    """Return where some ties are, in metres east and north of an origin."""
     east_north_m = np.array(projection(origin)([tie.lon for tie in ties], [tie.lat for tie in ties]))
     points: _Points = [1, 1j] @ np.where(np.isfinite(east_north_m), east_north_m, _FAR_M)
     return points

@@ -91,7 +91,7 @@ class Publisher:
         if not urgent and now_s - self._checked_s < _ROUTINE_GAP_S:
             return None
         self._checked_s = now_s
-        tied = self._tying.apply(shown)
+        tied = self._tying.apply(shown, now_s)
         placements, num_placements = _refreshed(self._placements, tied.placements, _placements_differ)
         clocks = chart.clocks[timed]
         clocks["placement"] = renumbering(shown)[clocks["placement"]]

@@ -5,23 +5,24 @@ Names are never reused, since a new one is numbered above all that were publishe
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
-from soundfix.calibrate.publishing.carrying import carried_m2
+from soundfix.calibrate.publishing.carrying import carried_m2, taken_s
 from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion
-from soundfix.calibrate.publishing.georeference import sigmas_m
-from soundfix.calibrate.publishing.pairing import pair_ties
-from soundfix.calibrate.publishing.tie_fit import TieFitter
+from soundfix.calibrate.publishing.eras import find_eras, share_out
+from soundfix.calibrate.publishing.georeference import origin_for, sigmas_m
+from soundfix.calibrate.publishing.pairing import UNCONFIRMED, pair_ties
+from soundfix.calibrate.publishing.tie_fit import TieFit, TieFitter
 from soundfix.calibrate.publishing.unfolding import unfolded_m2
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.motion import Motion, tying_of
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import FRAME_LETTER, NO_ROW, Frame
 from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
@@ -69,14 +70,15 @@ class Tying:
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
         self._ties: list[Tie] = []
-        self._fitters: defaultdict[int, TieFitter] = defaultdict(TieFitter)
+        self._fitters: dict[int, dict[tuple[int, ...], TieFitter]] = {}
+        """By frame, then by the choice of its ties that was last fitted."""
         self.last_number = last_number
         self._motions = {index: tying_of(frame) for index, frame in enumerate(previous)}
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         self._ties = list(ties)
 
-    def apply(self, shown: Mask) -> Tied:
+    def apply(self, shown: Mask, now_s: float = math.inf) -> Tied:
         """Return the shown placements, with their regions and frames."""
         chart = self._chart
         placements, frame_of = chart.placements[shown], chart.frame_of_placements()[shown]
@@ -88,15 +90,16 @@ class Tying:
             own = placements[frame_of == frame]
             distortion = possible_distortion(own)
             chart.placements["tie_sigma_m"][chart.frame_of_placements() == frame] = 0.0
-            motion, stated, added_m2, shift_share, said = self._tied(frame, own, distortion, pairs)
-            frames.append(self._name(frame, own, motion, stated))
-            swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], shift_share)
-            own = motion.placements(own)
-            flat = motion.scale * motion.rotation[:2, :2]
-            own["shared_covariance_m2"] = own["bending_covariance_m2"] + flat @ swung_m2 @ flat.T + added_m2
-            placements[frame_of == frame] = own
-            regions[regions["frame"] == frame] = motion.air(regions[regions["frame"] == frame])
-            verdicts |= {index: cause for index, cause in said.items() if verdicts.get(index) != ""}
+            eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs, now_s)
+            frames.append(self._name(frame, own, eras[-1].motion, eras[-1].stated))
+            moved = np.array([_moved(own, axes) for axes in eras])[followed, np.arange(len(own))]
+            moved["shared_covariance_m2"] += stayed_m2
+            placements[frame_of == frame] = moved
+            regions[regions["frame"] == frame] = eras[-1].motion.air(regions[regions["frame"] == frame])
+            for axes in eras:
+                verdicts |= {
+                    index: cause for index, cause in axes.verdicts.items() if verdicts.get(index) != ""
+                }
         used = np.isin(np.arange(len(regions)), placements["region"])
         placements["region"], regions = renumbering(used)[placements["region"]], regions[used]
         regions["frame"] = np.unique(regions["frame"], return_inverse=True)[1]
@@ -115,30 +118,72 @@ class Tying:
             ]
         )
 
-    def _tied(self, frame: int, own: Table, distortion: Distortion, pairs: list[tuple[int, int]]) -> _Axes:
-        """Return the axes that the ties give to a frame, or its own."""
+    def _eras(
+        self, frame: int, own: Table, distortion: Distortion, pairs: list[tuple[int, int]], now_s: float
+    ) -> tuple[list[_Axes], Ints, Floats]:
+        """Return a frame's axes in each era of its ties, and what `share_out` does. Most frames have one."""
         chart, sheet = self._chart, self._chart.sheets[frame]
         indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
         rows = find_rows(own["id"], chart.placements["id"][rows])
-        indices, rows = indices[rows != NO_ROW].tolist(), rows[rows != NO_ROW]
+        indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
         ties = [self._ties[index] for index in indices]
         speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
         scale_sigma = on_the_earth(sheet.scale_sigma, speed_mps, self._thermometer_error_c)
         scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
-        fit, share, shift_share, refused = self._fitters[frame].fit(
-            ties,
-            own[rows],
-            distortion.variance_m2[rows],
-            spread_m2=own["position_m"][:, :2].var(axis=0).sum(),
-            scale_sigma=scale_sigma,
-            tilt_sigma_rad=distortion.tilt_sigma_rad,
-            origin=sheet.published.origin_lat_lon if sheet.published else None,
+        origin = (
+            origin_for(ties, sheet.published.origin_lat_lon if sheet.published else None) if ties else None
         )
+        earlier = self._fitters.pop(frame, {})
+        fitters = self._fitters.setdefault(frame, {})
+
+        @cache
+        def fitted(*chosen: int) -> TieFit:
+            fitters[chosen], some = earlier.get(chosen) or TieFitter(), rows[list(chosen)]
+            return fitters[chosen].fit(
+                [ties[index] for index in chosen],
+                own[some],
+                distortion.variance_m2[some],
+                spread_m2=own["position_m"][:, :2].var(axis=0).sum(),
+                scale_sigma=scale_sigma,
+                tilt_sigma_rad=distortion.tilt_sigma_rad,
+                origin=origin,
+            )
+
+        eras = find_eras(ties, own, rows, chart.gaps.table, lambda chosen: fitted(*chosen).fit)
+        # A replay is given all its ties at the start.
+        to_come = [era for era in eras[1:] if taken_s(ties)[era.ties].min() > now_s]
+        eras = eras[: len(eras) - len(to_come)]
+        groups = [era.ties for era in eras] or [np.arange(len(ties))]
+        axes = [
+            self._tied(own, distortion, scale_sigma, indices[group].tolist(), rows[group], fitted(*group))
+            for group in groups
+        ]
+        axes[0].verdicts.update(
+            (index, UNCONFIRMED) for era in to_come for index in indices[era.ties].tolist()
+        )
+        # The solve knows of one era only, and would bend the map to reconcile two.
+        if fit := fitted(*(newest := groups[-1])).fit:
+            self._note_agreed([ties[k] for k in newest], own[rows[newest]], [k for k, _ in fit.rejected])
+        if not eras:
+            return axes, np.zeros(len(own), np.int64), np.zeros((len(own), 2, 2))
+        return axes, *share_out(eras, ties, own, chart.gaps.table)
+
+    def _tied(
+        self,
+        own: Table,
+        distortion: Distortion,
+        scale_sigma: float,
+        indices: list[int],
+        rows: Ints,
+        found: TieFit,
+    ) -> _Axes:
+        """Return the axes that some ties, of these rows, give to a frame, or its own."""
+        chart, ties = self._chart, [self._ties[index] for index in indices]
+        fit, share, shift_share, refused = found
         verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
         if fit is None:
             stated = Frame("", stretch_sigma=scale_sigma, middle_m=_middle_m(own))
             return _Axes(Motion(), stated, distortion.untied_m2, shift_share, verdicts)
-        self._note_agreed(ties, own[rows], [index for index, _ in fit.rejected])
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
@@ -167,6 +212,14 @@ class Tying:
         else:
             sheet.published = replace(stated, name=old.name) if _differ(old, stated) else old
         return sheet.published
+
+
+def _moved(own: Table, axes: _Axes) -> Table:
+    """Return a frame's placements in these axes, with their shared errors."""
+    swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], axes.shift_share)
+    own, flat = axes.motion.placements(own), axes.motion.scale * axes.motion.rotation[:2, :2]
+    own["shared_covariance_m2"] = own["bending_covariance_m2"] + flat @ swung_m2 @ flat.T + axes.added_m2
+    return own
 
 
 def _middle_m(placements: Table) -> tuple[float, float]:
