@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame, Reason
 from soundfix.model.orientation import is_reoriented
 
 
@@ -70,9 +70,8 @@ class Epoch:
         return np.concatenate(absorbed)
 
     def discredited_since(self, earlier: "Epoch") -> Ints:
-        """Return the arrays that have been taken out of use for a fault of the map."""
-        now, then = (np.isin(epoch.calibration.arrays["reason"], MAP_FAULTS) for epoch in (self, earlier))
-        return np.setdiff1d(np.flatnonzero(now), np.flatnonzero(then))
+        """Return the arrays that have been taken out of use for a fault of the map or of the survey."""
+        return np.setdiff1d(self._discredited(), earlier._discredited())
 
     def reoriented_since(self, earlier: "Epoch") -> Ints:
         """Return the arrays that have not moved, but whose directions were read wrongly or not at all."""
@@ -84,6 +83,11 @@ class Epoch:
         kept = np.array([frame.name in self.frame_names for frame in earlier.region_frames], bool)
         stayed = now["from_s"] == then["from_s"]
         return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
+
+    def _discredited(self) -> Ints:
+        surveyed = any(frame.is_surveyed for frame in self.calibration.frames)
+        faults = (Reason.RESIDUALS,) if surveyed else MAP_FAULTS
+        return np.flatnonzero(np.isin(self.calibration.arrays["reason"], faults))
 
     def _frames_of(self, arrays: Ints) -> Ints:
         calibration = self.calibration

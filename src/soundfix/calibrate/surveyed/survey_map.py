@@ -20,6 +20,7 @@ from soundfix.calibrate.surveyed.checks import Checks
 from soundfix.calibrate.surveyed.layout import FEWEST_ARRAYS, Stay, lay_out, origin_of, read_survey
 from soundfix.calibrate.surveyed.loans import Loans
 from soundfix.calibrate.surveyed.past import Boots, split_past, true_clocks, with_past
+from soundfix.calibrate.surveyed.slips import UNAIMED_COST, Slips
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import Sounds
@@ -47,8 +48,7 @@ _LEAST_COVER = 0.5  # ties for less of the site are no survey
 _SAME_AXES_M = 50.0
 _WIND_SIGMA_MPS = 1.5  # under trees or between houses
 _LESSON_GAP_S, _SETTLED_S, _RESTATE_S = 8.0, 4.0, 15.0
-# Matching on times alone costs this many times as much as with directions, so a lesson is kept short.
-_UNAIMED_COST, _MOST_LESSON_REPORTS = 30, 6000
+_MOST_LESSON_REPORTS = 6000  # matching on times alone is costly
 # Each path has a delay of its own, which repeats. Sounds within this distance share theirs.
 _SPOT_M, _SPOT_MEMORY = 40.0, 300
 # The scatter among the sounds of a few spots says nothing of those delays. Until there are this many spots,
@@ -102,9 +102,11 @@ class SurveyMap:
             previous = _blank(previous)
         self._last, self._past = split_past(previous)
         self._straying = Straying(previous)
-        self._checks, self._spots_m = Checks(), np.zeros((0, 3))
+        self._checks, self._slips, self._spots_m = Checks(), Slips(), np.zeros((0, 3))
         self._given = self._last.placements
         """The placements as the survey gives them."""
+        self._listed = self._given
+        """Those and the present placements of the arrays that have not reported, in the survey's order."""
         self._air: Table | None = None
         self._news, self._learned = bool(self._ties), False
         self._lesson_s = self._published_s = -np.inf
@@ -134,7 +136,7 @@ class SurveyMap:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the survey. Arrays that were set aside get another chance."""
         if self._ties:
-            self._checks, self._suspects, self._refuted = Checks(), set(), set()
+            self._checks, self._slips, self._suspects, self._refuted = Checks(), Slips(), set(), set()
         self._ties, self._news = list(ties), True
         self._read_ties()
 
@@ -188,6 +190,7 @@ class SurveyMap:
         before = last.frames[0].origin_lat_lon if last.frames else None
         everywhere = lay_out(self.stays, origin := origin_of([stay.tie for stay in self.stays], before))
         everywhere["array"] = [self._roster.arrays.index.get(stay.tie.array, NO_ROW) for stay in self.stays]
+        self._listed = everywhere[everywhere["until_s"] == np.inf]
         ranks = np.full(len(arrays) + 1, NO_ROW)
         ranks[placed] = np.arange(len(placed))
         placements = everywhere[ranks[everywhere["array"]] != NO_ROW]
@@ -241,10 +244,12 @@ class SurveyMap:
         chart.placements["heading_sigma_rad"][unproven] = UNKNOWN_HEADING_RAD
         chart.clocks["reference_array_time_s"] = chart.clocks["updated_array_time_s"] = now_s
         chart.regions = chart.regions if self._air is None else self._air
-        effort.spend(Task.ASSOCIATE_REPORT, _UNAIMED_COST * len(self._unsettled) * float(unproven.mean()))
+        effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self._unsettled) * float(unproven.mean()))
         hearing = Hearing.of(self._unsettled, chart, effort)
         done = hearing.settled(now_s - _SETTLED_S)
         self._unsettled, settled = hearing.reports[~done], without_chance_bangs(hearing.part(done))
+        self._slips.observe(settled)
+        self._suspects |= set(self._slips.slipped(self._listed, chart.snapshot(), effort).tolist())
         if not len((trusted := settled.trusted()).sounds):
             return
         learned = learn_noise(settled.reports, Sounds(settled.sounds, settled.matches), last)

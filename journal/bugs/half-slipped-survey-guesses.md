@@ -1,0 +1,21 @@
+# A survey with half its names slipped a row put sounds hundreds of metres out
+
+- **Found by:** An independent test of field conditions (by a model).
+- **How it showed:** 11 to 16% of ellipses missed, by up to 550 m, while nearly every array stayed `calibrated`.
+- **Cause:** An array is checked by the sounds located near its tie. Among slipped rows those are few, and are just the ones that happen to fit the wrong places.
+  The map from sounds could take over only by locating twice as much as the survey's, and arrays with no directions make no such map.
+- **Fix:** When five arrays match little, `surveyed/slips.py` matches the last 600 reports again with the names one row up and one row down. A run of rows that then matches four times as much is set aside.
+  Unmatched reports alone would not do, since rain and saws leave as many. An array that a survey sets aside is also owed a second look at its earlier reports.
+  Without that, ten shots of 145 were lost which had been found before.
+
+| Through `replay`, half slipped | Before | After |
+|---|---|---|
+| 42 arrays with no directions, 3 seeds: located of 435; misses; misses after 60 s | 243; 22; 7 | 275; 11; 0 |
+| The same with directions: located; misses among those with a latitude | 366; 17 of 187 | 435; 0 of 51 |
+| A grove with no directions, 2 seeds: recall; final misses; semi-major | 47-59%; 10-14%; 28-33 m | 49-62%; 5-7%; 34-36 m |
+
+- **Cost:** With directions, the map from sounds takes over untied, so sounds have no latitude until the survey is put right. Right surveys, also in rain, birdsong and among saws, lost no array, and
+  their recall stayed within 1.5 points. Trials grow rarer while they find nothing, but in the first 150 s of rain or birdsong a replay took up to a third more CPU.
+- **Open:** The slip shows only after some tens of sounds. With no directions, those that were put wrongly meanwhile are not retracted. If the rows are in no order of place,
+  such a site locates almost nothing, before as after, and the slip was not found.
+- **Test:** `tests/calibrate/test_slips.py`, where the first sounds' test is expected to fail.

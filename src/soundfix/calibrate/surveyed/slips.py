@@ -1,0 +1,90 @@
+"""Finds a run of a survey's rows whose names have slipped up or down by one.
+
+Those arrays locate few sounds, and only such as happen to fit the wrong places, so `checks` cannot judge
+them. Reports that match nothing are no proof either, since rain and saws leave as many. The proof is that
+the same reports make far more sounds once each array stands at the next row's place.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
+from soundfix.model.report import REPORT
+from soundfix.model.tables import joined
+
+UNAIMED_COST = 30
+"""Matching on times alone costs this many times as much as with directions."""
+
+_MOST_REPORTS = 600
+# The reports between trials double from the first of these to the last, so that long rain costs little.
+_FIRST_GAP, _LAST_GAP = 150, 9600
+# A trial is made only if so many arrays have matched under this share of their reports.
+_IDLE_ARRAYS, _IDLE_SHARE = 5, 1 / 3
+_LEAST_SUPPORT = 7  # fewer reports fit wrong places too often
+# A run has slipped if the next rows' places match so many of its reports, such a share of them, and so many
+# times what its own places do. A saw's chance bangs match up to a quarter.
+_LEAST_MATCHED, _LEAST_SHARE, _REFUTING_RATIO = 50, 0.4, 4.0
+_SPOT_M = 40.0  # a chance fit repeats with its source, so sounds within this distance count once
+_VOUCHING_SHARE = 0.15  # of the mean row's matches; a row beside a run that has fewer is part of it
+_PLACE = ("position_m", "position_sigma_m", "height_sigma_m", "region")
+
+
+class Slips:
+    """Holds the newest reports that were read by the survey's places, and which of them were matched."""
+
+    def __init__(self) -> None:
+        self._reports, self._matched = np.zeros(0, REPORT), np.zeros(0, bool)
+        self._gap = self._wanted = _FIRST_GAP
+
+    def observe(self, heard: Hearing) -> None:
+        timed = heard.matches["clock"] != NO_ROW
+        self._reports = joined(self._reports, heard.reports[timed])[-_MOST_REPORTS:]
+        self._matched = np.append(self._matched, heard.matches["sound"][timed] != NO_ROW)[-_MOST_REPORTS:]
+        self._wanted -= int(timed.sum())
+
+    def slipped(self, rows: Table, calibration: Calibration, effort: Effort) -> Ints:
+        """Return the arrays of such a run. `rows` has the survey's present placements, in its own order."""
+        arrays = self._reports["array"]
+        idle = np.bincount(arrays, self._matched) < _IDLE_SHARE * np.bincount(arrays)
+        if self._wanted > 0 or idle.sum() < _IDLE_ARRAYS:
+            return np.zeros(0, np.int64)
+        self._gap = self._wanted = min(2 * self._gap, _LAST_GAP)
+        own = self._matches(rows, 0, calibration, effort)
+        for slip in (1, -1):
+            other = self._matches(rows, slip, calibration, effort)
+            gains = other - own
+            gains[-1 if slip > 0 else 0] = 0.0  # the end row has no next, and goes with its neighbour
+            run = _best_run(gains + _VOUCHING_SHARE * np.maximum(own, other).mean())
+            least = max(_LEAST_MATCHED, _LEAST_SHARE * np.isin(arrays, rows["array"][run]).sum())
+            if other[run].sum() >= max(least, _REFUTING_RATIO * own[run].sum()):
+                return np.intersect1d(rows["array"][run], calibration.placements["array"]).astype(np.int64)
+        return np.zeros(0, np.int64)
+
+    def _matches(self, rows: Table, slip: int, calibration: Calibration, effort: Effort) -> Floats:
+        """Return, by row, how many reports make sounds on their times alone, with the names slipped."""
+        placements = calibration.placements.copy()
+        _, placed, listed = np.intersect1d(placements["array"], rows["array"], return_indices=True)
+        for name in _PLACE:
+            placements[name][placed] = rows[name][(listed + slip) % len(rows)]
+        placements["heading_sigma_rad"] = UNKNOWN_HEADING_RAD
+        effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self._reports))
+        chart = Chart.resume(replace(calibration, placements=placements))
+        heard = Hearing.of(np.sort(self._reports, order="id"), chart, effort).trusted()
+        sure = heard.sounds["support"] >= _LEAST_SUPPORT
+        repeats = KDTree(heard.sounds["position_m"][:, :2]).query_pairs(_SPOT_M, output_type="ndarray")
+        sure[repeats[:, 1]] = False
+        arrays = heard.reports["array"][sure[heard.matches["sound"]]]
+        return np.asarray((arrays == rows["array"][:, None]).sum(axis=1), float)
+
+
+def _best_run(gains: Floats) -> slice:
+    """Return the consecutive rows with the greatest sum."""
+    totals = np.append(0.0, gains.cumsum())
+    stop = int((totals - np.minimum.accumulate(totals)).argmax())
+    return slice(int(totals[: stop + 1].argmin()), stop)

@@ -1,0 +1,58 @@
+"""Rows of a survey whose names have slipped are set aside, though the arrays report no directions."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.locate.batch import associate
+from soundfix.model.calibration import Calibration
+from soundfix.site.epoch import Epoch
+from tests.calibrate.driving import Drive, calibrated
+from tests.calibrate.plain import START_S, Plain
+from tests.calibrate.test_survey_contest import survey
+
+NUM_ARRAYS, END_S = 42, 70
+
+
+def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0):
+    """Return a drive, its reports and its shots' places. The survey lists the arrays line by line."""
+    plain = Plain(1)
+    places = np.array(sorted(plain.grid(7, 6), key=lambda place: (round(place.real / 275), place.imag)))
+    plain.put(range(NUM_ARRAYS), places)
+    plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
+    _, shots = plain.shots(0, round(END_S * hz), 1 / hz)
+    plain.false_reports(0, END_S, rain_hz)
+    reports = plain.reports
+    reports["reliability"] = 0
+    places[slipped] = np.roll(places[slipped], slip)
+    plain.places, drive = dict(enumerate(places)), Drive(plain, reports)
+    drive.calibrator = calibrator_for(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
+    drive.calibrator.set_ties(survey(plain))
+    return drive.until(END_S), reports, shots
+
+
+@pytest.mark.parametrize(("first", "slip"), [(21, 1), (21, -1), (0, 1)])
+def test_the_rows_that_have_slipped_are_set_aside_and_no_others(first, slip):
+    found = surveyed(slice(first, None), slip)[0].last
+    assert calibrated(found).tolist() == list(range(first))
+    assert len(found.rejected_ties) == NUM_ARRAYS - first
+
+
+def test_what_they_reported_before_they_were_set_aside_is_owed_a_second_look():
+    epochs = [Epoch(k, found) for k, (_, found) in enumerate(surveyed(slice(21, None), 1)[0].epochs)]
+    assert epochs[-1].discredited_since(epochs[0]).tolist() == list(range(21, NUM_ARRAYS))
+
+
+def test_reports_that_match_nothing_are_no_sign_of_a_slip():
+    assert len(calibrated(surveyed(hz=0.1, rain_hz=0.3)[0].last)) == NUM_ARRAYS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/half-slipped-survey-guesses.md")
+def test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them():
+    drive, reports, shots = surveyed(slice(None), 1)
+    found = [found for at_s, found in drive.epochs if at_s < 15][-1]
+    sounds = associate(reports[reports["received_s"] < START_S + 20], found).sounds
+    assert found.frames[0].origin_lat_lon == (54.3, -2.5)
+    made = shots[np.abs(sounds["time_s"][:, None] - START_S - np.arange(len(shots)) / 1.5).argmin(axis=1)]
+    assert np.abs(sounds["position_m"][:, :2] @ [1, 1j] - made).max() < 100
