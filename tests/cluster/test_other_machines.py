@@ -320,6 +320,68 @@ def test_a_trial_s_history_that_is_restored_as_real_is_no_trial(one, tmp_path):
     assert gateways_arrays(spare / "n1") == {"oak"}
 
 
+def backup_of_a_trial(site, spare):
+    soundfix("restore", site.backup, "--dir", spare, "--trial")
+    soundfix("init", spare, "127.0.0.1", "--data", spare)
+    with writing(spare / "n1") as store:
+        store.apply(Put(RETIREMENT_PREFIX + "2", 0, msgspec.msgpack.encode(Retirement(["a2"], time.time()))))
+    soundfix("backup", spare / "backup", "--dir", spare)
+    return spare / "backup"
+
+
+def change_as_admin(node_dir):
+    set_tokens(node_dir, {"new gateway": "device"})
+    limit_gateway(node_dir, "oak")
+    retire(node_dir)
+
+
+def assert_both_histories_changes_stand(node_dir):
+    assert gateways_arrays(node_dir) == {"oak"} and works(node_dir, "new gateway")
+    assert {RETIREMENT_PREFIX + "1", RETIREMENT_PREFIX + "2"} <= history_of(node_dir).settings.keys()
+    assert not history_of(node_dir).is_trial()
+
+
+def test_a_trial_that_is_kept_takes_what_the_real_site_s_admins_did_since_its_backup(one, tmp_path):
+    change_as_admin(one.n1)
+    soundfix("restore", backup_of_a_trial(one, tmp_path / "spare"), "--dir", one.dir, "--replace", "--real")
+    assert_both_histories_changes_stand(one.n1)
+
+
+def test_a_trial_s_backup_does_not_become_the_real_site_unasked(one, tmp_path):
+    backup = backup_of_a_trial(one, tmp_path / "spare")
+    assert "is of a trial" in refusal("restore", backup, "--dir", one.dir, "--replace")
+
+
+def test_a_trial_that_is_kept_takes_that_from_the_other_machines_too(apart, tmp_path):
+    change_as_admin(apart.n3)
+    backup = backup_of_a_trial(apart, tmp_path / "spare")
+    soundfix("restore", backup, "--dir", apart.n1.parent, "--replace", "--real")
+    take_up_the_restore(apart)
+    assert_both_histories_changes_stand(apart.n1)
+
+
+def test_a_trial_that_is_kept_knows_no_more_of_the_real_site_than_its_backup_did(one, tmp_path, monkeypatch):
+    def advice(*words):
+        return next(line for line in soundfix("restore", *words).splitlines() if "Make again" in line)
+
+    first = advice(one.backup, "--dir", spare := tmp_path / "spare", "--trial")
+    set_clock(monkeypatch, DAY_S)
+    soundfix("init", spare, "127.0.0.1", "--data", spare)
+    add_reports(spare / "n1", 3)
+    soundfix("backup", second := tmp_path / "second", "--dir", spare)
+    assert advice(second, "--dir", tmp_path / "new", "--real") == first
+
+
+def test_a_trial_cuts_no_gateway_off_however_often_the_real_site_is_restored(one, tmp_path):
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--trial")
+    set_tokens(spare / "n1", {"gateway": None})
+    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    soundfix("init", spare, "127.0.0.1", "--data", spare)
+    soundfix("backup", second := tmp_path / "second", "--dir", spare)
+    soundfix("restore", second, "--dir", spare, "--replace", "--real")
+    assert works(spare / "n1", "gateway")
+
+
 @pytest.mark.xfail(strict=True, reason="a drill that is not given --trial cannot be told from a real restore")
 def test_a_drill_changes_nothing_of_the_backup_that_it_used(one, tmp_path):
     soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
@@ -399,6 +461,12 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
         (machine / "restored/added.toml").unlink()
     soundfix(*start)
     assert (started[0], started[-1]) == (["forest"], [])
+
+
+def test_a_trial_is_refused_where_a_broker_waits_for_the_first_start(with_broker, tmp_path):
+    soundfix("restore", with_broker, "--dir", new := tmp_path / "new", "--real")
+    bare = shutil.copy(new / "n1" / ARCHIVE_FILE, tmp_path / "with no settings")
+    assert "has [[mqtt]]" in refusal("restore", bare, "--dir", new, "--replace", "--trial")
 
 
 def test_a_trial_whose_settings_are_left_as_they_are_takes_no_uplinks(with_broker, tmp_path):

@@ -66,4 +66,4 @@ def _before_restore(restored: History, untried: Untried) -> History:
     _, cursor, position = map(int, untried.source.split())
     gaps = [gap for gap in restored.state.gaps if gap[1] <= cursor]
     state = msgspec.structs.replace(restored.state, cursor=cursor, position=position, gaps=gaps)
-    return History(restored.path, state, restored.settings)
+    return History(restored.path, state, restored.settings, is_promoted=untried.from_trial)

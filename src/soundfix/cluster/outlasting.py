@@ -12,10 +12,10 @@ from typing import get_args
 
 import msgspec
 
-from soundfix.cluster.stopped import History
+from soundfix.cluster.stopped import TRIAL_KEY, History
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, Role, Token, token_id_of
-from soundfix.store.state import Setting, State
+from soundfix.store.state import Setting
 from soundfix.store.tie_sets import tie_set_key, tie_sets, ties_in_force
 
 WITHHELD_PREFIX = "withheld/"
@@ -91,7 +91,10 @@ def _newer(source: History, histories: Sequence[History]) -> list[History]:
 
 
 def _followed(history: History, source: History) -> bool:
-    return history.began_after(source) and not history.was_trial_of(source)
+    """A real history goes on beside a trial, whichever began first."""
+    return source.is_declared_trial_of(history) or (
+        history.began_after(source) and not history.was_trial_of(source)
+    )
 
 
 def _with_later(
@@ -104,7 +107,7 @@ def _with_later(
             if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
                 then = settings.get(key, Setting(key))
                 if setting.version >= then.version and (then.value or not is_limit):
-                    settings[key] = _fitted(setting, source.state)
+                    settings[key] = _fitted(setting, source)
                 elif is_limit and not later.shares_log(source) and _limited_s(setting) > _limited_s(then):
                     settings[key] = Setting(key, then.version + 1, setting.value)
     # If another site's backup was restored by mistake, the gateways' latest tokens have been set aside.
@@ -137,10 +140,13 @@ def _last_in_service(
     source: History, present: Sequence[History], set_aside: Sequence[History]
 ) -> list[History]:
     """Return the copies of the one log that has the last word: counts of writes mean nothing between logs."""
+    histories = [*present, *set_aside]
+    has_real = any(map(source.is_declared_trial_of, histories))
     for group in (present, set_aside):
-        if candidates := [each for each in group if each.shares_log(source) or _followed(each, source)]:
+        candidates = [each for each in group if each.shares_log(source) or _followed(each, source)]
+        if candidates := [each for each in candidates if not (has_real and each.is_trial())]:
             last = max(candidates, key=_recency)
-            return [each for each in (*present, *set_aside) if each.shares_log(last)]
+            return [each for each in histories if each.shares_log(last)]
     return []
 
 
@@ -149,6 +155,8 @@ def _recency(history: History) -> tuple[float, int, int]:
 
 
 def _known_until_s(history: History) -> float:
+    if mark := history.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).value:
+        return float(mark)
     return max([history.state.active_s, *(token.issued for token in tokens_in_force(history.settings))])
 
 
@@ -178,12 +186,12 @@ def _pass_later_ties(source: History, settings: dict[str, Setting], histories: S
         settings[TIES_KEY] = Setting(TIES_KEY, again.version, msgspec.msgpack.encode(own.ties))
 
 
-def _fitted(setting: Setting, saved: State) -> Setting:
-    """The reports after the backup are lost, and others will get their ids."""
+def _fitted(setting: Setting, source: History) -> Setting:
+    """The reports after the backup are lost, and others will get their ids. In a trial, others have."""
     if not (setting.key.startswith(WITHDRAWAL_PREFIX) and setting.value):
         return setting
     withdrawal = msgspec.msgpack.decode(setting.value, type=Withdrawal)
-    first_report = min(withdrawal.first_report, saved.next_report_id)
+    first_report = 0 if source.is_trial() else min(withdrawal.first_report, source.state.next_report_id)
     value = msgspec.msgpack.encode(msgspec.structs.replace(withdrawal, first_report=first_report))
     return Setting(setting.key, setting.version, value)
 

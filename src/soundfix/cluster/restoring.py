@@ -17,7 +17,7 @@ from typing import Literal
 
 import msgspec
 
-from soundfix.cluster.files.carried import Carried, PutBack, put_back
+from soundfix.cluster.files.carried import Carried, PutBack, has_connectors, put_back
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identity_of, load_first_tokens
 from soundfix.cluster.files.origin import (
@@ -65,7 +65,7 @@ Purpose = Literal["real", "trial"]
 
 
 class PurposeUnknown(InputError):
-    """The backup has brokers or tools, which the real site must get and a trial must not."""
+    """The backup is a trial's, or has brokers or tools, which the real site must get and a trial not."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -134,6 +134,7 @@ class _StoppedSite:
                 provisional=True,
                 revoked=list(revoke),
                 uptime=uptime,
+                from_trial=source.is_trial(),
             )
             declare_origin(self.target, position, after=after, untried=untried)
         for folder in self.folders:
@@ -168,7 +169,7 @@ def restore(
     except UNREADABLE as error:
         raise InputError(f"{backup} is not a sound backup: {error}") from error
     if purpose == "trial":
-        if settings and (settings.mqtt or settings.alerts):
+        if has_connectors(site_dir):
             raise InputError(
                 f"{site_dir / SETTINGS_FILE} has [[mqtt]] or [[alerts]], so a trial there could take the "
                 "real site's uplinks, or alert its rangers: give --dir a new folder, or take them out"
@@ -176,6 +177,8 @@ def restore(
         carried = carried and carried.for_trial()
     elif not purpose and carried and carried.connectors():
         raise PurposeUnknown(f"the backup has {', '.join(carried.connectors())}")
+    elif not purpose and source.is_trial():
+        raise PurposeUnknown("the backup is of a trial")
     if not trust_clock:
         # One machine's clock may have been ahead, and the service's is the majority's.
         _check_clock(backup, min(source.state.active_s, carried.taken_s if carried else math.inf))
@@ -201,7 +204,8 @@ def restore(
         secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
         if purpose and source.is_trial() != (purpose == "trial"):
             version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
-            kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, b"1" if purpose == "trial" else None)
+            mark = str(kept.known_until_s).encode() if purpose == "trial" else None
+            kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, revoke) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)

@@ -29,7 +29,10 @@ from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import Setting, State
 
 TRIAL_KEY = "trial"
-"""The setting that marks a history as a trial's, wherever it is copied or set aside."""
+"""The setting that marks a history as a trial's, wherever it is copied or set aside.
+
+Its value is the time until which the trial knows what the real site's admins did.
+"""
 UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
 """What reading a history raises if its archive or its log is missing or damaged."""
 
@@ -45,6 +48,8 @@ class History:
     """The entries that the archive has still to take in."""
     begun_s: float = 0.0
     """As `Origin.begun_s`."""
+    is_promoted: bool = False
+    """Whether it is a trial's, whose mark a restore has just removed."""
 
     def shares_log(self, other: "History") -> bool:
         """Return whether one is a continuation of the other. Only then can their counters be compared."""
@@ -61,12 +66,18 @@ class History:
 
     def was_trial_of(self, other: "History") -> bool:
         """Return whether this never replaced the other: it is a trial by name, or began while that served."""
-        is_declared = self.is_trial() and not other.is_trial()
-        return self.began_after(other) and (is_declared or 0 < self.begun_s < other.state.active_s)
+        return self.is_declared_trial_of(other) or (
+            self.began_after(other) and 0 < self.begun_s < other.state.active_s
+        )
+
+    def is_declared_trial_of(self, other: "History") -> bool:
+        """Return whether this is a trial by name, and the other any real history of the same site."""
+        is_apart = self.state.cursor_base == other.state.cursor_base and not self.shares_log(other)
+        return is_apart and self.is_trial() and not other.is_trial()
 
     def is_trial(self) -> bool:
         """Return whether it comes from `restore --trial`."""
-        return bool(self.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).value)
+        return self.is_promoted or bool(self.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).value)
 
     def has_served(self) -> bool:
         """Return whether the history in a node's folder has gone past its origin."""

@@ -91,6 +91,11 @@ def _carried_path(label: str, key: str) -> str:
     return f"{RESTORED_FOLDER}/{label}.{key}"
 
 
+def has_connectors(site_dir: Path) -> bool:
+    """Return whether a folder's settings have a broker or a tool, even if they still wait for their nodes."""
+    return (site_dir / SETTINGS_FILE).exists() and any(map(_read_table(site_dir).get, _CONNECTORS))
+
+
 def collect(site_dir: Path) -> Carried:
     """Return what a backup of this site is to carry."""
     settings, written = load_settings(site_dir / SETTINGS_FILE), _read_table(site_dir)

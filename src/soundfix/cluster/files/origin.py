@@ -87,6 +87,8 @@ class Untried(msgspec.Struct, frozen=True):
     """The ids of tokens that it is not to take from them."""
     uptime: tuple[str, float] | None = None
     """As `machine_uptime`, when the command was given."""
+    from_trial: bool = False
+    """Whether its source is a trial's history."""
 
     def dated(self, now_s: float) -> Self:
         """Returns it with `given_s` by a clock that says `now_s`, or 0 if the machine has restarted since."""
