@@ -170,6 +170,19 @@ def test_a_delayed_line_is_settled_soon_after_its_outage(trouble):
     assert not stage.standing("delayed")
 
 
+def test_a_standby_that_took_its_own_pause_for_an_outage_publishes_no_pair_when_it_leads():
+    stage = Stage(hear(GROVE, -130.0, -120.0, 24, count=2), heartbeats(np.arange(1, 60, 2.0)))
+    stage.until(20)
+    stage.site.stand_by()
+    stage.leap(30)
+    stage.until(30.25, writing=False)
+    stage.until(33)
+    stage.site.lead()
+    stage.until(40)
+    assert {state for _, state in stage.states} == {"healthy"}
+    assert not stage.feed
+
+
 @pytest.mark.parametrize("shot_s", [19, 21, 22.5])
 @pytest.mark.parametrize("held_s", [0, 4, 8, 10])
 def test_a_shot_whose_reports_come_round_a_restart_is_located(shot_s, held_s):

@@ -72,6 +72,11 @@ class Arbiter:
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
 
+    def has_event(self, proposal: Proposal) -> bool:
+        """Return whether the feed has an event for this live track, or for its sound."""
+        self._published.recall(proposal.time_s)
+        return bool(self._live(self._track_events.get(proposal.track)) or self._same_sound(proposal))
+
     def is_divided(self, proposal: Proposal) -> bool:
         """Return whether several events hold its reports."""
         return len(set(map(self._published.owners.get, proposal.report_ids)) - {None}) > 1

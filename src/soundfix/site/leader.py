@@ -325,7 +325,11 @@ class Leader:
             if (again := self._refit(proposal.report_ids, proposal.sort)) is None:
                 return
             proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
-        turn.arbiter.follow(proposal, solved)
+        # A core that was paused or cut off may have taken that for an outage. Only the leader's word counts.
+        is_pair = bool(proposal.report_ids) and proposal.fix is None
+        is_stray = is_pair and solved.region_names[proposal.region] not in self._pen.degraded
+        if not is_stray or turn.arbiter.has_event(proposal):
+            turn.arbiter.follow(proposal, solved)
 
     def _refit(self, report_ids: list[int], sort: Sort) -> tuple[Proposal, Epoch] | None:
         if not report_ids:
