@@ -12,8 +12,8 @@
   now carry the core's lag. One slow node holds up no other. From the first late beat, a lane sends no more while it has 500
   reports in the log: without that, a jump to ten times the capacity cost the leader its seat before the throttle acted.
   The node shows a fault, `soundfix_overloaded` and `SoundfixOverloaded`.
-- **Cost.** Where every write takes over 0.2 s, a node has only about 500 live reports in hand, and one large request. Fernmoor needs 200 a
-  second from each. A busy node that is starved of its core for a second or two also refuses a little: 5 requests in 40 s of 3,000
+- **Cost.** Where every write takes over 0.2 s, a node has only about 500 live reports in hand, and one large request. That
+  [refused live reports](backlog-shuts-out-live.md), until they were given a least rate. A busy node that is starved of its core for a second or two also refuses a little: 5 requests in 40 s of 3,000
   arrays, on the same three cores.
 - **Left.** Far past the limit, a follower's locators starve its node, which then answers 503 with that cause until it has caught up.
   So may any node just after a jump to ten times the capacity: `test_every_node_goes_on_serving_through_such_a_jump` is expected to fail.

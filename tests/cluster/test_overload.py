@@ -1,6 +1,7 @@
 """More reports than the machines can take, on nodes in virtual time."""
 
 import asyncio
+import itertools
 from collections import Counter
 
 import pytest
@@ -41,7 +42,8 @@ def slow_down(cluster, node, reports_hz):
 
 
 async def post(node, reports, gateway="gateway"):
-    with node.service.expecting(len(reports)):
+    with node.service.expecting(len(reports)) as admit:
+        admit(reports)
         return await node.service.submit(reports, Sender(gateway))
 
 
@@ -139,6 +141,102 @@ def test_a_backlog_in_requests_of_any_size_keeps_no_live_report_out(cluster):
     waiting = [node.loop.create_task(post(node, old[at : at + 1000])) for at in range(0, len(old), 1000)]
     assert cluster.call(node, post(node, [report("live", time=cluster.wall_s)])) == {}
     assert not waiting[-1].done()
+
+
+def slow_log(cluster, delay_s):
+    cluster.land = lambda record, _: Cluster.land(cluster, record, delay_s)
+
+
+def gateway(cluster, node, num_reports, duration_s=10, reports_hz=250):
+    """Send live requests without waiting for their answers. Return the errors."""
+    sending = []
+    for seq in range(duration_s * reports_hz // num_reports):
+        live = [report(f"live{number}", seq=seq, time=cluster.wall_s) for number in range(num_reports)]
+        sending.append(node.loop.create_task(post(node, live)))
+        cluster.run(num_reports / reports_hz)
+    cluster.until(lambda: all(task.done() for task in sending))
+    return [task.exception() for task in sending if task.exception()]
+
+
+async def drain(node, name, num_reports, answers, time_s=START_S - 86_400):
+    for seq in itertools.count():
+        try:
+            await post(node, [report(f"{name}{each}", seq=seq, time=time_s) for each in range(num_reports)])
+            answers["stored"] += 1
+        except Overloaded:
+            answers["refused"] += 1
+            await asyncio.sleep(RETRY_AFTER_S)
+
+
+@pytest.mark.parametrize("num_reports", [1000, 2000])
+def test_while_the_log_is_slow_a_backlog_is_held_back_and_live_batches_are_not(cluster, num_reports):
+    node, answers = cluster.nodes[0], Counter()
+    slow_log(cluster, 0.25)
+    cluster.until(node.service._presence.is_behind)
+    for name in "ab":
+        node.loop.create_task(drain(node, name, num_reports, answers))
+    assert gateway(cluster, node, 125, reports_hz=500) == []
+    assert answers["stored"] and answers["refused"] and node.service.faults() == []
+
+
+def test_a_backlog_that_is_being_parsed_takes_no_room_from_live_batches(cluster):
+    node = cluster.nodes[0]
+    slow_log(cluster, 0.25)
+    cluster.until(node.service._presence.is_behind)
+    with node.service.expecting(1000):
+        assert gateway(cluster, node, 125, 5, reports_hz=500) == []
+
+
+def test_refusing_large_requests_of_recent_reports_shows_as_overload(cluster):
+    node, answers = cluster.nodes[0], Counter()
+    slow_log(cluster, 0.25)
+    for name in "ab":
+        node.loop.create_task(drain(node, name, 2000, answers, cluster.wall_s))
+    cluster.until(lambda: answers["refused"])
+    assert node.service.faults() == [OVERLOADED]
+
+
+@pytest.mark.parametrize("num_reports", [10, 125])
+def test_fernmoors_peak_is_not_refused_however_long_a_slow_log_keeps_it_in_hand(cluster, num_reports):
+    for delay_s in (0.3, 0.6, 0.9, 1.2):
+        slow_log(cluster, delay_s)
+        cluster.run(8)
+    stall_s = cluster.now_s + 5
+    cluster.land = lambda record, _: Cluster.land(
+        cluster, record, 1.2 + (stall_s < cluster.now_s < stall_s + 2)
+    )
+    assert gateway(cluster, cluster.nodes[0], num_reports) == []
+
+
+@pytest.fixture
+def workers(monkeypatch, tmp_path):
+    """Seven nodes, of which three are replicas."""
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S, num_nodes=7) as cluster:
+        cluster.start()
+        for node in cluster.nodes:
+            node.service._presence.peers._num_replicas = 3
+        yield cluster, [node for node in cluster.nodes if node is not cluster.leader()][:4]
+
+
+def test_workers_that_have_stopped_are_not_taken_to_be_behind(workers):
+    cluster, stopped = workers
+    node, answers = cluster.leader(), Counter()
+    for each in stopped:
+        each.stop()
+    cluster.run(2)
+    node.loop.create_task(drain(node, "a", 2000, answers))
+    cluster.until(lambda: answers.total() == 5)
+    assert answers == {"stored": 5}
+
+
+def test_a_backlog_waits_for_workers_that_are_behind(workers):
+    cluster, slow = workers
+    node, answers = cluster.leader(), Counter()
+    for each in slow:
+        slow_down(cluster, each, 5000)
+    node.loop.create_task(drain(node, "a", 2000, answers))
+    cluster.until(lambda: answers["refused"], 8)
+    assert node.service._presence.is_ahead()
 
 
 def jump(cluster):

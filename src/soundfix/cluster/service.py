@@ -23,7 +23,7 @@ from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks, Ties
-from soundfix.cluster.serving.intake import Intake
+from soundfix.cluster.serving.intake import Admit, Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.cluster.serving.post import Post
@@ -218,7 +218,7 @@ class Service(SendersDesk):
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
-    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[None]:
+    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[Admit]:
         """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
         self._require_ready()
         return self._intake.expecting(num_lines)

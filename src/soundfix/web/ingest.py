@@ -67,10 +67,11 @@ async def post_reports(request: web.Request) -> web.Response:
         num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
         if num_lines > MAX_BODY_LINES:
             raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-        with service.expecting(num_lines):
+        with service.expecting(num_lines) as admit:
             reports, numbers, rejected = await _parse(body.splitlines())
             if len(reports) > MAX_BODY_LINES:
                 raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
+            admit(reports)
             refused = await service.submit(reports, request[TOKEN].sender) if reports else {}
     rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
     if rejected:

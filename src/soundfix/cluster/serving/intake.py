@@ -13,13 +13,13 @@ import contextlib
 import itertools
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 import numpy as np
 
-from soundfix.cluster.errors import Overloaded, Unavailable
+from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.census import SITE_IS_FULL, Admission, Census
 from soundfix.cluster.serving.flood_gate import FloodGate, Flooding, Ration
 from soundfix.cluster.serving.metrics import Metrics
@@ -48,6 +48,9 @@ LIVE_S = 60.0
 _LOOK_UP_MINUTES = 4
 # Who first brought a repeat is sought among so many reports in memory, and otherwise in the archive.
 _RECENT_REPORTS = 4096
+
+Admit = Callable[[Sequence[Report]], None]
+"""Takes a request's reports once they are parsed, and before they are submitted. Raises `Overloaded`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,14 +161,29 @@ class Intake:
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
 
-    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def expecting(self, num_lines: int) -> Iterator[Admit]:
         """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
-        if num_lines > _RECORD_REPORTS:
-            num_waiting = max(self.throttle.in_hand[Size.LARGE], self._backlog.num_waiting)
-            self._check_room(self._backlog, num_waiting + num_lines)
-            return self.throttle.holding(num_lines, Size.LARGE)
-        self._check_room(self._live, self._live.num_waiting + num_lines)
-        return self.throttle.holding(num_lines, Size.SMALL if num_lines <= _FEW_REPORTS else Size.MIDDLING)
+        throttle, is_large = self.throttle, num_lines > _RECORD_REPORTS
+        live_size = Size.SMALL if num_lines <= _FEW_REPORTS else Size.MIDDLING
+
+        def admit(reports: Sequence[Report]) -> None:
+            size = live_size if not is_large and self._is_live(reports) else Size.LARGE
+            if not is_large:
+                room.enter_context(throttle.holding(num_lines, size))
+            if size is Size.LARGE:
+                throttle.large_are_recent = self._has_recent(reports)
+
+        with contextlib.ExitStack() as room:
+            if is_large:
+                num_waiting = max(throttle.in_hand[Size.LARGE], self._backlog.num_waiting)
+                self._check_room(self._backlog, num_waiting + num_lines)
+                room.enter_context(throttle.holding(num_lines, Size.LARGE))
+            else:
+                # It may prove to be a backlog, so until it is parsed it takes none of live reports' room.
+                self._check_room(self._live, self._live.num_waiting + num_lines)
+                throttle.check(num_lines, live_size)
+            yield admit
 
     async def submit(self, reports: Sequence[Report], sender: Sender) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused."""
@@ -217,7 +235,11 @@ class Intake:
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
         if len(reports) <= _FEW_REPORTS:
             return True
-        return len(reports) <= _RECORD_REPORTS and self._clock() - max(each.time for each in reports) < LIVE_S
+        return len(reports) <= _RECORD_REPORTS and self._has_recent(reports)
+
+    def _has_recent(self, reports: Sequence[Report]) -> bool:
+        since_s = self._clock() - LIVE_S
+        return any(each.time > since_s for each in reports)
 
     async def _store(self, sender: Sender, ration: Ration, reports: Sequence[Report]) -> dict[str, str]:
         refused: dict[str, str] = {}
@@ -241,17 +263,12 @@ class Intake:
 
     def _check_room(self, lane: _Lane, num_reports: int) -> None:
         lag = max(self._presence.core_lag(), self._presence.peers.core_lag(time.monotonic()))
-        # A backlog may come as fast as it is let, so a node that holds it back is not overloaded.
         holds_back = lane is self._backlog and lag <= LIVE_PACE.max_core_lag
-        refuse = self._refuse if holds_back else self.throttle.refuse
+        refuse = self.throttle.hold_back if holds_back else self.throttle.refuse
         if num_reports > lane.pace.max_waiting:
             refuse(lane.name, f"this node's {lane.name} queue is full")
         if lag > lane.pace.max_core_lag:
             refuse("core", "locating has fallen behind")
-
-    def _refuse(self, cause: str, message: str) -> NoReturn:
-        self._metrics.refusals.labels(cause).inc()
-        raise Overloaded(message)
 
     async def _serve(self, lane: _Lane, tasks: asyncio.TaskGroup) -> NoReturn:
         slots = asyncio.Semaphore(lane.pace.in_flight)

@@ -16,6 +16,9 @@ ALIVE_S = 3.0
 _FORGET_S = 24 * 3600.0
 # Longer than a pause or a restart. A node of an earlier release that stays away longer must be upgraded.
 _GONE_S = 20.0
+_SLOWEST_BEAT_S = 6.0  # a node that runs beats this often, however far behind: it gives up on a write at 5 s
+# Another's beat is late by the oldest of this node's last few. A stall of the log delays one of each.
+_OWN_BEATS = 3
 # A beat's time on its way only lowers the offset that it shows, so the highest of a few is taken.
 _SAMPLES = 4
 # Within this of the median, a machine's own clock is better than what beats can tell.
@@ -46,6 +49,8 @@ class _Peer:
     beat: Beat
     heard_s: float
     offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES))
+    late_s: float = 0.0
+    """How long this node had gone on beating without it, when its last beat came."""
 
 
 class Peers:
@@ -61,11 +66,14 @@ class Peers:
         self._num_replicas = num_replicas
         self._peers: dict[str, _Peer] = {}
         self._began_s = self._steered_s = now_s
+        self._own_beats_s = deque([now_s], maxlen=_OWN_BEATS)
 
     def hear(self, beat: Beat, now_s: float) -> None:
         """Take a beat that was sent a moment ago."""
         peer = self._peers.setdefault(beat.node, _Peer(beat, now_s))
-        peer.beat, peer.heard_s = beat, now_s
+        peer.beat, peer.heard_s, peer.late_s = beat, now_s, self._own_beats_s[0] - peer.heard_s
+        if beat.node == self._name:
+            self._own_beats_s.append(now_s)
         peer.offsets_s.append(beat.wall_s - now_s)
 
     def knows_most_clocks(self, now_s: float) -> bool:
@@ -83,10 +91,17 @@ class Peers:
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
     def most_lag(self, by_s: float) -> bool:
-        """Return whether most nodes last beat this long before this one, as they do when far behind."""
-        own_s = self._peers[self._name].heard_s if self._name in self._peers else self._began_s
-        lags_s = [lag_s for peer in self._peers.values() if (lag_s := own_s - peer.heard_s) < _GONE_S]
-        return 2 * sum(lag_s > by_s for lag_s in lags_s) > len(lags_s)
+        """Return whether most running nodes' beats trail this one's by so long, as they do when far behind.
+
+        A silent node may have stopped, so it counts only if its last beat was late, or the log needs it.
+        """
+        own_s = self._own_beats_s[-1]
+        peers = [peer for peer in self._peers.values() if own_s - peer.heard_s < _GONE_S]
+        heard = [peer for peer in peers if own_s - peer.heard_s <= by_s]
+        if 2 * len(heard) <= self._num_replicas:
+            return 2 * len(heard) < len(peers)
+        num_late = sum(peer.late_s > by_s and own_s - peer.heard_s < _SLOWEST_BEAT_S for peer in peers)
+        return num_late > sum(peer.late_s <= by_s for peer in heard)
 
     def core_lag(self, now_s: float) -> int:
         """Return how many reports most nodes' cores have still to read."""

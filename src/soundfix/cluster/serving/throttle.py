@@ -4,8 +4,8 @@ A request is judged by its number of lines, before they are parsed. Parsing is m
 its node, so one that parsed what it then refused would have no time left for the log, its beats or the feed.
 
 The sign of too much work is that the node's beats stay late. They wait for its event loop, for the log, and
-for every record before them to be applied. Even then some reports are let in, so a site whose log is slow
-for another reason refuses none unless it is busy too.
+for every record before them to be applied. Even then live reports are let in at a least rate, so a site
+whose log is slow for another reason refuses none unless it is busy too.
 """
 
 import contextlib
@@ -24,6 +24,8 @@ OVERLOADED = "it is overloaded, and refuses some reports"
 
 LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
 _GROWTH_HZ = 200.0  # room comes back slowly, since the senders that were refused are all waiting for it
+# Live reports of each size are let in at this rate, and this many at once, however many are in hand.
+_LEAST_HZ, _LEAST_BURST = 300.0, 1000  # more than all of Fernmoor at its peak; the largest live request
 _SHOWN_S = 10.0  # after the last refusal
 
 _logger = logging.getLogger(__name__)
@@ -33,7 +35,7 @@ class Size(enum.Enum):
     """Of a request. Each has room of its own, so that a backlog keeps no live report out."""
 
     SMALL = "live"
-    MIDDLING = "live or a backlog"
+    MIDDLING = "live, from a busy gateway"
     LARGE = "a backlog"
 
 
@@ -45,6 +47,10 @@ class Throttle:
         self._metrics = metrics
         self.in_hand = dict.fromkeys(Size, 0)
         """The reports that are being parsed or stored."""
+        self.large_are_recent = False
+        """Whether the last of that size had recent reports: its sender cannot deliver as fast as it hears."""
+        self._spent_until_s = dict.fromkeys(Size, -math.inf)
+        """When the reports that were let in would all have come, at the least rate."""
         self._narrowed_s = self._refused_s = -math.inf
         metrics.gauge("overloaded", "Whether this node is refusing reports for want of time", self._is_shown)
 
@@ -52,17 +58,28 @@ class Throttle:
         """Return what an operator should know of, if anything."""
         return OVERLOADED if self._is_shown() else None
 
-    @contextlib.contextmanager
-    def holding(self, num_reports: int, size: Size) -> Iterator[None]:
-        """Count a request for the length of the block. Raises `Overloaded`."""
+    def check(self, num_reports: int, size: Size) -> None:
+        """Raise `Overloaded` unless there is room for this request."""
         now_s = time.monotonic()
         if self._presence.is_behind():
             self._narrowed_s = now_s
+        is_large = size is Size.LARGE
+        if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
+            return
+        refuse = self.hold_back if is_large and not self.large_are_recent else self.refuse
         if self.in_hand[size] >= LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
-            self.refuse("overloaded", "this node is overloaded: more reports come than it can store")
+            refuse("overloaded", "this node is overloaded: more reports come than it can store")
         # Every node applies what this one stores.
-        if (size is Size.LARGE or self.in_hand[size]) and self._presence.is_ahead():
-            self.refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
+        if (is_large or self.in_hand[size]) and self._presence.is_ahead():
+            refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
+
+    @contextlib.contextmanager
+    def holding(self, num_reports: int, size: Size) -> Iterator[None]:
+        """Count a request for the length of the block. Raises `Overloaded`."""
+        self.check(num_reports, size)
+        now_s = time.monotonic()
+        spent_s = max(0.0, self._spent_until_s[size] - now_s) + num_reports / _LEAST_HZ
+        self._spent_until_s[size] = now_s + min(spent_s, _LEAST_BURST / _LEAST_HZ)
         self.in_hand[size] += num_reports
         try:
             yield
@@ -74,6 +91,10 @@ class Throttle:
         if not self._is_shown():
             _logger.warning("%s", message)
         self._refused_s = time.monotonic()
+        self.hold_back(cause, message)
+
+    def hold_back(self, cause: str, message: str) -> NoReturn:
+        """Turn a backlog away. One may come as fast as it is let, so that is no sign of overload."""
         self._metrics.refusals.labels(cause).inc()
         raise Overloaded(message)
 
