@@ -6,6 +6,8 @@ import json
 import shlex
 import shutil
 import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -109,6 +111,26 @@ def backup(tmp_path, old):
         pass
     soundfix("backup", path := tmp_path / "monday's backup", "--dir", old)
     return path
+
+
+def test_a_node_that_starts_while_a_backup_reads_its_folder_waits(tmp_path, old, backup, monkeypatch):
+    waits, starts, read, sleep = [], [], backups._rest_of_stopped, time.sleep
+
+    def start():
+        with locked(old / "n1"):
+            return "started"
+
+    def read_slowly(*given):
+        starts.append(pool.submit(start))
+        wait_for(lambda: starts[0].done() or waits.count(0.1) > 30)
+        assert not starts[0].done()
+        return read(*given)
+
+    monkeypatch.setattr(backups, "_rest_of_stopped", read_slowly)
+    monkeypatch.setattr(time, "sleep", lambda wait_s: (waits.append(wait_s), sleep(wait_s / 10)))
+    with ThreadPoolExecutor(1) as pool:
+        soundfix("backup", tmp_path / "second", "--dir", old)
+    assert starts[0].result() == "started"
 
 
 def contents(folder):

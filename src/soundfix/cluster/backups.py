@@ -70,7 +70,7 @@ def _back_up(
         stopped = []
         for each in folders:
             with contextlib.suppress(InUse):
-                locks.enter_context(locked(each))
+                locks.enter_context(locked(each, to_read=True))
                 stopped.append(each)
         wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
         if not wanted:

@@ -7,6 +7,7 @@ import os
 import shutil
 import sqlite3
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -35,6 +36,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
 
 _SCRATCH_FOLDER = "scratch"
+_LOCK_TRIES, _LOCK_RETRY_S = 10, 0.1  # longer than a reader's lock is exclusive
 
 _logger = logging.getLogger(__name__)
 
@@ -44,23 +46,37 @@ class InUse(InputError):
 
 
 @contextlib.contextmanager
-def locked(path: Path) -> Iterator[None]:
+def locked(path: Path, *, to_read: bool = False) -> Iterator[None]:
     """Creates the folder if need be, and keeps other soundfix processes out. It needs no free space.
 
     The holder never sees half a restore: one that was cut short is first finished, or dropped.
+    A reader is waited for. It is known by its lock, which it makes a shared one.
     """
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     sync_path(path.parent)
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InUse(f"{path} is in use by a running soundfix") from None
+        patience = 0 if to_read else _LOCK_TRIES
+        while not _try_lock(descriptor, fcntl.LOCK_EX):
+            if patience and _try_lock(descriptor, fcntl.LOCK_SH):
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+            elif (patience := patience - 1) < 0:
+                raise InUse(f"{path} is in use by a running soundfix")
+            time.sleep(_LOCK_RETRY_S)
         finish_adoption(path)
+        if to_read and not _try_lock(descriptor, fcntl.LOCK_SH):
+            raise InUse(f"{path} is in use by a running soundfix")
         yield
     finally:
         os.close(descriptor)
+
+
+def _try_lock(descriptor: int, kind: int) -> bool:
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 class NodeFolder:
