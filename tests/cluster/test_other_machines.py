@@ -33,7 +33,7 @@ from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
 from soundfix.store.records import Put
-from soundfix.store.senders import RETIREMENT_PREFIX, Retirement
+from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
 from soundfix.store.tie_sets import copy_of_ties, tie_sets
 from tests.cluster.folders import (
@@ -318,6 +318,21 @@ def test_a_trial_s_history_that_is_restored_as_real_is_no_trial(one, tmp_path):
     limit_gateway(spare / "n1", "oak")
     soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
     assert gateways_arrays(spare / "n1") == {"oak"}
+
+
+def test_a_withdrawal_from_another_log_reaches_the_reports_that_have_other_ids_here(one, tmp_path):
+    num_shared = history_of(one.n1).state.next_report_id
+    add_reports(one.n1, 3)
+    soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
+    soundfix(*one.restore)
+    add_reports(one.n1, 3)
+    first_report = history_of(one.n1).state.next_report_id
+    withdrawal = Withdrawal(id="1", array="a1", since=1.0, time=2.0, by="chief", first_report=first_report)
+    with writing(one.n1) as store:
+        store.apply(Put(WITHDRAWAL_PREFIX + "1", 0, msgspec.msgpack.encode(withdrawal)))
+    soundfix("restore", second, "--dir", one.dir, "--replace")
+    (kept,) = read_all(history_of(one.n1).settings, WITHDRAWAL_PREFIX, Withdrawal)
+    assert kept.first_report <= num_shared
 
 
 def backup_of_a_trial(site, spare):

@@ -107,7 +107,7 @@ def _with_later(
             if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
                 then = settings.get(key, Setting(key))
                 if setting.version >= then.version and (then.value or not is_limit):
-                    settings[key] = _fitted(setting, source)
+                    settings[key] = _fitted(setting, later, source)
                 elif is_limit and not later.shares_log(source) and _limited_s(setting) > _limited_s(then):
                     settings[key] = Setting(key, then.version + 1, setting.value)
     # If another site's backup was restored by mistake, the gateways' latest tokens have been set aside.
@@ -186,12 +186,15 @@ def _pass_later_ties(source: History, settings: dict[str, Setting], histories: S
         settings[TIES_KEY] = Setting(TIES_KEY, again.version, msgspec.msgpack.encode(own.ties))
 
 
-def _fitted(setting: Setting, source: History) -> Setting:
-    """The reports after the backup are lost, and others will get their ids. In a trial, others have."""
+def _fitted(setting: Setting, later: History, source: History) -> Setting:
+    """The reports after the backup are lost, and others will get their ids. In another log, others have."""
     if not (setting.key.startswith(WITHDRAWAL_PREFIX) and setting.value):
         return setting
     withdrawal = msgspec.msgpack.decode(setting.value, type=Withdrawal)
-    first_report = 0 if source.is_trial() else min(withdrawal.first_report, source.state.next_report_id)
+    if own := source.settings.get(setting.key, Setting(setting.key)).value:
+        first_report = msgspec.msgpack.decode(own, type=Withdrawal).first_report
+    else:
+        first_report = later.shares_log(source) * min(withdrawal.first_report, source.state.next_report_id)
     value = msgspec.msgpack.encode(msgspec.structs.replace(withdrawal, first_report=first_report))
     return Setting(setting.key, setting.version, value)
 
