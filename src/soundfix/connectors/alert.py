@@ -1,9 +1,11 @@
 """An alert, and what every rangers' tool must do with one."""
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Literal, Protocol
+from weakref import WeakValueDictionary
 
 from soundfix.site.incidents import Incident
 
@@ -50,7 +52,7 @@ class Undelivered(Exception):
         """How long the tool asked to be left alone."""
 
 
-async def _keep_nowhere() -> None:
+async def _do_nothing() -> None:
     pass
 
 
@@ -59,8 +61,15 @@ class Memo:
     """The incidents for which a tool has begun a change that takes several calls, with its note of each."""
 
     notes: dict[str, bytes] = field(default_factory=dict)
-    store: Callable[[], Awaitable[None]] = _keep_nowhere
+    store: Callable[[], Awaitable[None]] = _do_nothing
     """Returns once the next leader would know them, or raises `Undelivered`."""
+    confirm_lead: Callable[[], Awaitable[None]] = _do_nothing
+    """Raises `Undelivered` if another node may have taken the changes over."""
+    _turns: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
+
+    def turn(self, incident: str) -> asyncio.Lock:
+        """Return what to hold from the first call of a change to its last."""
+        return self._turns.setdefault(incident, asyncio.Lock())
 
 
 class Tool(Protocol):

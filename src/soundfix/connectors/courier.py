@@ -6,6 +6,7 @@ can store it.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Collection
 from typing import NoReturn
@@ -15,11 +16,14 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Tool, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Tool, Undelivered
+from soundfix.connectors.memos import MemoKeeper
 from soundfix.connectors.outbox import RECENT_S, SWEPT_AT_ONCE, Outbox
-from soundfix.connectors.place import Place, read_place
+from soundfix.connectors.place import Place, digest_of, read_place
+from soundfix.connectors.reach import succeed, take_kinds
 from soundfix.store.queries import Query
 
+_PLACES = "alerts/"
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
@@ -51,19 +55,19 @@ class Courier:
         kinds: Collection[str],
         standing_kinds: Collection[str],
         tool: Tool,
+        memos: MemoKeeper,
         metrics: AlertMetrics,
     ) -> None:
         """A sound of `kinds` is news. An incident stands while it has one of `standing_kinds`."""
         self._service = service
         self._name = name
-        self._key = f"alerts/{name}"
+        self._key = _PLACES + name
         self._kinds, self._standing_kinds = kinds, standing_kinds
-        self._tool = tool
+        self._tool, self._memos = tool, memos
         self._metrics = metrics
         self._rest_until_s = 0.0
         self._trouble = ""
         self._stored: Place | None = None
-        self._storing = asyncio.Lock()
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -78,9 +82,10 @@ class Courier:
             await self._tool.aclose()
 
     async def _carry(self) -> NoReturn:
-        self._stored, tool = await self._load(), self._tool
+        place, tool = await self._load(), self._tool
+        await self._memos.load()
         outbox = Outbox(
-            self._stored,
+            place,
             self._service.cursor,
             self._kinds,
             repeats=not tool.keeps_newest,
@@ -112,25 +117,28 @@ class Courier:
 
     async def _load(self) -> Place:
         """A tool that is new starts from now: it must not be sent the site's whole history."""
-        if value := await self._service.get_value(self._key):
-            return read_place(value)
-        cursor = self._service.cursor
-        place = Place(cursor, epoch=self._service.epoch, first_cursor=cursor, blank=True)
-        await self._service.put_value(self._key, msgspec.msgpack.encode(place))
+        service, tool, address = self._service, self._tool, digest_of(self._tool.address)
+        places = {key: read_place(value) for key, value in (await service.get_values(_PLACES)).items()}
+        self._stored = places.pop(self._key, None)
+        others = [other for other in places.values() if other.address == address]
+        if self._stored:
+            return take_kinds(msgspec.structs.replace(self._stored, address=address), self._kinds, others)
+        cursor = service.cursor
+        place = Place(cursor, epoch=service.epoch, first_cursor=cursor, blank=True, address=address)
+        # Any other tool would take a correction of all that no table sent it, however old, for an opening.
+        if not (tool.can_amend or math.isfinite(tool.shown_for_s)):
+            others = []
+        unread = max(min((other.cursor for other in others), default=cursor), cursor - _PAGE_LINES)
+        place = succeed(place, self._kinds, others, await service.lines_after(unread, cursor - unread))
+        await service.put_value(self._key, msgspec.msgpack.encode(place))
+        self._stored = place
         return place
 
     async def _store(self, outbox: Outbox) -> None:
-        async with self._storing:
-            if (place := outbox.place()) != self._stored:
-                self._stored = None
-                await self._service.put_value(self._key, msgspec.msgpack.encode(place))
-                self._stored = place
-
-    async def _store_memo(self, outbox: Outbox) -> None:
-        try:
-            await self._store(outbox)
-        except Unavailable as error:
-            raise Undelivered(str(error)) from None
+        await self._memos.store()
+        if (place := outbox.place()) != self._stored:
+            await self._service.put_value(self._key, msgspec.msgpack.encode(place))
+            self._stored = place
 
     async def _read(self, outbox: Outbox) -> bool:
         """Read a page of the feed, and return whether there is more."""
@@ -164,11 +172,13 @@ class Courier:
 
     async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
-        if unsure := outbox.may_not_concern(names):
-            cursors = outbox.first_cursor, outbox.upgraded_cursor
-            for name in await service.unannounced(unsure, self._kinds, *cursors):
-                outbox.pass_by(name)
-                names.remove(name)
+        unannounced = outbox.may_not_concern(names)
+        for start, kinds in outbox.kinds_by_start().items():
+            if unannounced:
+                unannounced = await service.unannounced(unannounced, kinds, start, outbox.upgraded_cursor)
+        for name in unannounced:
+            outbox.pass_by(name)
+            names.remove(name)
         now_s = service.now_s()
         revision, incidents = await service.incidents_of_kinds(names, self._standing_kinds)
         alerts = []
@@ -190,14 +200,13 @@ class Courier:
         try:
             try:
                 async with asyncio.timeout_at(deadline_s):
-                    await self._tool.send(alert, Memo(outbox.half_done, lambda: self._store_memo(outbox)))
+                    await self._tool.send(alert, self._memos.memo)
             except TimeoutError:
                 raise Undelivered(TOO_SLOW) from None
         except Undelivered as error:
             self._rest(error.wait_s)
             self._note("failed" if outbox.failed(alert, self._service.now_s()) else "given_up", str(error))
             return False
-        outbox.half_done.pop(alert.incident.incident, None)
         outbox.delivered(alert, self._service.now_s())
         self._note(alert.news)
         return True

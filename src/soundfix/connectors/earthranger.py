@@ -7,6 +7,7 @@ Its state and priority are the rangers' once it exists: only a retraction, or th
 import hashlib
 import math
 import re
+import time
 import uuid
 from datetime import datetime
 from typing import Any, TypeVar
@@ -21,8 +22,9 @@ from soundfix.formats.times import format_time
 
 _RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
 _PRIORITY_RED, _PRIORITY_GREY = 300, 0
-_NOT_FOUND = 404
+_OK, _NOT_FOUND = 200, 404
 _SAME_TIME_S = 1.0  # An event's time may come back without its fraction.
+_HELD_UP_S = 1.0
 _BRIEFLY = "?include_updates=false"
 
 
@@ -68,42 +70,62 @@ class EarthRangerTool(HttpTool):
         self._headers = {"Authorization": f"Bearer {read_secret(settings.token_file, 'alerts.token_file')}"}
         self._event_type = settings.event_type
         self._memo = Memo()
+        self._last_look_s = 0.0
 
     async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Create the event, revise it, or resolve it as retracted."""
-        own_id = event_id(alert.incident.incident)
-        found = await self._ask("GET", f"event/{own_id}{_BRIEFLY}")
-        if found.status != _NOT_FOUND:
-            await self._revise(f"event/{own_id}", _event_in(found), alert, memo or self._memo)
-        elif alert.incident.lat is None or alert.only_check or alert.no_news:
-            # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
-            _decode(found, _Refusal)
-        else:
-            priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
-            event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
-            (await self._ask("POST", "events", event | _facts(alert))).check()
+        name, memo = alert.incident.incident, memo or self._memo
+        own_id = event_id(name)
+        async with memo.turn(name):
+            found = await self._look(f"event/{own_id}")
+            if found.status != _NOT_FOUND:
+                await self._revise(f"event/{own_id}", _event_in(found), alert, memo)
+            elif alert.incident.lat is None or alert.only_check or alert.no_news:
+                # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
+                _decode(found, _Refusal)
+            else:
+                priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
+                event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
+                (await self._ask("POST", "events", event | _facts(alert))).check()
+            memo.notes.pop(name, None)
 
     async def _revise(self, path: str, event: _Event, alert: Alert, memo: Memo) -> None:
         """EarthRanger makes a new event active when it is edited, as if a ranger had taken it up."""
         name = alert.incident.incident
         if note := memo.notes.get(name):
-            await self._put_state_back(path, event, note)
+            # If the noted edit did not land, a ranger made the event active.
+            if _has_landed(note, event):
+                await self._put_state_back(path, event, memo)
             del memo.notes[name]
         if not (changes := _changes(alert, event)):
             return
         if stays_new := event.state == "new" and "state" not in changes:
             memo.notes[name] = _note(event, changes)
             await memo.store()
-        (await self._ask("PATCH", path, changes)).check()
+        await self._edit(path, changes, memo)
         if stays_new:
-            await self._put_state_back(path, _event_in(await self._ask("GET", path + _BRIEFLY)), None)
-            del memo.notes[name]
+            await self._put_state_back(path, _event_in(await self._look(path)), memo)
 
-    async def _put_state_back(self, path: str, event: _Event, note: bytes | None) -> None:
-        """A `note` is of an edit that may not have landed. If it did not, a ranger made the event active."""
-        if event.state == "active" and (note is None or _has_landed(note, event)):
-            (await self._ask("PATCH", path, {"state": "new"})).check()
+    async def _put_state_back(self, path: str, event: _Event, memo: Memo) -> None:
+        if event.state == "active":
+            await self._edit(path, {"state": "new"}, memo)
             event.state = "new"
+
+    async def _look(self, path: str) -> Answer:
+        """An answer that was held up, as by a pause of this node, may be out of date. It is asked again."""
+        usual_s = self._last_look_s
+        for _ in range(2):
+            began_s = time.monotonic()
+            answer = await self._ask("GET", path + _BRIEFLY)
+            self._last_look_s = time.monotonic() - began_s
+            if self._last_look_s < usual_s + _HELD_UP_S or answer.status != _OK:
+                break
+        return answer
+
+    async def _edit(self, path: str, changes: dict[str, Any], memo: Memo) -> None:
+        """No repeat would mend the state that a former leader's edit leaves."""
+        await memo.confirm_lead()
+        (await self._ask("PATCH", path, changes)).check()
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         return await self._call(

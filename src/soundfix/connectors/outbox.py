@@ -54,7 +54,7 @@ _RETRACTION_GAP_S = 1.0
 _RETRY_GAPS_S = (1.0, 2.0, 5.0, 10.0, 30.0)
 # From a write whose fate is unknown to each repeat.
 _REPEAT_AFTER_S = (15.0, 60.0, 300.0, 1800.0, 10_800.0, 86_400.0)
-_STORED_DOUBTS, _STORED_HALF_DONE = 500, 64
+_STORED_DOUBTS = 500
 # A move or a change of size below this share of the ellipse would not change where a ranger goes.
 _TRIFLING = 0.25
 _TRIFLING_S = 2.0
@@ -106,7 +106,7 @@ class Outbox:
         self._sweep_cursor, self._sweep_again = place.sweep_cursor, place.sweep_again
         self._shown, self._shown_for_s = place.shown, shown_for_s
         self._num_delivered = 0
-        self.half_done = dict(place.half_done)
+        self._address, self._kinds_since = place.address, place.kinds_since
 
     def __len__(self) -> int:
         return len(self._debts)
@@ -138,7 +138,6 @@ class Outbox:
             sweep_again=self._sweep_again,
             shown=self._shown,
             doubted=dict(itertools.islice(later.items(), _STORED_DOUBTS)),
-            half_done=dict(itertools.islice(reversed(self.half_done.items()), _STORED_HALF_DONE)),
             no_news=pack_bits(debt is None or debt.no_news for debt in debts),
             no_line=pack_bits(debt is None or debt.no_line for debt in debts),
             other_kind=pack_bits(debt is not None and debt.other_kind for debt in debts),
@@ -146,6 +145,8 @@ class Outbox:
             under_review=dict(self._unsent.under_review),
             upgraded_cursor=self.upgraded_cursor,
             upgrade_reviewed=self._upgrade_reviewed,
+            address=self._address,
+            kinds_since=self._kinds_since,
         )
 
     def correct(self, names: list[str], epoch: int) -> None:
@@ -197,7 +198,7 @@ class Outbox:
             return after, self._sweep_cursor
         # Besides what it may still show, the tool is owed whatever it may never have been sent.
         firsts = [self._first_shown(now_s), self._unsent.first()]
-        if self.first_cursor and self._is_unreviewed(self.first_cursor + 1):
+        if self._is_unreviewed(self.first_cursor + 1):
             firsts.append(self.first_cursor + 1)
         return min([self._sweep_cursor, *filter(None, firsts)]) - 1, self._sweep_cursor
 
@@ -260,15 +261,23 @@ class Outbox:
         newest = heapq.nsmallest(limit, due, key=lambda name: (not due[name].opening, -number_of(name)))
         return list(dict.fromkeys(mending + newest))[:limit]
 
+    def kinds_by_start(self) -> dict[int, list[str]]:
+        """Return the tool's kinds, by the cursor after which it may have had them."""
+        groups: dict[int, list[str]] = {}
+        for kind in sorted(self._kinds):
+            groups.setdefault(self._kinds_since.get(kind, self.first_cursor), []).append(kind)
+        return groups
+
     def may_not_concern(self, names: list[str]) -> list[str]:
         """Return those of these debts for which only the archive can say whether the tool ever had news.
 
         An earlier leader's may be of kinds that the tool no longer takes, unless a correction found them.
         """
+        last_start = max(self.kinds_by_start(), default=self.first_cursor)
 
         def is_unsure(number: int, debt: Debt) -> bool:
             is_inherited = number <= self._inherited_end and not debt.correction
-            return number <= self.first_cursor or debt.other_kind or is_inherited
+            return number <= last_start or debt.other_kind or is_inherited
 
         return [
             name
@@ -373,7 +382,7 @@ class Outbox:
     def _may_be_unsent(self, incident: Incident, now_s: float, shown: bool) -> bool:
         number, first = number_of(incident.incident), _as_published(incident)
         # An earlier release owed only the last day's at the first ties, and may not have sent those yet.
-        is_owed = incident.published > now_s - RECENT_S or (self.first_cursor > 0 and not shown)
+        is_owed = incident.published > now_s - RECENT_S or not shown
         if self._is_unreviewed(number) and first.lat is None and is_owed:
             return True
         return self._unsent.may_hold(first.frame or "", number)

@@ -1,5 +1,6 @@
 """What the log keeps of one tool's queue. Earlier releases read it too, and ignore the fields they lack."""
 
+import hashlib
 from collections.abc import Iterable
 
 import msgspec
@@ -31,8 +32,6 @@ class Place(msgspec.Struct, frozen=True):
     """For a tool whose alerts expire: until each time, it may show the incidents from this one on."""
     doubted: dict[str, int] = {}
     """Since when each incident has waited for a write that may land very late."""
-    half_done: dict[str, bytes] = {}
-    """The tool's `Memo`."""
     no_news: bytes = b""
     """A bit for each of `owed`, lowest first. It is set if that has gained no sound."""
     no_line: bytes = b""
@@ -46,6 +45,15 @@ class Place(msgspec.Struct, frozen=True):
     """An earlier release served the tool up to here, and did not record what it passed over."""
     upgrade_reviewed: bool = False
     """Whether a correction has since been through those incidents, so that `passed_over` is whole."""
+    address: str = ""
+    """By `digest_of`. Releases up to 0.4.0 left none."""
+    kinds_since: dict[str, int] = {}
+    """For each kind that it has ever taken, the cursor after which the tool may have had it. See `reach`."""
+
+
+def digest_of(address: str) -> str:
+    """Return what the log keeps of a tool's address, which may hold a secret."""
+    return hashlib.sha256(address.encode()).hexdigest()[:16]
 
 
 def pack_bits(bits: Iterable[bool]) -> bytes:

@@ -116,6 +116,23 @@ class SettingsDesk:
         await self._replica.barrier()
         return self._replica.ledger.setting(VALUE_PREFIX + name).value
 
+    async def get_values(self, prefix: str) -> dict[str, bytes]:
+        """Return the values whose names begin so."""
+        await self._replica.barrier()
+        return {
+            key.removeprefix(VALUE_PREFIX): setting.value
+            for key, setting in self._replica.ledger.settings.items()
+            if key.startswith(VALUE_PREFIX + prefix) and setting.value
+        }
+
+    async def confirm_lead(self) -> int:
+        """Return this node's term as leader. Raises `Unavailable` if any node knows of a later one."""
+        await self._replica.barrier()
+        term = self._replica.ledger.state.seats[LEADER].term
+        if term != self._presence.holds.get(LEADER):
+            raise Unavailable("this node no longer leads")
+        return term
+
     async def put_value(self, name: str, value: bytes | None) -> None:
         """Store or delete a named value. Raises `Unavailable` unless this node leads."""
         assert len(value or b"") <= MAX_VALUE_BYTES, f"the value {name} is too large"

@@ -1,0 +1,231 @@
+"""A tool ends right whichever tables and leaders write to it, and however the tables are changed."""
+
+import contextlib
+import json
+import threading
+import time
+
+import pytest
+
+from soundfix.connectors import outbox
+from soundfix.connectors.outbox import Outbox
+from soundfix.connectors.place import Place
+from soundfix.store.records import LEADER
+from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
+from tests.connectors.test_only_a_new_sound_is_news import known, until_served
+from tests.connectors.test_rangers_work_stands import DAY_S, prompt_stores, stored, until_corrected  # noqa: F401
+from tests.connectors.test_tools_end_right import alert_of, send
+from tests.web.maps import Axes, adopt, beat, shot
+from tests.web.scripted import Author, Node, wait_for
+
+
+def add_table_for_other_sounds(site):  # noqa: F811
+    site.edit(
+        f'tool = "webhook", url = "{site.first.url}/hush", secret_file = "hook.key"',
+        f'tool = "earthranger", url = "{site.ranger.url}", token_file = "er.token", kinds = ["other"]',
+    )
+
+
+def watch(ranger, after):
+    """Call `after` with each request that has had its effect. It may give a status to answer with instead."""
+    real_answer = ranger.answer
+
+    def answer(request, body):
+        status, data = real_answer(request, body)
+        data = data and dict(data)
+        return after(request.command, json.loads(body or "{}")) or status, data
+
+    ranger.answer = answer
+
+
+def until_placed_as(node, *names):
+    ledger = node.service._replica.ledger
+    wait_for(lambda: all(ledger.setting(f"value/alerts/{name}").value for name in names))
+
+
+@pytest.mark.parametrize("answer", [None, 504])
+def test_two_tables_that_edit_one_event_leave_it_new(site, monkeypatch, answer):  # noqa: F811
+    monkeypatch.setattr(outbox, "_REPEAT_AFTER_S", ())
+    add_table_for_other_sounds(site)
+    edits, put_back = [], threading.Event()
+    first_edit, second_look = threading.Event(), threading.Event()
+
+    def after(method, body):
+        if "event_details" in body and not edits:
+            edits.append(body)
+            first_edit.set()
+            if not answer:
+                second_look.wait(3)  # It never comes if the tables take turns.
+            return answer
+        if method == "GET" and edits and not second_look.is_set():
+            second_look.set()
+            if not answer:
+                put_back.wait(0.5)
+        elif body == {"state": "new"}:
+            put_back.set()
+        return None
+
+    with site.node() as node:
+        until_placed(node)
+        (saw,) = node.publish(node.line(kind="chainsaw", sort="lasting"))
+        until_served(node)
+        watch(site.ranger, after)
+        node.publish(node.line(kind="chainsaw", sort="lasting", incident=saw.incident))
+        wait_for(first_edit.is_set)
+        node.publish(node.line(kind="other", sort="lasting", incident=saw.incident))
+        until_served(node)
+    assert (site.event["state"], site.event["event_details"]["events"]) == ("new", 3)
+
+
+def test_a_leader_that_has_been_replaced_unawares_puts_no_state_back(site):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        (fired,) = node.publish(node.line())
+        until_served(node)
+        seat, calls = node.service._replica.ledger.state.seats[LEADER], []
+
+        def after(method, body):
+            calls.append(body.get("state", method))
+            if calls == ["GET", "PATCH", "GET"]:
+                seat.term += 1
+                site.event["state"] = "resolved"
+
+        watch(site.ranger, after)
+        node.publish(node.line(600, revises=fired))
+        wait_for(lambda: calls[3:] or count(node, "er", "failed"))
+    assert site.event["state"] == "resolved"
+
+
+@pytest.mark.parametrize(("held_up", "state"), [(1, "active"), (3, "resolved")])
+def test_an_answer_that_was_held_up_does_not_undo_what_a_ranger_did_meanwhile(site, held_up, state):  # noqa: F811
+    author, calls = Author(), []
+    send(site, "er", alert_of("opened", first := author.line()))
+
+    def after(method, _):
+        calls.append(method)
+        if len(calls) == held_up:
+            site.event["state"] = state
+            time.sleep(3)
+
+    watch(site.ranger, after)
+    send(site, "er", alert_of("updated", moved := author.line(600, revises=first)))
+    assert (site.event["state"], site.event["location"]["longitude"]) == (state, moved.lon)
+
+
+@known("paused-leader-changes-event-state")
+def test_a_state_that_is_put_back_late_does_not_reopen_an_event(site):  # noqa: F811
+    author, real_answer = Author(), site.ranger.answer
+    send(site, "er", alert_of("opened", first := author.line()))
+
+    def answer(request, body):
+        if body == b'{"state":"new"}':
+            site.event["state"] = "resolved"
+        return real_answer(request, body)
+
+    site.ranger.answer = answer
+    send(site, "er", alert_of("updated", author.line(600, revises=first)))
+    assert site.event["state"] == "resolved"
+
+
+@contextlib.contextmanager
+def restarted(site, before):  # noqa: F811
+    with site.node() as node:
+        node.epoch = before.epoch
+        yield node
+
+
+@pytest.mark.parametrize("age_s", [0, 3 * DAY_S])
+def test_an_added_kind_is_corrected_only_from_when_it_was_added(site, age_s):  # noqa: F811
+    site.edit('tool = "', 'kinds = ["chainsaw"], tool = "')
+    with site.node() as node:
+        until_placed(node)
+        beat(node)
+        adopt(node, wrong := Axes("f1", shift_m=800))
+        node.publish(shot(node, wrong, time=time.time() - age_s))
+        (saw,) = node.publish(shot(node, wrong, time=time.time() - age_s, kind="chainsaw"))
+        until_served(node)
+    site.edit('["chainsaw"]', '["chainsaw", "Gunshot"]')
+    with restarted(site, node) as node:
+        (fired,) = node.publish(shot(node, wrong, time=time.time() - age_s))
+        until_served(node)
+    with restarted(site, node) as node:
+        adopt(node, right := Axes("f2"))
+        for name in ("er", "first", "tak"):
+            until_corrected(node, name)
+    latest = {each["data"]["incident"]: each["data"]["lat"] for each in site.first.all}
+    assert latest == dict.fromkeys((saw.incident, fired.incident), right.degrees(400 + 600j)[0])
+    assert site.counts()[2:] == (2, 4)
+
+
+@pytest.mark.parametrize("change", ["renamed", "kind moved"])
+def test_what_one_table_sent_is_corrected_and_retracted_by_its_successor(site, change):  # noqa: F811
+    names = ("er2", "tak2")
+    heirs = f"""
+      {{name = "er2", tool = "earthranger", url = "{site.ranger.url}", token_file = "er.token", KINDS}},
+      {{name = "tak2", tool = "cot", host = "127.0.0.1", port = {site.tak.port}, tls = false, KINDS}}]"""
+    path = site.folder / "soundfix.toml"
+    settings = path.read_text()
+    if change == "kind moved":
+        path.write_text(settings[:-1] + heirs.replace("KINDS", 'kinds = ["other"]'))
+    with site.node() as node:
+        until_placed_as(node, "first", "er", "tak", *names * (change == "kind moved"))
+        beat(node)
+        adopt(node, wrong := Axes("f1", shift_m=800))
+        ghost, _, _ = node.publish(*(shot(node, wrong, time=time.time() - s) for s in (0, 0, 3 * DAY_S)))
+        until_served(node)
+        if change == "kind moved":
+            wait_for(lambda: all(stored(node, name)["cursor"] == node.cursor for name in names))
+    path.write_text(settings.partition('{name = "er"')[0] + heirs.replace("KINDS", 'kinds = ["gunshot"]'))
+    with restarted(site, node) as node:
+        until_placed_as(node, *names)
+        node.publish(node.line(revises=ghost, status="retracted"))
+        adopt(node, right := Axes("f2"))
+        for name in names:
+            wait_for(lambda name=name: stored(node, name)["cursor"] == node.cursor)
+            until_corrected(node, name)
+    lat = right.degrees(400 + 600j)[0]
+    assert sorted(each["state"] for each in site.ranger.all) == ["new", "new", "resolved"]
+    assert [each["location"]["latitude"] for each in site.ranger.all if each["state"] == "new"] == [lat] * 2
+    drawn = [float(each.find("point").get("lat")) for each in site.tak.items.values()]
+    assert drawn == pytest.approx([lat] * 4, abs=1e-6)
+
+
+def test_a_new_name_takes_over_retractions_and_no_backlog(site):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        owed, unread = node.publish(node.line(), node.line())
+        until_served(node)
+        site.ranger.status = 503
+        node.publish(node.line(), node.line(revises=owed, status="retracted"))
+        wait_for(lambda: stored(node, "er")["cursor"] == node.cursor)
+    with Node(site.folder) as node:
+        node.publish(node.line(), node.line(revises=unread, status="retracted"))
+    site.edit('name = "er"', 'name = "er2"')
+    site.ranger.status = None
+    with site.node() as node:
+        until_placed_as(node, "er2")
+        (live,) = node.publish(node.line())
+        wait_for(lambda: stored(node, "er2")["cursor"] == node.cursor and not stored(node, "er2")["owed"])
+    states = {each["event_details"]["incident"]: each["state"] for each in site.ranger.all}
+    assert states == {owed.incident: "resolved", unread.incident: "resolved", live.incident: "new"}
+
+
+@pytest.mark.parametrize("was_tied", [False, True])
+def test_a_site_of_0_3_0_sends_at_its_first_ties_what_it_never_could(site, monkeypatch, was_tied):  # noqa: F811
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Outbox, "place", lambda box: Place(box.cursor, version=1))
+        with site.node() as node:
+            until_placed(node)
+            beat(node)
+            adopt(node, axes := Axes("f1") if was_tied else Axes("f1", None))
+            node.publish(*(shot(node, axes, time=time.time() - 3 * DAY_S) for _ in range(3)))
+            until_served(node)
+    site.tak.items.clear()
+    site.ranger.events.clear()
+    monkeypatch.setattr(outbox, "RECENT_S", 0.0)  # They were published over a day ago, too.
+    with restarted(site, node) as node:
+        wait_for(lambda: all(stored(node, name).get("upgrade_reviewed") for name in ("er", "tak")))
+        adopt(node, Axes("f2"))
+        until_corrected(node, "er")
+        until_corrected(node, "tak")
+    assert site.counts()[2:] == ((0, 0) if was_tied else (3, 6))
