@@ -12,6 +12,8 @@ from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 from soundfix.site.restating import Passage, Survey
+from tests.calibrate.driving import Drive, present
+from tests.calibrate.plain import Plain
 
 NUM_ARRAYS, START_S, DAY_S, EARTH = 30, 1.8e9, 86_400.0, projection((10.0, 20.0))
 
@@ -90,6 +92,21 @@ def test_a_wrong_tie_is_set_aside_in_its_own_era():
     assert all(site.errors_m(found, day)[0].max() < 8 for day in (0, 1))
 
 
+@pytest.mark.parametrize("num_turned", [0, NUM_ARRAYS])
+@pytest.mark.parametrize(("count", "wrong_m"), [(2, 40), (3, 60), (3, 1112)])
+def test_a_few_new_ties_that_share_a_blunder_do_not_outvote_the_rest(num_turned, count, wrong_m):
+    site = Carried([0, 0], num_turned=num_turned)
+    found = site.publish(site.ties(0) + site.ties(1, range(8, 8 + count), wrong_m))
+    assert len(found.rejected_ties) == count and site.errors_m(found, 1)[0].max() < 10
+
+
+def test_dated_ties_that_are_all_worse_than_they_claim_are_seldom_fitted_apart():
+    site, arrays = Carried([0, 0]), range(NUM_ARRAYS)
+    ties = [site.ties(day, arrays, site.rng.normal(0, 8, (NUM_ARRAYS, 2)) @ [1, 1j]) for day in (0, 1)]
+    site.publish(ties[0] + ties[1])
+    assert len(site.tying._fitters[0]) <= 3
+
+
 def test_placements_that_stood_through_the_move_follow_the_newer_ties_and_cover_the_older():
     site = Carried([0, 50], num_turned=0)
     found = site.publish(site.ties(0) + site.ties(1))
@@ -144,3 +161,25 @@ def test_new_ties_take_the_sounds_since_the_move_along_and_leave_the_earlier(day
         )
         found = passage.restate(line, list(range(NUM_ARRAYS)))
         assert abs(complex(found.x - x, found.y - y) - site.shifts_m[day]) < 10
+
+
+def test_a_restart_soon_after_the_move_leaves_each_era_where_its_ties_put_it():
+    plain, arrays = Plain(1), np.arange(20)
+    places, ties = plain.grid(5, 4), []
+    for since_s, until_s, shift_m in (0, 70, 0), (90, 300, 50):
+        plain.put(arrays, places + shift_m)
+        plain.sounds(since_s, until_s, 2.5, width_m=1200.0)
+        tied = places[:8] + shift_m + plain.rng.normal(0, 2, (8, 2)) @ [1, 1j]
+        lon, lat = EARTH(tied.real, tied.imag, inverse=True)
+        ties += [Tie(f"a{k}", lat[k], lon[k], 4.0, START_S + since_s + 20 + k) for k in range(8)]
+
+    def error_m(found):
+        x_m, y_m = present(found, arrays)["position_m"][:, :2].T
+        lon, lat = projection(found.frames[0].origin_lat_lon)(x_m, y_m, inverse=True)
+        return np.median(np.abs(np.column_stack(EARTH(lon, lat)) @ [1, 1j] - places - 50))
+
+    before = Drive(plain, ties=ties).until(195).last
+    if error_m(before) > 8:
+        pytest.fail("the new ties had not mended the map")
+    after = Drive(plain, previous=before, start_s=195, ties=ties).until(290)
+    assert max(error_m(found) for _, found in after.epochs) < 8

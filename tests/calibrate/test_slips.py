@@ -15,7 +15,7 @@ from tests.calibrate.test_survey_contest import survey
 NUM_ARRAYS, END_S = 42, 70
 
 
-def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0):
+def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0, silent=()):
     """Return a drive, its reports and its shots' places. The survey lists the arrays line by line."""
     plain = Plain(1)
     places = np.array(sorted(plain.grid(7, 6), key=lambda place: (round(place.real / 275), place.imag)))
@@ -23,7 +23,9 @@ def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0):
     plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
     _, shots = plain.shots(0, round(END_S * hz), 1 / hz)
     plain.false_reports(0, END_S, rain_hz)
-    reports = plain.reports
+    kept = ~np.isin(plain.reports["array"], silent)
+    kept[np.unique(plain.reports["array"], return_index=True)[1]] = True
+    reports = plain.reports[kept]
     reports["reliability"] = 0
     places[slipped] = np.roll(places[slipped], slip)
     plain.places, drive = dict(enumerate(places)), Drive(plain, reports)
@@ -37,6 +39,12 @@ def test_the_rows_that_have_slipped_are_set_aside_and_no_others(first, slip):
     found = surveyed(slice(first, None), slip)[0].last
     assert calibrated(found).tolist() == list(range(first))
     assert len(found.rejected_ties) == NUM_ARRAYS - first
+
+
+def test_right_rows_that_have_heard_little_do_not_join_the_run():
+    found = surveyed(slice(21, None), 1, silent=range(21))[0].last
+    assert set(range(14)) <= set(found.placements["array"].tolist())
+    assert len(found.rejected_ties) >= NUM_ARRAYS - 21
 
 
 def test_what_they_reported_before_they_were_set_aside_is_owed_a_second_look():

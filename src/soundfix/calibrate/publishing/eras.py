@@ -21,8 +21,10 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.tie import Tie
 
 _LEAST_TIES = 2  # of an era
+_LATER_TIES = 4  # in use in any but the first; fewer may share a blunder, and must not outvote the rest
 _SAMPLE_TIES = 200  # of more, the distances of the newest so many are compared, and of as many others
 _MOST_MISFIT = 16.0  # of the distance between two ties, in squared sigmas, so that a blunder has little say
+_DOUBT_SHARE, _DOUBT_MISFIT = 0.25, 0.1  # this share of honest distances fit better than this
 _CUT_MISFIT = 0.5  # a date is tried if the distances across it fit worse than the rest by this much
 _REHUNG_SIGMAS, _TURN_SIGMAS = 3.0, 4.0  # two eras are shifted by more than the first, and turned by less
 # With no rehanging between them, a shift is less likely and widens every ellipse. So it takes more sigmas,
@@ -115,9 +117,10 @@ def _misfits(ties: Sequence[Tie], tied: Table) -> Floats:
     apart_m, mapped_m = cdist(points_m, points_m), cdist(tied["position_m"][:, :2], tied["position_m"][:, :2])
     own_m2 = sigmas_m(ties) ** 2 + tied["position_sigma_m"] ** 2 + _map_m2(tied)
     scale = np.median((apart_m[mapped_m > 0] / mapped_m[mapped_m > 0]).tolist() or [1.0])
-    return np.asarray(
-        np.minimum((apart_m - scale * mapped_m) ** 2 / np.add.outer(own_m2, own_m2), _MOST_MISFIT)
-    )
+    misfits = (apart_m - scale * mapped_m) ** 2 / np.add.outer(own_m2, own_m2)
+    # Ties may all be worse than they claim. The best fitting pairs show that, whatever the eras.
+    doubt = np.quantile(misfits[mapped_m > 0].tolist() or [0.0], _DOUBT_SHARE) / _DOUBT_MISFIT
+    return np.asarray(np.minimum(misfits / max(doubt, 1.0), _MOST_MISFIT))
 
 
 def _cut(order: Ints, times_s: Floats, misfits: Floats) -> list[Ints]:
@@ -166,6 +169,8 @@ def _between(
 
 def _apart(early: Era, late: Era, ties: Sequence[Tie], tied: Table, rehung: bool) -> float:
     """Return over 1 if two eras surely differ by a shift. Ties that agree by chance also turn the map."""
+    if len(late.used) < _LATER_TIES:
+        return 0.0
     turn = np.angle(np.exp(1j * (late.fit.heading_rad - early.fit.heading_rad)))
     variance = sum(era.fit.heading_variance + era.fit.bent_variance for era in (early, late))
     if turn**2 > _TURN_SIGMAS**2 * variance or early.fit.mirrored != late.fit.mirrored:

@@ -32,6 +32,7 @@ _LEAST_SUPPORT = 7  # fewer reports fit wrong places too often
 _LEAST_MATCHED, _LEAST_SHARE, _REFUTING_RATIO = 50, 0.4, 4.0
 _SPOT_M = 40.0  # a chance fit repeats with its source, so sounds within this distance count once
 _VOUCHING_SHARE = 0.15  # of the mean row's matches; a row beside a run that has fewer is part of it
+_BUSY_SHARE = 0.3  # of the reports of a usual row of the run
 _PLACE = ("position_m", "position_sigma_m", "height_sigma_m", "region")
 
 
@@ -56,12 +57,15 @@ class Slips:
             return np.zeros(0, np.int64)
         self._gap = self._wanted = min(2 * self._gap, _LAST_GAP)
         own = self._matches(rows, 0, calibration, effort)
+        counts = (arrays == rows["array"][:, None]).sum(axis=1)
         for slip in (1, -1):
             other = self._matches(rows, slip, calibration, effort)
             gains = other - own
             gains[-1 if slip > 0 else 0] = 0.0  # the end row has no next, and goes with its neighbour
-            run = _best_run(gains + _VOUCHING_SHARE * np.maximum(own, other).mean())
-            least = max(_LEAST_MATCHED, _LEAST_SHARE * np.isin(arrays, rows["array"][run]).sum())
+            # A row that has heard little says nothing, so it joins a run only between others.
+            busy = counts >= _BUSY_SHARE * np.median(counts[gains > 0].tolist() or [np.inf])
+            run = _best_run(gains + busy * _VOUCHING_SHARE * np.maximum(own, other).mean())
+            least = max(_LEAST_MATCHED, _LEAST_SHARE * counts[run].sum())
             if other[run].sum() >= max(least, _REFUTING_RATIO * own[run].sum()):
                 return np.intersect1d(rows["array"][run], calibration.placements["array"]).astype(np.int64)
         return np.zeros(0, np.int64)
@@ -84,7 +88,7 @@ class Slips:
 
 
 def _best_run(gains: Floats) -> slice:
-    """Return the consecutive rows with the greatest sum."""
+    """Return the fewest consecutive rows with the greatest sum."""
     totals = np.append(0.0, gains.cumsum())
     stop = int((totals - np.minimum.accumulate(totals)).argmax())
-    return slice(int(totals[: stop + 1].argmin()), stop)
+    return slice(stop - int(totals[stop::-1].argmin()), stop)
