@@ -10,16 +10,16 @@
   under 40% of their arrays had two reports from that way, and at most one other event was within 1 km and 6 s. In eight worlds of 48 shots, 24 doubled shots became none.
   But hours of quiet make clocks as vague, and a faint real shot gives few arrays a second report. Another independent test of field conditions (by a model) fired
   50 pairs from guns 30 m apart, 0.7 to 1.8 s apart, and 7 and 5 real shots were merged away on two seeds. A lost shot is worse than a doubled one.
-- **Fix, in part.** `site/second_shots.py` weighs a second shot, at every place, time and loudness near the two events, against echoes and cracks of the larger.
+- **Tried again, and undone too** (58c40a7). It weighed a second shot, at every place, time and loudness near the two events, against echoes and cracks of the larger.
   It uses the gap and the angle between two reports of one array, which need no clock or heading, and which near arrays missed it. The smaller event is merged only if a second shot
   that two arrays heard explains the reports worse. In 26 worlds of 48 rifle shots, 74 extra events became 45, and each of the 29 that were kept was within its semi-major of the muzzle.
   Of 3,480 pairs of real shots, 6,274 shots had an event and none lost it. Those were loud and faint, 0 to 300 m and 0.2 to 2 s apart, after reboots or 5.5 hours of quiet,
   some with directions twice as bad as the site had learned, late onsets, or detectors that stay deaf for up to 0.5 s. These figures are from applying the rule to finished feeds, which also served to choose it.
   Twelve of the worlds were played again with the rule in the core: the same shots had events, and the six with single rifles had as many extra ones as foretold.
-- **Cost.** A sweep takes up to about a second more for each lone pair of events by vague clocks. The second event is still published, and then merged.
+- **Why it was undone.** An independent test of new fixes (by a model) lost 4 real shots in about 1,600 pairs that were chosen to be hard, and once saw a right event
+  merged into one that was 76 m out. Extra events fell from 25 to 16 in 200 shots, and the number of incidents not at all.
 - **Wrong guesses.** With one density for all stray reports, and no account of the near arrays that missed the second shot, real shots and remnants scored alike.
   Asking that three arrays, and two thirds of the event's, heard the second shot removed over half of the extra events, but lost 3 real shots of 4,835, all with deaf detectors.
   The one that was traced had been heard by two arrays, and its event held three reports of the other shot.
 - **What is left.** Two cracks agree on a place much as a faint shot's blasts do, so an event with two of them often stands. Fitting the bullet, as the locator does, might tell them apart.
-- **Test.** `tests/site/test_rifles_after_a_power_cut.py`. Its first case with reboots is still expected to fail.
-  `test_the_gaps_show_a_faint_shot_beside_a_loud_one` in `tests/site/test_copies.py` is the opposite case.
+- **Test.** `tests/site/test_rifles_after_a_power_cut.py`. Its case with reboots is expected to fail.

@@ -8,9 +8,7 @@ import pytest
 
 from soundfix.model.location import Ellipse
 from soundfix.site.copies import find_copies
-from soundfix.site.epoch import Epoch
 from soundfix.site.history import Revision
-from soundfix.site.second_shots import rules_out_second_shot
 from tests.locate.forest import START_S, blinded, changed, hear, numbered
 from tests.site.stage import GROVE, SPOTS_M, Stage, held_until
 
@@ -112,24 +110,3 @@ def test_a_faint_second_shot_is_no_copy_of_the_first_although_clocks_are_vague()
     stage.history.calibrations = lambda *_: iter([(1, changed(GROVE, "clocks", offset_sigma_s=0.08))])
     assert stage.times_s() == [20, 21.5]
     assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(len(reports))))
-
-
-@pytest.mark.parametrize(
-    ("apart_m", "gap_s", "count", "sensed"),
-    [
-        (0, 0.2, 4, np.copy),
-        (30, -0.7, 4, np.copy),
-        (150, 0.4, 4, np.copy),
-        (300, 1.8, 4, np.copy),
-        (30, 1.0, 7, blinded),
-    ],
-)
-def test_the_gaps_show_a_faint_shot_beside_a_loud_one(apart_m, gap_s, count, sensed):
-    x_m, y_m = SPOTS_M[3]
-    reports = numbered(hear(GROVE, x_m, y_m, 20, 20), hear(GROVE, x_m + apart_m, y_m, 20 + gap_s, count))
-    stage = Stage(held_until(sensed(reports), 100))
-    stage.until(150)
-    loud, faint = sorted(stage.standing(), key=lambda line: abs(line.time - START_S - 20))
-    rough = Epoch(1, changed(ROUGH, "placements", heading_sigma_rad=0.35))
-    assert not rules_out_second_shot(loud, 50.0, faint, stage.reports, rough)
-    assert rules_out_second_shot(loud, 50.0, faint, sensed(hear(GROVE, x_m, y_m, 20, 20)), rough)

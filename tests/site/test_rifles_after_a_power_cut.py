@@ -61,7 +61,3 @@ DOUBLED = pytest.mark.xfail(strict=True, reason="by rough clocks, echoes and cra
 @pytest.mark.parametrize("reboot", [False, pytest.param(True, marks=DOUBLED)])
 def test_each_rifle_shot_stands_once(reboot):
     assert (events_by_shot(1, reboot) == 1).all()
-
-
-def test_what_a_rifle_shot_leaves_over_is_merged_into_it_if_the_gaps_rule_out_a_second():
-    assert (events_by_shot(8, reboot=True) == 1).all()

@@ -4,9 +4,6 @@ Clocks that differ by a fraction of a second may never be set right for the past
 report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
 Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
 by the errors that they do not share and by their directions.
-
-By vague clocks, a shot's cracks and echoes can fit a second event, which shares its arrays. So does a faint
-second shot, and such a remnant is merged only if `second_shots` rules that out.
 """
 
 import math
@@ -17,7 +14,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.locate.onsets import FEWEST_AIMED
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.noise import with_defaults
@@ -30,8 +27,7 @@ from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
 from soundfix.site.restating import Survey
-from soundfix.site.second_look import VAGUE_S, Opener
-from soundfix.site.second_shots import rules_out_second_shot
+from soundfix.site.second_look import Opener
 
 # Clocks that differ by more than this, and these sigmas of their errors, are told apart by their receipts.
 _APART_S, _CLOCK_SIGMAS = 2.0, 3.0
@@ -44,10 +40,6 @@ _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
 _DELIVERY_S = 4.0  # two such reports are received within this
 _MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
-# A remnant has few reports, some from the arrays of a shot that is well located.
-_MOST_REMNANT, _LEAST_SHOT, _LEAST_SHARED = 12, 5, 2
-# Among more reports than these, for each array and within this of the events' own, chance can hide a shot.
-_MOST_AROUND, _AROUND_S = 4, 3.0
 
 _Part = tuple[Location, Table, Epoch]
 """An event's line, its reports, and the epoch that solved it."""
@@ -120,18 +112,11 @@ def find_copies(
 
 
 def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
-    """Return which of two events is a copy or a remnant of the other, if either is."""
+    """Return which of two events is a copy of the other, if either is."""
     apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
     reports = joined(parts[0][1], parts[1][1])
     sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
     near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
-    smaller = int(len(parts[0][1]) >= len(parts[1][1]))
-    if (
-        apart_s <= _APART_S
-        and sigmas_s[smaller] > VAGUE_S
-        and _is_remnant(parts[smaller], parts[1 - smaller], history)
-    ):
-        return smaller
     disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
     if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
@@ -140,39 +125,6 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
-
-
-def _is_remnant(part: _Part, shot: _Part, history: History) -> bool:
-    """Return whether an event is made of what a larger one's shot has left over."""
-    (line, own, _), (first, firsts, epoch) = part, shot
-    num_shared = len(np.intersect1d(own["array"], firsts["array"]))
-    if len(own) > _MOST_REMNANT or len(firsts) < _LEAST_SHOT or num_shared < _LEAST_SHARED:
-        return False
-    if not (_is_read_alike(line, own, epoch) and _is_read_alike(first, firsts, epoch)):
-        return False
-    held = joined(own, firsts)
-    reports = joined(held, _others_near(held, _AROUND_S, _DELIVERY_S, history)[0])
-    reports = reports[np.unique(reports["id"], return_index=True)[1]]
-    if (
-        len(reports) > _MOST_AROUND * len(np.unique(held["array"]))
-        or (epoch.clock_index.read(reports)[0] == NO_ROW).any()
-    ):
-        return False
-    return rules_out_second_shot(first, _own_reach_m(first, epoch.calibration), line, reports, epoch)
-
-
-def _is_read_alike(line: Location, reports: Table, epoch: Epoch) -> bool:
-    """Return whether an epoch has a line's frame, and clocks by which its reports fit it."""
-    calibration, (rows, time_s) = epoch.calibration, epoch.clock_index.read(reports)
-    if (rows == NO_ROW).any():
-        return False
-    placements = calibration.placements[calibration.clocks["placement"][rows]]
-    regions = calibration.regions[placements["region"]]
-    if {calibration.frames[frame].name for frame in regions["frame"]} != {line.frame}:
-        return False
-    range_m = np.linalg.norm(placements["position_m"] - np.array([line.x, line.y, line.z]), axis=1)
-    late_s = time_s - (line.time or 0.0) - range_m / regions["speed_mps"]
-    return bool(np.median(np.abs(late_s)) < _SLACK_S + _clock_sigma_s((line, reports, epoch)))
 
 
 def _lone_pairs(points: Floats) -> set[tuple[int, int]]:
@@ -239,26 +191,14 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
 
 def _share_heard_twice(reports: Table, apart_s: float, history: History) -> float:
     """Return the share of these reports whose array has made another like it, so near in time."""
-    others, alike = _others_near(
-        reports, apart_s + _SLACK_S, _DELIVERY_S + max(apart_s - _APART_S, 0.0), history
-    )
-    own = reports[:, None]
-    aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
-    return float(
-        (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1).mean()
-    )
-
-
-def _others_near(reports: Table, apart_s: float, reach_s: float, history: History) -> tuple[Table, Mask]:
-    """Return the m other reports that the arrays of n made so near in time, and (n, m) which is near which.
-
-    They are sought within `reach_s` of the receipts.
-    """
-    received_s = np.sort(reports["received_s"])
-    spans_s = np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1)
-    others = joined(*(history.reports_around(each[0] - reach_s, each[-1] + reach_s) for each in spans_s))
-    others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
-    own = reports[:, None]
-    alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
-    alike &= np.abs(others["array_time_s"] - own["array_time_s"]) < apart_s
-    return others[alike.any(axis=0)], alike[:, alike.any(axis=0)]
+    received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
+    reach_s = _DELIVERY_S + max(apart_s - _APART_S, 0.0)
+    for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
+        others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
+        others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
+        own = reports[:, None]
+        alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
+        alike &= np.abs(others["array_time_s"] - own["array_time_s"]) < apart_s + _SLACK_S
+        aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
+        both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
+    return float(both.mean())
