@@ -28,9 +28,10 @@ def sound(track, ids, *, time_s=100.0, x_m=0.0, variance_m2=25.0, kind=GUNSHOT, 
 class Desk:
     """An arbiter over a history of 40 reports, which can be replaced by a new one at any time."""
 
-    def __init__(self):
+    def __init__(self, num_arrays=40):
         reports = np.zeros(40, REPORT)
-        reports["id"] = reports["array"] = reports["seq"] = range(40)
+        reports["id"] = reports["seq"] = range(40)
+        reports["array"] = reports["id"] % num_arrays
         self.roster = Roster(Names(f"a{n}" for n in range(40)))
         self.history = MemoryHistory(reports)
         self.history.receive_until(0.0)
@@ -110,6 +111,18 @@ def test_a_second_look_that_mixes_two_events_makes_no_third_of_their_unlisted_re
     desk = Desk()
     desk.run("follow", sound(1, range(12)), sound(2, range(12, 24)))
     assert desk.run("offer", sound(0, [*range(8, 16), 30, 31, 32])) == []
+
+
+def test_a_second_look_does_not_swap_a_faint_sounds_reports_into_a_loud_one():
+    desk = Desk(num_arrays=20)
+    desk.run("follow", sound(1, range(12)), sound(2, [20, 21, 22]))
+    assert desk.run("offer", sound(0, [*range(2, 12), 20, 21])) == []
+
+
+def test_a_second_look_still_merges_copies_that_other_arrays_made():
+    desk = Desk(num_arrays=20)
+    desk.run("follow", sound(1, range(12)), sound(2, [12, 13, 14]))
+    assert desk.run("offer", sound(0, range(15))) == [(1, "retracted", []), (0, "located", list(range(15)))]
 
 
 def test_a_backlog_locates_a_delayed_event_once():

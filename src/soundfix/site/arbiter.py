@@ -28,6 +28,7 @@ Refit = Callable[[list[int], Sort], tuple[Proposal, Epoch] | None]
 _SHARPER = 0.5
 # A mended map may not have all its arrays back yet, so a fix from so many, this far off, corrects a line.
 _CORRECTING_REPORTS, _CORRECTED_SEMI_MAJORS = 5, 2.0
+_UNMIXED_SHARE = 0.8  # an event is of one sound if a second look keeps this share of its reports
 _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
 
 
@@ -68,6 +69,10 @@ class Arbiter:
             # The feed has that stretch of the run, though perhaps cut into other events.
             return
         if not twins and self._is_mixture(proposal):
+            return
+        if swapped := self._swapped(proposal, twins):
+            if rest := self._refit(sorted(set(proposal.report_ids) - swapped), proposal.sort):
+                self.offer(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1])
             return
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
@@ -136,6 +141,25 @@ class Arbiter:
         return 2 * sum(shared for rival, shared in claims if _outweighs(rival, proposal)) > len(
             proposal.report_ids
         )
+
+    def _swapped(self, proposal: Proposal, twins: list[Revision]) -> set[int]:
+        """Return its reports that are a second sound's, which rough clocks have let it take for the first's.
+
+        An array reports a sound once. So where the first event has other reports of those same arrays, the
+        second is no copy of it. But two events that each mix both sounds must be let swap.
+        """
+        swapped: set[int] = set()
+        if len(twins) < 2:
+            return swapped
+        first = twins[0].report_ids
+        if len(set(first).intersection(proposal.report_ids)) < _UNMIXED_SHARE * len(first):
+            return swapped
+        for twin in twins[1:]:
+            taken = sorted(set(twin.report_ids).intersection(proposal.report_ids))
+            arrays = self._pen.arrays_of(taken)
+            if twin.location.status == "located" and arrays <= self._pen.arrays_of(first):
+                swapped.update(taken)
+        return swapped
 
     def _same_sound(self, proposal: Proposal) -> Revision | None:
         return next(iter(self._twins(proposal)), None)

@@ -145,7 +145,8 @@ def _clock_sigma_s(part: _Part) -> float:
 
 def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
     reach_m = sum(each.location.ellipse.semi_major_m for each in (one, other) if each.location.ellipse)
-    return one.location.frame == other.location.frame and apart_m < reach_m + _SLACK_M
+    alike = (one.location.frame, one.location.kind) == (other.location.frame, other.location.kind)
+    return alike and apart_m < reach_m + _SLACK_M
 
 
 def _at_one_spot(parts: list[_Part]) -> bool:

@@ -101,6 +101,10 @@ class Pen:
         self._commit(Revision(location, proposal.report_ids))
         return event
 
+    def arrays_of(self, report_ids: list[int]) -> set[str]:
+        """Return the names of the arrays that made these reports."""
+        return {array for array, _, _ in self._labels.of(report_ids)}
+
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
         """Withdraw an event, which frees its reports."""
         self._cursor += 1
