@@ -14,9 +14,8 @@
 
 On a live node of 20 arrays, the new ties took the history since the move from 148 misses in 148 to 2, and left the 174 earlier sounds where they were.
 
-- **Cost:** Every sound is still located. Three ties in a row that are all wrong by the same shift look like a move: at 60 m, ellipses hold the truth but grow from 5 to 75 m until those ties are removed.
-  If each day's fixes share an error of 3 m on each axis, the ties' part of an ellipse grows from 4.3 to 5.8 m on average, at worst 16 m. On 30 arrays, dated ties take 10 to 50 ms more an epoch,
-  and ones that are three times worse than they claim 4.7 s where they took 2.0.
+- **Cost:** Every sound is still located. [Four ties](few-new-ties-outvote-many.md) in a row that are all wrong by the same shift look like a move.
+  If each day's fixes share an error of 3 m on each axis, the ties' part of an ellipse grows from 4.3 to 5.8 m on average, at worst 16 m. On 30 arrays, dated ties take 10 to 50 ms more an epoch.
 - **Wrong guess:** Comparing every two ties, which took 4 s for 4,000. A sample finds the date as well.
-- **Open:** Until the new ties are given, nothing can show the move.
+- **Open:** Until the new ties are given, nothing can show the move. A [restart](restart-undoes-eras.md) widens the ellipses for a while.
 - **Test:** `tests/calibrate/test_eras.py`.

@@ -163,6 +163,7 @@ def test_new_ties_take_the_sounds_since_the_move_along_and_leave_the_earlier(day
         assert abs(complex(found.x - x, found.y - y) - site.shifts_m[day]) < 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restart-undoes-eras.md")
 def test_a_restart_soon_after_the_move_leaves_each_era_where_its_ties_put_it():
     plain, arrays = Plain(1), np.arange(20)
     places, ties = plain.grid(5, 4), []

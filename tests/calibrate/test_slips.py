@@ -43,7 +43,7 @@ def test_the_rows_that_have_slipped_are_set_aside_and_no_others(first, slip):
 
 def test_right_rows_that_have_heard_little_do_not_join_the_run():
     found = surveyed(slice(21, None), 1, silent=range(21))[0].last
-    assert set(range(14)) <= set(found.placements["array"].tolist())
+    assert set(range(14)) <= set(calibrated(found).tolist())
     assert len(found.rejected_ties) >= NUM_ARRAYS - 21
 
 

@@ -31,6 +31,33 @@ def test_two_shots_from_one_spot_stay_two(gap_s):
     assert stage.times_s() == [20, 20 + gap_s]
 
 
+def test_a_gunshot_is_no_copy_of_a_sound_of_another_kind():
+    reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=14))
+    reports["array_time_s"][::3] += 0.3
+    reports["kind"] = 3
+    reports["kind"][::3] = 2
+    stage = Stage(held_until(reports, 100))
+    stage.until(150)
+    assert [line.kind for line in stage.standing()] == ["chainsaw", "gunshot"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/faint-shot-merged-into-loud-one.md"
+)
+def test_two_shots_from_one_spot_stay_two_although_each_array_has_lost_one_report():
+    first, second = (hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 21.2))
+    reports = numbered(first, second)
+    is_second = reports["array_time_s"] > np.array(
+        [first["array_time_s"][first["array"] == each][0] for each in reports["array"]]
+    )
+    reports["seq"] = is_second
+    stage = Stage(
+        held_until(numbered(reports[is_second == np.isin(reports["array"], first["array"][::3])]), 100)
+    )
+    stage.until(150)
+    assert stage.times_s() == [20, 21.2]
+
+
 def vaguely_tied():
     placements = GROVE.placements.copy()
     placements["shared_covariance_m2"] = 60.0**2 * np.eye(2)

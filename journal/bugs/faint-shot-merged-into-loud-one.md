@@ -1,0 +1,13 @@
+# A faint shot was merged into a louder one nearby (partly open)
+
+- **Found by** an independent test of new fixes (by a model).
+- **How it showed.** After all arrays rebooted, 15 of about 1,600 faint shots were located and later merged into a louder sound, within 1.2 s and 340 m of it.
+  The pairs were chosen to be hard, and most losses had radios that lost 30 to 50% of reports, or detectors that were deaf for 0.5 s or more. With neither, one world lost 3 of 60.
+- **Causes.** Under rough clocks, a sweep took two of the faint shot's three reports in place of the loud one's own, and so owned its event. And if each array
+  gives only one report of two sounds, they pass for copies by two groups of clocks.
+- **Fix.** A second look that keeps most of one event takes no second event's reports from arrays which the first has too. That world now loses one, whose event had mixed both shots.
+  Events of different kinds are no copies.
+- **Wrong at first.** Without asking that most of the first event be kept, two events that each mixed both shots could no longer be put right.
+- **Open.** Two sounds of one kind, of which each array's radio lost one or its detector missed one. Gaps in the counters could excuse the first, and were not tried.
+- **Test.** `test_a_second_look_does_not_swap_a_faint_sounds_reports_into_a_loud_one` in `tests/site/test_arbiter.py`. In `tests/site/test_copies.py`,
+  `test_a_gunshot_is_no_copy_of_a_sound_of_another_kind`, and the one after it, which is expected to fail.
