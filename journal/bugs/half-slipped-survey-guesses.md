@@ -18,4 +18,4 @@
   their recall stayed within 1.5 points. Trials grow rarer while they find nothing, but in the first 150 s of rain or birdsong a replay took up to a third more CPU.
 - **Open:** The slip shows only after some tens of sounds. With no directions, those that were put wrongly meanwhile are not retracted. If the rows are in no order of place,
   such a site locates almost nothing, before as after, and the slip was not found.
-- **Test:** `tests/calibrate/test_slips.py`, where the first sounds' test is expected to fail.
+- **Test:** `tests/calibrate/test_slips.py`, where the last two are expected to fail.

@@ -15,10 +15,12 @@ from tests.calibrate.test_survey_contest import survey
 NUM_ARRAYS, END_S = 42, 70
 
 
-def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0, silent=()):
+def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0, silent=(), in_order=True):
     """Return a drive, its reports and its shots' places. The survey lists the arrays line by line."""
     plain = Plain(1)
     places = np.array(sorted(plain.grid(7, 6), key=lambda place: (round(place.real / 275), place.imag)))
+    if not in_order:
+        places = np.random.default_rng(0).permutation(places)
     plain.put(range(NUM_ARRAYS), places)
     plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
     _, shots = plain.shots(0, round(END_S * hz), 1 / hz)
@@ -64,3 +66,8 @@ def test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them():
     assert found.frames[0].origin_lat_lon == (54.3, -2.5)
     made = shots[np.abs(sounds["time_s"][:, None] - START_S - np.arange(len(shots)) / 1.5).argmin(axis=1)]
     assert np.abs(sounds["position_m"][:, :2] @ [1, 1j] - made).max() < 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/half-slipped-survey-guesses.md")
+def test_a_slip_is_found_among_rows_that_are_in_no_order_of_place():
+    assert calibrated(surveyed(slice(21, None), 1, in_order=False)[0].last).max() < 21
