@@ -16,12 +16,11 @@ from soundfix.calibrate.state.motion import Motion, tied_axes
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import MIRROR
 from soundfix.model.earth import projection
+from soundfix.model.fix_error import blunder_log_odds, own_sigma_m
 from soundfix.model.tie import Tie
 
 _Points = NDArray[np.complex128]
 
-SIGMAS_68 = 1.51  # a 2-D Gaussian lies within this many sigmas 68% of the time
-_FINEST_M = 0.01  # no receiver does better, whatever it claims
 _DISAGREES = 16.0  # a squared distance in sigmas, which a sound tie exceeds once in 3,000 times
 # Phones under trees flatter themselves. If most ties disagree, all are doubted by these factors in turn.
 _DOUBTS = (1.0, 2.0, 4.0)
@@ -39,9 +38,7 @@ _BETTER_TILT = 0.5  # in squared sigmas; between two that fit alike, the frame w
 # The other slope is covered in full while it fits worse by at most the first of these squared sigmas, which
 # are odds of 20 to 1, and not at all from the second. Even odds put it root two sigmas out.
 _RIVAL_MISFITS, _RIVAL_SIGMAS = (6.0, 12.0), 2**0.5
-# One tie in twenty is taken at the wrong tree, or before the phone has settled, and is this far out on each
-# axis. Once the odds on that reach the first of the next two, the fit without it is put so many sigmas out.
-_WRONG_ODDS, _WRONG_M = 0.05, 40.0
+# Once the odds that a tie is a blunder reach the first of these, the fit without it is so many sigmas out.
 _COVERED_ODDS, _COVERED_SIGMAS = 0.2, 1.5
 _CHECKING_TIES = 6  # among so many, the misfit of a wrong one widens the fit by as much as it draws it aside
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
@@ -159,7 +156,7 @@ def georeference(
 
 def sigmas_m(ties: Sequence[Tie]) -> Floats:
     """Return the error that each tie claims, along each axis."""
-    return np.array([max(tie.accuracy_m, _FINEST_M) / SIGMAS_68 for tie in ties])
+    return own_sigma_m([tie.accuracy_m for tie in ties])
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -209,9 +206,7 @@ class _Fits:
         moves = np.zeros((len(ties), 2, 4))
         for move, tie in zip(moves, ties, strict=True):
             other = self._fit_from(used & (np.arange(len(used)) != tie), fit.tilt, fit.heading_rad)
-            miss_m2, sound_m2 = self.misses_m(other)[tie] ** 2, self._expected_m2(other)[tie]
-            wrong_m2 = sound_m2 + _WRONG_M**2
-            log_odds = np.log(_WRONG_ODDS * sound_m2 / wrong_m2) + miss_m2 * (1 / sound_m2 - 1 / wrong_m2) / 2
+            log_odds = blunder_log_odds(self.misses_m(other)[tie] ** 2, self._expected_m2(other)[tie])
             share = np.exp(min(log_odds - np.log(_COVERED_ODDS), 0.0))
             move[:] = np.sqrt(share) / _COVERED_SIGMAS * fit.move_to(other)
         return moves

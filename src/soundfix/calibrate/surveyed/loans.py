@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from soundfix.calibrate.publishing.georeference import SIGMAS_68
 from soundfix.calibrate.surveyed.layout import SHARED_SHARE, Stay, agree
 from soundfix.model import earth
 from soundfix.model.calibration import NO_ROW, Calibration, has_heading, position_covariance_m2
+from soundfix.model.fix_error import SIGMAS_68
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
