@@ -16,11 +16,9 @@ install: .venv/compiled
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
 	touch $@
 
-# Numba's cache does not notice a change to a function that a kernel calls, so any change empties it.
-# A small replay then fills it, and nothing is left to compile while a site is running.
+# A small replay compiles whatever has changed, so that nothing is left to compile while a site is running.
 .venv/compiled: .venv/installed $(SOURCES)
-	@echo "Compiling; this takes about five minutes."
-	find src -name '*.nb[ic]' -delete
+	@echo "Compiling; this takes about two minutes."
 	$(BIN)/python -m compileall -q src
 	$(BIN)/soundfix simulate grove --duration 200 --out .venv/sample
 	$(BIN)/soundfix replay .venv/sample/reports.jsonl --out .venv/sample/result

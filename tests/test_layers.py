@@ -10,7 +10,7 @@ import soundfix
 ROOT = Path(soundfix.__file__).parent
 LAYERS = [
     "__main__", "cli", "simulator", "client", "web", "connectors", "cluster", "store", "formats",
-    "site", "calibrate", "locate", "model",
+    "site", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these.
 INNER_LAYERS = {
@@ -40,7 +40,7 @@ INNER_LAYERS = {
         "blocks",
     ],
 }
-CORE = LAYERS[LAYERS.index("site") :]
+CORE = LAYERS[LAYERS.index("site") : LAYERS.index("compiler")]
 # All that the core may import from outside, so that a new way of doing I/O cannot pass unnoticed.
 PURE = {
     "array", "bisect", "codecs", "collections", "contextlib", "copy", "dataclasses", "enum", "functools",

@@ -5,9 +5,9 @@ it. It allocates nothing, so it needs no reference counts, which would cost more
 """
 
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
-from numba.extending import register_jitable
+from soundfix.model.jit import link_into_callers
 
 Record = Any
 """One row of a structured array. Writing to a field writes to the array."""
@@ -16,6 +16,4 @@ _Function = TypeVar("_Function", bound=Callable[..., object])
 
 
 def kernel(function: _Function) -> _Function:
-    # With `fastmath`, freshly compiled code and its cached copy round differently, and replays differ.
-    jitable = register_jitable(_nrt=False, no_cfunc_wrapper=True, error_model="numpy")
-    return cast(_Function, jitable(function))
+    return link_into_callers(function, forceinline=False)

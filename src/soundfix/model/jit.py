@@ -1,11 +1,13 @@
 """The ways in which hot loops are compiled."""
 
-import contextlib
 from collections.abc import Callable
 from typing import TypeVar, cast
 
 import numba
 from numba.extending import register_jitable
+
+from soundfix.compiler.cache import DigestCache
+from soundfix.compiler.linking import KernelCompiler
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
 
@@ -13,9 +15,7 @@ _Function = TypeVar("_Function", bound=Callable[..., object])
 def compiled(function: _Function) -> _Function:
     """Compile on first use and cache on disk. Division by zero gives inf or NaN, as in NumPy."""
     dispatcher = numba.njit(nogil=True, error_model="numpy")(function)
-    # A user with no home, as the service's is, may have nowhere to write. Each run then compiles afresh.
-    with contextlib.suppress(RuntimeError):
-        dispatcher.enable_caching()
+    dispatcher._cache = DigestCache(dispatcher)
     return cast(_Function, dispatcher)
 
 
@@ -24,5 +24,12 @@ def inlined(function: _Function) -> _Function:
 
     It is plain Python when Python calls it, and may not allocate.
     """
-    jitable = register_jitable(_nrt=False, no_cfunc_wrapper=True, error_model="numpy", forceinline=True)
-    return cast(_Function, jitable(function))
+    return link_into_callers(function, forceinline=True)
+
+
+def link_into_callers(function: _Function, *, forceinline: bool) -> _Function:
+    """Let compiled code call the function, with no reference counts."""
+    # With `fastmath`, freshly compiled code and its cached copy round differently, and replays differ.
+    options = {"_nrt": False, "no_cfunc_wrapper": True, "error_model": "numpy", "forceinline": forceinline}
+    function.jit_options = options  # type: ignore[attr-defined]  # for the cache's digest
+    return cast(_Function, register_jitable(pipeline_class=KernelCompiler, **options)(function))

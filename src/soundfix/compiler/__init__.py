@@ -1,0 +1,1 @@
+"""How Numba is made to cache and link. It knows nothing of sounds."""

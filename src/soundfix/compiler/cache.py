@@ -1,0 +1,137 @@
+"""Keeps compiled functions on disk, under a digest of everything that went into them.
+
+Numba's own cache looks only at the file that defines a function. It goes stale when a function that is called
+from there changes, or a constant does, and it is thrown away when a comment changes. The digest here covers
+the code of the function and of all that it calls, the constants that they name, the types of the arguments,
+and the compiler. A file therefore never changes, and many processes and checkouts can share a folder.
+"""
+
+import contextlib
+import enum
+import hashlib
+import inspect
+import os
+import pickle
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import numba
+import numpy as np
+from numba.core import caching, compiler, serialize
+from numba.core.dispatcher import Dispatcher
+from numba.core.types.containers import BaseTuple
+
+# Code that was compiled from an earlier source is kept this long, for whoever switches between branches.
+_KEEP_S = 7 * 86400.0
+_LIBRARIES = frozenset({"numba", "numpy", "scipy", *sys.stdlib_module_names})
+
+
+def cache_folders() -> list[Path]:
+    """Return where compiled code is sought. It is kept in the first folder that can be written."""
+    if numba.config.CACHE_DIR:
+        return [Path(numba.config.CACHE_DIR)]
+    home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return [Path(__file__).parents[1] / "__pycache__" / "compiled", Path(home) / "soundfix"]
+
+
+class DigestCache(caching.NullCache):  # type: ignore[misc]
+    """The cache of one function, in the form that a Numba dispatcher asks for."""
+
+    def __init__(self, dispatcher: Any) -> None:
+        function = self._function = dispatcher.py_func
+        self._options = sorted(dispatcher.targetoptions.items())
+        self._name = f"{function.__module__}.{function.__qualname__}"
+
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        context.refresh()
+        name = self._file_name(signature, context.codegen())
+        for folder in cache_folders():
+            # A file that a power cut left short is compiled again.
+            with contextlib.suppress(OSError, EOFError, pickle.UnpicklingError):
+                return compiler.CompileResult._rebuild(context, *pickle.loads((folder / name).read_bytes()))
+        return None
+
+    def save_overload(self, signature: Any, result: Any) -> None:
+        if result.library.has_dynamic_globals:
+            return
+        name, data = self._file_name(signature, result.codegen), serialize.dumps(result._reduce())
+        for folder in cache_folders():
+            # A user with no home, as the service's is, may have nowhere to write. Each run then compiles.
+            with contextlib.suppress(OSError):
+                _write_whole(folder / name, data)
+                for path in folder.glob(f"{self._name}-*"):
+                    if path.stat().st_mtime < time.time() - _KEEP_S and not path.name.startswith(name[:-21]):
+                        path.unlink()
+                return
+
+    def _file_name(self, signature: Any, codegen: Any) -> str:
+        arguments, _ = numba.core.sigutils.normalize_signature(signature)
+        target = (sys.version_info[:2], numba.__version__, np.__version__, codegen.magic_tuple())
+        code = _digest(repr(target), repr(self._options), *describe(self._function, set()))
+        return f"{self._name}-{code}-{_digest(*map(_describe_type, arguments))}.nbc"
+
+
+def describe(value: object, seen: set[object]) -> Iterator[str]:
+    """Yield all that compiled code can take from the value, in words that are the same in every process."""
+    value = value.py_func if isinstance(value, Dispatcher) else value
+    if isinstance(value, FunctionType) and value.__module__.partition(".")[0] not in _LIBRARIES:
+        yield f"{value.__module__}.{value.__qualname__}"
+        if value not in seen:
+            seen.add(value)
+            cells = [cell.cell_contents for cell in value.__closure__ or ()]
+            yield from describe((value.__defaults__, cells, getattr(value, "jit_options", None)), seen)
+            yield from _describe_code(value.__code__, value, seen)
+    elif isinstance(value, numba.core.extending._Intrinsic):
+        # An intrinsic rests on the types and lowerings that its module registers.
+        yield inspect.getsource(sys.modules[value._defn.__module__])
+    elif isinstance(value, np.ndarray):
+        yield f"{value.dtype} {value.shape} {hashlib.sha256(value.tobytes()).hexdigest()}"
+    elif isinstance(value, tuple | list):
+        yield f"{len(value)} {getattr(value, '_fields', '')}"
+        for item in value:
+            yield from describe(item, seen)
+    elif isinstance(value, frozenset):
+        yield repr(sorted(map(repr, value)))
+    elif isinstance(value, enum.EnumType):
+        yield repr(list(value))
+    elif isinstance(value, ModuleType) or hasattr(value, "__qualname__"):
+        yield repr([getattr(value, name, None) for name in ("__name__", "_fields", "_field_defaults")])
+    else:
+        yield repr(value)
+
+
+def _describe_code(code: CodeType, function: FunctionType, seen: set[object]) -> Iterator[str]:
+    yield f"{code.co_code.hex()} {code.co_names} {code.co_varnames} {code.co_argcount}"
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _describe_code(constant, function, seen)
+        elif constant is None or constant is not function.__doc__:
+            yield from describe(constant, seen)
+    for name in code.co_names:
+        value = function.__globals__.get(name)
+        yield from describe(value, seen)
+        if isinstance(value, ModuleType) and value.__name__.partition(".")[0] not in _LIBRARIES:
+            yield from describe([vars(value).get(attribute) for attribute in code.co_names], seen)
+
+
+def _describe_type(argument: Any) -> str:
+    """Numba's name for a named tuple's type leaves out the names of its fields."""
+    if isinstance(argument, BaseTuple):
+        return f"{getattr(argument, 'fields', '')} {[_describe_type(item) for item in argument]}"
+    return str(argument)
+
+
+def _digest(*words: str) -> str:
+    return hashlib.sha256("\n".join(words).encode()).hexdigest()[:16]
+
+
+def _write_whole(path: Path, data: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
+        (Path(scratch) / path.name).write_bytes(data)
+        (Path(scratch) / path.name).replace(path)
