@@ -45,6 +45,7 @@ HEADLINES = {
     "cpu": "replay.cpu_s",
 }
 BY_FIGURE = {row.figure: row for row in (*ROWS, *COST_ROWS, Row("recall.spell", "", "%"))}
+BUSY_SCENARIOS = [name for name, scenario in SCENARIOS.items() if name != "park" and not scenario.quiet]
 MOST_SEEDS = {"rollout": 5}
 ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 
@@ -60,7 +61,7 @@ class Run:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenarios", nargs="*", default=[name for name in SCENARIOS if name != "park"])
+    parser.add_argument("scenarios", nargs="*", default=BUSY_SCENARIOS)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--generator", choices=[*GENERATORS, "both"], default="first")

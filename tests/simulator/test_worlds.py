@@ -123,7 +123,7 @@ def test_an_outage_holds_reports_back_until_it_ends(churn):
     assert churn.reports["received_s"][held].min() > end_s
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", [name for name, scenario in SCENARIOS.items() if not scenario.quiet])
 def test_every_scenario_can_be_made_small(name):
     shortened = 4 if name in ("offpeak", "chorus") else 20  # these have a seventh of the usual traffic
     small = make_world(name, 3, num_arrays=30, duration_s=SCENARIOS[name].duration_s / shortened)

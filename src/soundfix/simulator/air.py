@@ -1,17 +1,37 @@
 """Temperature and wind, as fields over place and time, and how sound travels through them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from soundfix.model.arrays import Floats
 from soundfix.simulator.land import Waves, unit_circle
-from soundfix.simulator.scenario import DAY_S, Scenario
+from soundfix.simulator.scenario import DAY_S, YEAR_S, Scenario
 
 _LAPSE_C_PER_M = 0.0065
 _DAILY_SWING_C = 3.0
 _FRONT_SPEED_MPS = 12.0
 _FRONT_HALF_WIDTH_M = 700.0
+
+
+@dataclass(frozen=True, slots=True)
+class Seasons:
+    """How the air changes from day to day, and over a year."""
+
+    yearly_c: float
+    weather_c: float  # one sigma, as is the next
+    weather_mps: float
+    weather: tuple[Waves, ...]  # over time: of the temperature, and of the wind's two parts
+
+    def warmth_c(self, time_s: Floats) -> Floats:
+        yearly_c: Floats = self.yearly_c * np.sin(2 * np.pi * time_s / YEAR_S)
+        return yearly_c + self.weather_c * self._weather(time_s)[:, 0]
+
+    def wind_mps(self, time_s: Floats) -> Floats:
+        return self.weather_mps * self._weather(time_s)[:, 1:]
+
+    def _weather(self, time_s: Floats) -> Floats:
+        return np.column_stack([waves.at(np.outer(time_s, [1, 1])) for waves in self.weather])
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -25,11 +45,13 @@ class Air:
     front_heading: Floats  # (2,) unit vector
     front_cooling_c: float
     front_wind_mps: Floats  # (2,) added behind the front
+    seasons: Seasons | None = None
 
     def temperature_c(self, position_m: Floats, time_s: Floats) -> Floats:
         daily_c = _DAILY_SWING_C * np.sin(2 * np.pi * time_s / DAY_S + self.day_phase_rad)
         cooling_c = self.front_cooling_c * self._behind_front(position_m, time_s)
-        return self.mean_temperature_c + daily_c - cooling_c - _LAPSE_C_PER_M * position_m[:, 2]
+        mean_c = self.mean_temperature_c + (self.seasons.warmth_c(time_s) if self.seasons else 0.0)
+        return mean_c + daily_c - cooling_c - _LAPSE_C_PER_M * position_m[:, 2]
 
     def speed_mps(self, position_m: Floats, time_s: Floats) -> Floats:
         return 331.3 * np.sqrt(1 + self.temperature_c(position_m, time_s) / 273.15)
@@ -39,7 +61,8 @@ class Air:
         upwind_m = position_m[:, :2] - time_s[:, None] * self.mean_wind_mps
         gusts_mps = self.gust_mps * np.column_stack([field.at(upwind_m) for field in self.gusts])
         front_mps = self._behind_front(position_m, time_s)[:, None] * self.front_wind_mps
-        return self.mean_wind_mps + gusts_mps + front_mps
+        mean_mps = self.mean_wind_mps + (self.seasons.wind_mps(time_s) if self.seasons else 0.0)
+        return mean_mps + gusts_mps + front_mps
 
     def travel(self, source_m: Floats, listener_m: Floats, time_s: Floats) -> tuple[Floats, Floats]:
         """Travel times (n,), and unit vectors (n, 3) toward where each wavefront seems to come from.
@@ -59,6 +82,13 @@ class Air:
         past_m = (time_s - self.front_time_s) * _FRONT_SPEED_MPS - position_m[:, :2] @ self.front_heading
         share: Floats = (1 + np.tanh(past_m / _FRONT_HALF_WIDTH_M)) / 2
         return share
+
+
+def with_seasons(air: Air, rng: np.random.Generator) -> Air:
+    weather = tuple(Waves.draw(rng, DAY_S / 2, 6 * DAY_S) for _ in range(3))
+    yearly_c = rng.uniform(3, 12) * rng.choice([-1, 1])
+    seasons = Seasons(yearly_c, rng.uniform(1.5, 4), rng.uniform(0.5, 1.5), weather)
+    return replace(air, mean_temperature_c=rng.uniform(8, 24), seasons=seasons)
 
 
 def draw_air(scenario: Scenario, rng: np.random.Generator) -> Air:

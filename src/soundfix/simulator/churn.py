@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.simulator.fleet import CHANGE, Fleet, draw_clocks, draw_placements
+from soundfix.simulator.fleet import CHANGE, Fleet, draw_clocks, draw_placements, in_order
 from soundfix.simulator.land import Land, unit_circle
 from soundfix.simulator.scenario import Scenario
 
@@ -20,6 +20,7 @@ _DISTRICT_SHARE = 0.06
 _OUTAGE_SHARE = 0.35
 _SHORT_COUNTER_SHARE = 0.1
 
+_BOOT_TIME_S = 5.0  # an array is deaf for this long before it comes up
 _STEPS_S = (0.3, 0.005, -0.3, -0.005, 1.0, -0.05)
 _MOVE_RANGE_M = (10.0, 500.0)
 
@@ -37,7 +38,7 @@ def with_churn(
     rebooted = np.append(rebooted, district)
 
     boots = draw_clocks(rng, rebooted, fleet.clocks["boot"][rebooted] + 1, time_s[rebooted])
-    boots["first_seq"] = 0
+    boots["first_seq"], boots["off_s"] = 0, _BOOT_TIME_S
     boots["offset_s"][0] = -(start_unix_s + boots["from_s"][0])  # this one wakes in 1970
     devices = fleet.devices.copy()
     devices["seq_modulus"][rng.random(count) < _SHORT_COUNTER_SHARE] = 2**8
@@ -49,8 +50,8 @@ def with_churn(
     return replace(
         fleet,
         devices=devices,
-        placements=_in_order(_replaced(fleet.placements, land, rng, moved, turned, time_s)),
-        clocks=_in_order(np.concatenate([fleet.clocks, boots, _stepped(fleet.clocks[stepped], time_s)])),
+        placements=in_order(_replaced(fleet.placements, land, rng, moved, turned, time_s)),
+        clocks=in_order(np.concatenate([fleet.clocks, boots, _stepped(fleet.clocks[stepped], time_s)])),
         changes=np.array(changes, CHANGE),
     )
 
@@ -81,7 +82,3 @@ def _replaced(
     before = placements.copy()
     before["until_s"][arrays] = time_s[arrays]
     return np.concatenate([before, after])
-
-
-def _in_order(spans: Table) -> Table:
-    return spans[np.lexsort((spans["from_s"], spans["array"]))]

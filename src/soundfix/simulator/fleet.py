@@ -11,7 +11,7 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.simulator.land import Land, unit_circle
-from soundfix.simulator.scenario import DAY_S, Scenario
+from soundfix.simulator.scenario import DAY_S, YEAR_S, Scenario
 
 _MIN_SPACING_M = 60.0
 _MAX_TILT_RAD = np.radians(30)
@@ -38,6 +38,9 @@ DEVICE = np.dtype(
         ("seq_modulus", "i8"),
         ("gateway", "i8"),
         ("elevation", "i1"),  # SIGNED, FOLDED or LEVEL
+        ("log_delay", "f8"),  # the logarithm of its radio's median delay over the site's
+        ("log_scatter", "f8"),  # likewise of the spread of that delay
+        ("seasonal_drift", "f8"),  # the most that the seasons add to its clock's rate
     ]
 )
 PLACEMENT = np.dtype(
@@ -57,6 +60,7 @@ CLOCK = np.dtype(
         ("first_seq", "i8"),
         ("offset_s", "f8"),  # at `from_s`
         ("drift", "f8"),
+        ("off_s", "f8"),  # for how long the array was switched off before `from_s`
     ]
 )
 CHANGE = np.dtype([("array", "i8"), ("change", "U6"), ("time_s", "f8"), ("until_s", "f8")])
@@ -78,6 +82,9 @@ class Fleet:
         wander_s = (np.sin(angles + phases) - np.sin(phases)) @ (
             _WANDER_RATES * _WANDER_PERIODS_S / (2 * np.pi)
         )
+        season_rad = 2 * np.pi / YEAR_S * np.array([rows["from_s"], time_s])
+        seasonal_drift = self.devices["seasonal_drift"][rows["array"]]
+        wander_s += seasonal_drift * YEAR_S / (2 * np.pi) * (np.cos(season_rad[0]) - np.cos(season_rad[1]))
         error_s: Floats = rows["offset_s"] + rows["drift"] * (time_s - rows["from_s"]) + wander_s
         return error_s
 
@@ -90,6 +97,11 @@ def row_in_force(spans: Table, array: Ints, time_s: Floats) -> Ints:
     # NumPy orders complex numbers by the real part, then the imaginary: a two-column key.
     found = np.searchsorted(spans["array"] + 1j * spans["from_s"], array + 1j * time_s, side="right") - 1
     return np.maximum(found, np.searchsorted(spans["array"], array))
+
+
+def in_order(spans: Table) -> Table:
+    """Return placements or clocks in order of array, then time."""
+    return spans[np.lexsort((spans["from_s"], spans["array"]))]
 
 
 def draw_fleet(scenario: Scenario, land: Land, rng: np.random.Generator) -> Fleet:

@@ -55,6 +55,8 @@ def _write_stage(stage: Stage, folder: Path) -> None:
     (truth / "arrays.jsonl").write_bytes(_placement_lines(stage))
     (truth / "changes.jsonl").write_bytes(_change_lines(stage))
     (folder / "ties.csv").write_text(ties_csv(stage))
+    if len(stage.test_sounds):
+        (folder / "test_sounds.csv").write_text(_test_sounds_csv(stage))
     with (truth / "events.jsonl").open("wb") as events:
         for first in range(0, len(stage.sounds), _EVENTS_PER_WRITE):
             events.write(_event_lines(stage, first))
@@ -72,11 +74,20 @@ def _spells(stage: Stage) -> tuple[lines.Spell, ...]:
 
 
 def ties_csv(stage: Stage) -> str:
+    return _fixes_csv(stage, "array", _names(stage, stage.ties), stage.ties)
+
+
+def _test_sounds_csv(stage: Stage) -> str:
+    times = [f"{stage.start_unix_s + time_s:.1f}" for time_s in stage.test_sounds["time_s"]]
+    return _fixes_csv(stage, "time", times, stage.test_sounds)
+
+
+def _fixes_csv(stage: Stage, heading: str, labels: list[str], fixes: Table) -> str:
     projection = lines.Origin(*stage.origin_deg).projection()
-    rows = ["array,lat,lon,accuracy_m\n"]
-    for array, xy_m, accuracy_m in stage.ties:
-        lon, lat = projection(xy_m[0], xy_m[1], inverse=True)
-        rows.append(f"{stage.fleet.names[array]},{lat:.7f},{lon:.7f},{accuracy_m:g}\n")
+    rows = [f"{heading},lat,lon,accuracy_m\n"]
+    for label, fix in zip(labels, fixes, strict=True):
+        lon, lat = projection(*fix["xy_m"], inverse=True)
+        rows.append(f"{label},{lat:.7f},{lon:.7f},{fix['accuracy_m']:g}\n")
     return "".join(rows)
 
 

@@ -257,7 +257,9 @@ class Hearing:
             from_s
         )
         weights = self._devices["false_weight"] * standing_s.clip(0)
-        count = rng.poisson(num_heard * share / (1 - share))
+        count = rng.poisson(
+            num_heard * share / (1 - share) + self._stage.laws.stray_hz * standing_s.clip(0).sum()
+        )
         placement = rng.choice(len(weights), count, p=weights / weights.sum())
         alarms = self._alarms(placement, (0.0, 0.25))
         begin_s = self._placements["from_s"][placement].clip(from_s)

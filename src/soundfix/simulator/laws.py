@@ -35,6 +35,7 @@ class Laws:
     echo_share: float  # of the reports that sounds cause
     false_share: float  # of all detections
     wrong_label_share: float
+    stray_hz: float = 0.0  # an average array's false detections, beyond those of `false_share`
 
 
 def draw_laws(rng: np.random.Generator) -> Laws:

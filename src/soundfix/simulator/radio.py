@@ -29,8 +29,8 @@ DELIVERY = np.dtype(
 
 _SOUNDS_PER_SLICE = 1000
 _MAX_SLICE_S = 600.0
+_MAX_QUIET_SLICE_S = 6 * 3600.0
 _EARLIEST_ONSET_S = 1.0  # noise cannot put an onset this long before its sound
-_BOOT_TIME_S = 5.0  # an array is deaf for this long before it comes up
 _BACKLOG_REPORTS_PER_S = 10.0  # what one array's radio can send once it is back
 
 
@@ -38,7 +38,9 @@ def deliveries(stage: Stage) -> Iterator[Table]:
     """Tables of DELIVERY, in order of receipt, repeats included."""
     scenario = stage.scenario
     hearing, transmitters = Hearing(stage), _Transmitters(stage)
-    slice_s = min(_SOUNDS_PER_SLICE / scenario.events_per_s, _MAX_SLICE_S)
+    slice_s = min(
+        _SOUNDS_PER_SLICE / scenario.events_per_s, _MAX_QUIET_SLICE_S if scenario.quiet else _MAX_SLICE_S
+    )
     edges_s = np.linspace(0, scenario.end_s + _EARLIEST_ONSET_S, int(scenario.end_s / slice_s) + 2).tolist()
     unsent, in_flight = np.zeros(0, DETECTION), np.zeros(0, DELIVERY)
     for from_s, until_s in pairwise(edges_s):
@@ -87,9 +89,6 @@ class _Transmitters:
         self._deaf_until_s = np.full(count, -np.inf)
         self._counters = np.full((count, 2), -1)  # boot and next seq
         self._backlog = np.zeros(count)
-        self._reboot_s = np.full(count, np.inf)
-        reboots = fleet.changes[fleet.changes["change"] == "reboot"]
-        self._reboot_s[reboots["array"]] = reboots["time_s"]
         self._outage_s = np.full((count, 2), np.inf)
         outages = fleet.changes[fleet.changes["change"] == "outage"]
         self._outage_s[outages["array"]] = np.column_stack([outages["time_s"], outages["until_s"]])
@@ -117,8 +116,10 @@ class _Transmitters:
 
     def _awake(self, detections: Table) -> Mask:
         array, onset_s = detections["array"], detections["onset_s"]
-        until_boot_s = self._reboot_s[array] - onset_s
-        awake: Mask = (until_boot_s <= 0) | (until_boot_s > _BOOT_TIME_S)
+        clocks = self._stage.fleet.clocks
+        following = clocks.take(row_in_force(clocks, array, onset_s) + 1, mode="clip")
+        until_boot_s = np.where(following["array"] == array, following["from_s"] - onset_s, np.inf)
+        awake: Mask = (until_boot_s <= 0) | (until_boot_s > following["off_s"])
         sound = detections["path"] != BEAT
         awake[sound] &= _past_dead_time(
             array[sound], onset_s[sound], self._stage.laws.dead_time_s, self._deaf_until_s
@@ -136,7 +137,10 @@ class _Transmitters:
 
     def _over_the_air(self, sent: Table) -> Table:
         radio, rng, count = self._stage.scenario.radio, self._rng, len(sent)
-        delay_s = rng.lognormal(np.log(radio.median_delay_s), radio.log_spread, count)
+        devices = self._stage.fleet.devices[sent["detection"]["array"]]
+        log_spread = radio.log_spread * np.exp(devices["log_scatter"])
+        delay_s = rng.lognormal(np.log(radio.median_delay_s) + devices["log_delay"], log_spread, count)
+        delay_s += radio.detector_delay_s * (sent["detection"]["path"] != BEAT)
         late = rng.random(count) < radio.late_share
         sent["received_s"] += delay_s + late * (1 + rng.exponential(radio.late_mean_s - 1, count))
         arrived = sent[rng.random(count) >= radio.lost_share]

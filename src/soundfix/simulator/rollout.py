@@ -36,10 +36,15 @@ def with_rollout(fleet: Fleet, scenario: Scenario, rng: np.random.Generator) -> 
 
 
 def _route(xy_m: Floats) -> Ints:
-    """The western half of the points, swept lane by lane toward the middle."""
+    """The western half of the points, swept toward the middle."""
     half = np.flatnonzero(xy_m[:, 0] <= np.median(xy_m[:, 0]))
-    lane = xy_m[half, 0] // _LANE_WIDTH_M
-    return half[np.lexsort((xy_m[half, 1] * (-1) ** lane, lane))]
+    return half[sweep(xy_m[half])]
+
+
+def sweep(xy_m: Floats) -> Ints:
+    """The order in which a walk from west to east, up one lane and down the next, passes the points."""
+    lane = xy_m[:, 0] // _LANE_WIDTH_M
+    return np.lexsort((xy_m[:, 1] * (-1) ** lane, lane))
 
 
 def _time_s(progress: Floats, scenario: Scenario) -> Floats:

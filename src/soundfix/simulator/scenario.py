@@ -6,11 +6,14 @@ from soundfix.model.errors import InputError
 
 ARRAYS_PER_KM2 = 800 / 60
 PEAK_EVENTS_PER_ARRAY_S = 30 / 800
+QUIET_SHOTS_PER_ARRAY_S = 6 / 60 / 86_400
 DAY_S = 86_400.0
+YEAR_S = 365 * DAY_S
 MIN_ARRAYS = 8  # one for each phone tie
 MAX_ARRAYS = 100_000
 MAX_FALSE_SHARE = 0.9
 MAX_NOISE = 5.0
+MAX_TEST_SOUNDS_PER_KM2 = 100.0
 MAX_EVENTS = 20_000_000  # the table of sounds is held whole, at about 100 bytes each
 _SONGS_PER_ARRAY_S = 2.5  # about the most that a chorus can draw
 
@@ -33,6 +36,7 @@ class Radio:
     late_mean_s: float = 4.0
     lost_share: float = 0.03
     repeated_share: float = 0.05
+    detector_delay_s: float = 0.0  # a detection takes this much longer than a heartbeat
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -45,7 +49,7 @@ class Scenario:
     events_per_array_s: float = PEAK_EVENTS_PER_ARRAY_S
     radio: Radio = Radio()
     thermometer_share: float = 0.25
-    heartbeat_s: float = 0.0  # the period; 0 sends none
+    heartbeat_s: float | None = 0.0  # the period; 0 sends none, and None lets a quiet forest's seed draw it
     gateways: bool = False  # reports name the nearest radio gateway
     false_share: float | None = None  # of all detections; None lets the seed draw it
     uneven: bool = False  # some districts are several times as busy as others
@@ -55,6 +59,12 @@ class Scenario:
     churn: bool = False  # reboots, clock steps, moves, an outage and a wrong tie
     rollout: bool = False  # two teams drop the arrays, each sounding a horn as it walks
     silence_s: float = 0.0  # follows `duration_s`, and ends with one shot
+    fix_share: float | None = None  # of the arrays, which have a biased phone fix; None gives 8 honest ones
+    quiet: bool = False  # a quiet forest, with only shots and strays; the next four fields need this
+    drop_share: float = 0.0  # of the run, in whose working hours the arrays are dropped
+    test_sounds_per_km2: float = 0.0  # horn blasts at noted places and times, which follow the drop
+    battery_days: float = 0.0  # between rounds of battery changes; 0 for none
+    reboot_days: float | None = None  # between one array's other reboots, on average; None draws it
     effects: frozenset[str] = frozenset()
     noise: float = 1.0  # multiplies the drawn errors of time and direction, and the odds of a false detection
 
@@ -73,6 +83,14 @@ class Scenario:
             raise InputError(f"the share of false detections must be from 0 to {MAX_FALSE_SHARE}")
         if self.heartbeat_s and not 1 <= self.heartbeat_s <= DAY_S:
             raise InputError("heartbeats must be from a second to a day apart, or 0 for none")
+        if not 0 <= (self.fix_share or 0) <= 1:
+            raise InputError("the share of arrays with a fix must be from 0 to 1")
+        if not self.quiet and (self.test_sounds_per_km2 or self.battery_days or self.reboot_days):
+            raise InputError("test sounds, battery rounds and reboots need a quiet forest, such as `forest`")
+        if not 0 <= self.test_sounds_per_km2 <= MAX_TEST_SOUNDS_PER_KM2:
+            raise InputError(f"there may be 0 to {MAX_TEST_SOUNDS_PER_KM2:g} test sounds a km²")
+        if any(days and not days >= 0.1 for days in (self.battery_days, self.reboot_days)):
+            raise InputError("battery rounds and reboots must be at least 0.1 days apart")
 
     @property
     def area_m2(self) -> float:
@@ -86,6 +104,20 @@ class Scenario:
     def end_s(self) -> float:
         """No sound is made after this."""
         return self.duration_s + self.silence_s
+
+
+def _quiet_forest(name: str, num_arrays: int, days: float, drop_days: float, battery_days: float) -> Scenario:
+    return Scenario(
+        name=name,
+        num_arrays=num_arrays,
+        duration_s=days * DAY_S,
+        events_per_array_s=QUIET_SHOTS_PER_ARRAY_S,
+        heartbeat_s=None,
+        fix_share=0.9,
+        quiet=True,
+        drop_share=drop_days / days,
+        battery_days=battery_days,
+    )
 
 
 SCENARIOS = {
@@ -116,6 +148,9 @@ SCENARIOS = {
             gateways=True,
             rollout=True,
         ),
+        _quiet_forest("forest", num_arrays=60, days=7, drop_days=1 / 3, battery_days=5),
+        _quiet_forest("drop", num_arrays=150, days=21, drop_days=12, battery_days=17),
+        _quiet_forest("year", num_arrays=60, days=365, drop_days=2, battery_days=90),
         *(
             Scenario(
                 name=name, num_arrays=150, duration_s=_LONGER_S.get(name, 720.0), effects=frozenset([name])

@@ -1,6 +1,6 @@
 """When and where a world's sounds are made: volleys, running chainsaws and single noises."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -41,6 +41,7 @@ _HABITS = (
     _Habit(CHAINSAW, 0.25, tuple(range(15, 60)), (2.0, 7.0), 1.0),
     _Habit(OTHER, 0.40, (1,), (1.0, 1.0), 0.0),
 )
+_QUIET_HABITS = (replace(_HABITS[0], share=1.0),)
 
 
 class _Haunts:
@@ -69,7 +70,8 @@ class _Haunts:
 def draw_sounds(scenario: Scenario, land: Land, rng: np.random.Generator, horn_blasts: Floats) -> Table:
     """Every sound, in time order. `horn_blasts` is (n, 3): time, x and y."""
     haunts = _Haunts(scenario, land, rng)
-    parts = [_habit_sounds(habit, scenario, land, haunts, rng) for habit in _HABITS]
+    habits = _QUIET_HABITS if scenario.quiet else _HABITS
+    parts = [_habit_sounds(habit, scenario, land, haunts, rng) for habit in habits]
     parts.append(_sounds(land, rng, HORN, horn_blasts[:, 0], horn_blasts[:, 1:]))
     if scenario.silence_s:
         inland_m = land.scatter(rng, 1) / 2

@@ -6,22 +6,22 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.simulator.air import Air, draw_air
+from soundfix.simulator.air import Air, draw_air, with_seasons
 from soundfix.simulator.churn import with_churn
 from soundfix.simulator.faults import FAULTS, with_lean
 from soundfix.simulator.fleet import Fleet, draw_fleet
+from soundfix.simulator.forest import as_quiet_fleet, draw_quiet, draw_test_sounds, with_strays
 from soundfix.simulator.land import Land, as_islands, draw_land, with_massif, with_slope
 from soundfix.simulator.laws import Laws, draw_laws, noisier, very_noisy
+from soundfix.simulator.phones import Phones, draw_ties
 from soundfix.simulator.rifles import BULLET, draw_bullets
 from soundfix.simulator.rollout import with_rollout
-from soundfix.simulator.scenario import EFFECTS, MIN_ARRAYS, Scenario
+from soundfix.simulator.scenario import EFFECTS, Scenario
 from soundfix.simulator.sounds import draw_sounds
 from soundfix.simulator.sources import Source, draw_saws, draw_sky
 from soundfix.simulator.spells import Shower, draw_birdsong, draw_showers, draw_songs, with_lull
 
 DEFAULT_START_UNIX_S = 1_799_150_000.0
-TIE = np.dtype([("array", "i8"), ("xy_m", "f8", 2), ("accuracy_m", "f8")])
-_RADIUS_68_PER_SIGMA = 1.51
 _WRONG_TIE_M = 250.0
 _RIVALS = (("slope", "mountains"), ("dawn", "chorus"), ("leap", "steps"))  # a mix has one of each at most
 
@@ -38,6 +38,7 @@ class Stage:
     fleet: Fleet
     sounds: Table  # bangs, in time order
     ties: Table
+    test_sounds: Table  # as the crew noted them
     bullets: Table
     sources: tuple[Source, ...]  # numbered as events after the last of `sounds`
     showers: tuple[Shower, ...]
@@ -57,6 +58,10 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         scenario = replace(scenario, effects=scenario.effects - {"mixed"} | _draw_mix(stream("mixed")))
     effects = scenario.effects
     laws = draw_laws(stream("laws"))
+    air = draw_air(scenario, stream("air"))
+    if scenario.quiet:
+        scenario, laws = draw_quiet(scenario, stream("quiet")), with_strays(laws, stream("strays"))
+        air = with_seasons(air, stream("seasons"))
     if "islands" in effects:
         laws = very_noisy(laws, stream("very noisy"))
     if scenario.noise != 1:
@@ -65,13 +70,17 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         laws = replace(laws, false_share=scenario.false_share)
     land = _shaped(draw_land(scenario, stream("land")), scenario, stream("landforms"))
     fleet = draw_fleet(scenario, land, stream("fleet"))
-    ties = _draw_ties(fleet, stream("ties"))
-    horn_blasts = np.zeros((0, 3))
+    phones, fix_share = Phones(stream("phones")), scenario.fix_share
+    ties = draw_ties(fleet, stream("ties")) if fix_share is None else phones.fix_arrays(fleet, fix_share)
+    if scenario.quiet:
+        fleet = as_quiet_fleet(fleet, scenario, stream("drop"), start_unix_s)
+    horn_blasts = draw_test_sounds(scenario, land, fleet, stream("test sounds"))
+    test_sounds = phones.note_test_sounds(horn_blasts)
     if scenario.rollout:
         fleet, horn_blasts = with_rollout(fleet, scenario, stream("rollout"))
     if scenario.churn:
         fleet = with_churn(fleet, scenario, land, stream("churn"), start_unix_s)
-        ties["xy_m"][-1, 0] += _WRONG_TIE_M
+        ties["xy_m"][-1:, 0] += _WRONG_TIE_M
     if "slope" in effects:
         fleet = with_lean(fleet, land, stream("lean"))
     for effect, fault in FAULTS.items():
@@ -91,10 +100,11 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         origin_deg=(latitude, longitude),
         laws=laws,
         land=land,
-        air=draw_air(scenario, stream("air")),
+        air=air,
         fleet=fleet,
         sounds=sounds,
         ties=ties,
+        test_sounds=test_sounds,
         bullets=draw_bullets(sounds, land, stream("rifles")) if "rifles" in effects else np.zeros(0, BULLET),
         sources=(*saws, *sky),
         showers=draw_showers(scenario, land, laws, stream("rain")),
@@ -120,13 +130,3 @@ def _shaped(land: Land, scenario: Scenario, rng: np.random.Generator) -> Land:
     elif "flat" in scenario.effects and rng.random() < 0.5:
         land = with_massif(land, rng.uniform(200, 450), rng)
     return with_slope(land, rng) if "slope" in scenario.effects else land
-
-
-def _draw_ties(fleet: Fleet, rng: np.random.Generator) -> Table:
-    """Phone fixes of the first arrays, which stand at random places."""
-    ties = np.zeros(MIN_ARRAYS, TIE)
-    ties["array"] = np.arange(len(ties))
-    ties["accuracy_m"] = rng.integers(4, 11, len(ties))
-    error_m = rng.normal(size=(len(ties), 2)) * ties["accuracy_m"][:, None] / _RADIUS_68_PER_SIGMA
-    ties["xy_m"] = fleet.placements["position_m"][: len(ties), :2] + error_m
-    return ties
