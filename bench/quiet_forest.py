@@ -4,7 +4,7 @@
     python -m bench.quiet_forest --test-sounds 3
     python -m bench.quiet_forest year --seeds 1
 
-Each run is `soundfix simulate` and `replay`, as a user would type them. Options that are not listed here go to
+Each run is `soundfix simulate` and `replay`, as a user would type them. Options not listed here go to
 the generator. Shots count if four arrays reported them directly. They are "ready" if they came after the test
 sounds, or where there are none, a day after the last array was dropped. Seeds below 100 are for tuning.
 """

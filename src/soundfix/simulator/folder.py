@@ -11,6 +11,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.simulator import lines
 from soundfix.simulator.laws import BIRD, CRACK, DIRECT, ECHO, KINDS, PATHS
+from soundfix.simulator.phones import TAP_ERROR_S
 from soundfix.simulator.radio import deliveries
 from soundfix.simulator.stage import Stage
 
@@ -78,15 +79,17 @@ def ties_csv(stage: Stage) -> str:
 
 
 def _test_sounds_csv(stage: Stage) -> str:
-    times = [f"{stage.start_unix_s + time_s:.1f}" for time_s in stage.test_sounds["time_s"]]
-    return _fixes_csv(stage, "time", times, stage.test_sounds)
+    times = [
+        f"{stage.start_unix_s + time_s:.1f},{2 * TAP_ERROR_S:g}" for time_s in stage.test_sounds["time_s"]
+    ]
+    return _fixes_csv(stage, "time,time_accuracy_s", times, stage.test_sounds)
 
 
 def _fixes_csv(stage: Stage, heading: str, labels: list[str], fixes: Table) -> str:
     projection = lines.Origin(*stage.origin_deg).projection()
     rows = [f"{heading},lat,lon,accuracy_m\n"]
     for label, fix in zip(labels, fixes, strict=True):
-        lon, lat = projection(*fix["xy_m"], inverse=True)
+        lon, lat = projection(fix["xy_m"][0], fix["xy_m"][1], inverse=True)
         rows.append(f"{label},{lat:.7f},{lon:.7f},{fix['accuracy_m']:g}\n")
     return "".join(rows)
 

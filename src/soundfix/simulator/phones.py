@@ -15,7 +15,7 @@ _SHARED_BIAS_M = (1.0, 5.0)  # of all of a site's fixes, from the satellites and
 _OPTIMISM = (1.0, 1.3)  # the true error over the one that a phone shows
 _GROSS_SHARE = (0.01, 0.04)  # of the fixes, which were taken on the way or before the phone had settled
 _GROSS_ERROR_M = (40.0, 400.0)
-_TAP_ERROR_S = 0.5  # one sigma, between a test sound and the time that is noted for it
+TAP_ERROR_S = 0.5  # one sigma, between a test sound and the time that is noted for it
 
 
 def draw_ties(fleet: Fleet, rng: np.random.Generator) -> Table:
@@ -43,14 +43,14 @@ class Phones:
         ties["array"] = np.arange(count)
         ties["xy_m"], ties["accuracy_m"] = self._fixes(fleet.placements["position_m"][:count, :2])
         gross = rng.permutation(count)[: round(rng.uniform(*_GROSS_SHARE) * count)]
-        error_m = np.exp(rng.uniform(*np.log(_GROSS_ERROR_M), (len(gross), 1)))
+        error_m = np.exp(rng.uniform(np.log(_GROSS_ERROR_M[0]), np.log(_GROSS_ERROR_M[1]), (len(gross), 1)))
         ties["xy_m"][gross] += error_m * unit_circle(rng.uniform(0, 2 * np.pi, len(gross)))
         return ties
 
     def note_test_sounds(self, blasts: Floats) -> Table:
         """Return the crew's notes of (n, 3) rows of time, x and y."""
         noted = np.zeros(len(blasts), TEST_SOUND)
-        noted["time_s"] = blasts[:, 0] + self._rng.normal(0, _TAP_ERROR_S, len(blasts))
+        noted["time_s"] = blasts[:, 0] + self._rng.normal(0, TAP_ERROR_S, len(blasts))
         noted["xy_m"], noted["accuracy_m"] = self._fixes(blasts[:, 1:])
         return noted
 
