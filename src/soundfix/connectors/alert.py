@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Literal, Protocol
 from weakref import WeakValueDictionary
 
+from soundfix.formats.times import describe_doubt
 from soundfix.site.incidents import Incident
 
 TIMEOUT_S = 10.0
@@ -41,6 +42,13 @@ class Alert:
         if incident.delayed:
             words += " (reported late)"
         return f"TEST, not a real sound: {words}" if self.news == "test" else words
+
+    @property
+    def time_doubt(self) -> str:
+        """A remark for a ranger if the sounds may be of another time than they are dated; else empty."""
+        incident = self.incident
+        first_s, last_s = incident.first_time or 0.0, incident.last_time or 0.0
+        return describe_doubt(incident.time_earliest, incident.time_latest, first_s, last_s)
 
 
 class Undelivered(Exception):

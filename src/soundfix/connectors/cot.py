@@ -130,7 +130,7 @@ def _marker(uid: str, alert: Alert) -> Element:
     SubElement(detail, "remarks").text = (
         f"Incident {incident.incident}. First heard {format_time(incident.first_time)}, "
         f"last heard {format_time(incident.last_time)}. The ellipse holds it 95% of the time."
-    )
+    ) + (alert.time_doubt and f" Its {alert.time_doubt}.")
     return event
 
 

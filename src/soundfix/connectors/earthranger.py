@@ -202,6 +202,7 @@ def _facts(alert: Alert) -> dict[str, Any]:
             "kind": incident.kind,
             "events": incident.events,
             "last_heard": format_time(incident.last_time),
+            **({"time_doubt": alert.time_doubt} if alert.time_doubt else {}),
             **msgspec.structs.asdict(incident.ellipse),
         },
     }

@@ -16,13 +16,14 @@ import msgspec
 import numpy as np
 import pyproj
 
-from soundfix.formats.times import format_time
+from soundfix.formats.times import describe_doubt, format_time
 from soundfix.model.arrays import Floats, Mask
 
 Row = Mapping[str, Any]
 """An event or an incident: its values by column, None where unknown, times in Unix seconds."""
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
+_BOUNDS = ("time_earliest", "time_latest")
 EVENT_COLUMNS = (
     "event",
     "kind",
@@ -35,6 +36,7 @@ EVENT_COLUMNS = (
     "epoch",
     "heard_by",
     "as_published",
+    *_BOUNDS,
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -48,8 +50,9 @@ INCIDENT_COLUMNS = (
     "note",
     "marks",
     "as_published",
+    *_BOUNDS,
 )
-_TIMES = ("time", "first_time", "last_time")
+_TIMES = ("time", "first_time", "last_time", *_BOUNDS)
 
 _GEOD = pyproj.Geod(ellps="WGS84")
 _RING_RAD = np.linspace(0, 2 * math.pi, 32, endpoint=False)
@@ -101,7 +104,9 @@ def _csv_cells(row: Row) -> dict[str, Any]:
     cells = _readable(row)
     original = cells.pop("as_published", None) or {}
     original = original | original.get("ellipse", {})
-    return cells | {f"as_published_{name}": original.get(name) for name in _PLACE}
+    # The bounds come last, so that a program which counts columns finds the older ones in their places.
+    bounds = {name: cells.pop(name) for name in _BOUNDS if name in cells}
+    return cells | {f"as_published_{name}": original.get(name) for name in _PLACE} | bounds
 
 
 def _csv_line(values: Sequence[Any]) -> str:
@@ -169,11 +174,16 @@ def _ring(row: Row) -> Floats:
     return np.column_stack([lon, lat])
 
 
+def _span_s(row: Row) -> tuple[float, float]:
+    return (row["time"], row["time"]) if "time" in row else (row["first_time"], row["last_time"])
+
+
 def _gpx_waypoint(row: Row) -> str:
     name = row.get("event") or row["incident"]
     if row["lat"] is None:
         return f"<!-- {name} is left out: it has no latitude and longitude -->\n"
     remarks = [f"95% within {math.ceil(row['semi_major_m'])} m", row.get("verdict"), row.get("note")]
+    remarks.append(describe_doubt(row.get("time_earliest"), row.get("time_latest"), *_span_s(row)))
     if row.get("marks"):
         remarks.append(f"marks: {row['marks']}")
     if original := row.get("as_published"):

@@ -10,6 +10,7 @@ from soundfix.model.report import MAX_TIME_S
 _MILLISECONDS = (1.5e12, 4.1e12)
 # Years, a spreadsheet's days, and dates without hyphens. As Unix seconds they would all be before 1974.
 _BARE_DATES = (1900.0, 1e8)
+_NOTABLE_DOUBT_S = 60.0  # a patrol does nothing otherwise for a sound that is misdated by less
 
 
 def parse_time(text: str) -> float:
@@ -57,3 +58,15 @@ def format_time(time_s: float) -> str:
     """Return ISO 8601 in UTC, to the millisecond."""
     moment = datetime.fromtimestamp(_within_limits(time_s), UTC)
     return moment.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def describe_doubt(earliest_s: float | None, latest_s: float | None, first_s: float, last_s: float) -> str:
+    """Return a remark for a ranger if sounds dated from `first_s` to `last_s` may be of another time.
+
+    It is empty if the bounds are unknown, or too near those times to matter to anyone in the field.
+    """
+    if earliest_s is None or latest_s is None:
+        return ""
+    if max(first_s - earliest_s, latest_s - last_s) < _NOTABLE_DOUBT_S:
+        return ""
+    return f"time may be from {format_time(earliest_s)} to {format_time(latest_s)}"

@@ -71,6 +71,10 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     """Absent for a bang. Otherwise the source goes on sounding, and was located on directions alone."""
     incident: str | None = None
     time: float | None = None
+    time_earliest: float | None = None
+    """With `time_latest`, it bounds the sound's time by every reading of the clocks that is not refuted.
+    A retraction has neither, nor has a line that was published by release 0.5.0 or an earlier one."""
+    time_latest: float | None = None
     published: float
     frame: str | None = None
     region: str | None = None

@@ -43,6 +43,8 @@ class Report(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=F
     level_db: Annotated[float, Meta(ge=-1000, le=1000)] | None = None
     temperature_c: Annotated[float, Meta(ge=-1000, le=1000)] | None = None
     duration_s: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+    age_s: Annotated[float, Meta(ge=0, le=MAX_TIME_S)] | None = None
+    """How long it had waited in queues when this delivery was sent, by a timer that no clock's step moves."""
     gateway: Annotated[str, Meta(max_length=64)] | int | None = None
     received: _Time | None = None
 
@@ -94,6 +96,7 @@ REPORT = np.dtype(
         ("seq", "i8"),
         ("array_time_s", "f8"),  # the onset, on the array's clock
         ("received_s", "f8"),  # on the service's clock; never falls as `id` rises
+        ("age_s", "f8"),  # it is said to have waited at least so long before its receipt; 0 when absent
         ("doa", "f4", 3),  # unit vector in the array's frame; zeros when reliability is 0
         ("reliability", "f4"),
         ("level_db", "f4"),  # this and the next two are NaN when absent
@@ -159,6 +162,7 @@ def tabulate(reports: Sequence[Report], roster: Roster, first_id: int = 0) -> Ta
     table["seq"] = [report.seq for report in reports]
     table["array_time_s"] = [report.time for report in reports]
     table["received_s"] = [report.received for report in reports]
+    table["age_s"] = [report.age_s or 0.0 for report in reports]
     table["level_db"] = [report.level_db for report in reports]
     table["temperature_c"] = [report.temperature_c for report in reports]
     table["duration_s"] = [report.duration_s for report in reports]

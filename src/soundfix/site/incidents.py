@@ -33,6 +33,9 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     events: int
     first_time: float | None = None
     last_time: float | None = None
+    time_earliest: float | None = None
+    """No sound of it was made before this, or after `time_latest`. Absent if any of its events lacks them."""
+    time_latest: float | None = None
     published: float
     delayed: bool = False
     frame: str | None = None
@@ -68,6 +71,9 @@ def summarise(events: Sequence[Location]) -> Incident:
     )
     if not located:
         return summary
+    bounds_s = [bound_s for event in located for bound_s in (event.time_earliest, event.time_latest)]
+    if len(known_s := [bound_s for bound_s in bounds_s if bound_s is not None]) == len(bounds_s):
+        summary = msgspec.structs.replace(summary, time_earliest=min(known_s), time_latest=max(known_s))
     placed = [event for event in located if event.frame == latest.frame]
     runs = sorted((event for event in placed if event.sort), key=lambda event: event.time or 0.0)
     if not runs:

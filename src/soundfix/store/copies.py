@@ -27,7 +27,7 @@ COPY = np.dtype(
         ("differs", "?"),
     ]
 )
-_CONTENT = [name for name in REPORT.names or () if name not in ("id", "received_s", "sender")]
+_CONTENT = [name for name in REPORT.names or () if name not in ("id", "received_s", "age_s", "sender")]
 _PACKED = np.dtype([(name, REPORT[name]) for name in _CONTENT])
 
 

@@ -45,6 +45,7 @@ def export_reports(
             for report_id, sender in copies[~copies["differs"]][["id", "sender"]].tolist():
                 also[report_id].append(roster.senders.names[sender])
     columns.append([also.get(report_id, []) for report_id in rows["id"].tolist()])
+    columns.append([age_s or None for age_s in rows["age_s"].tolist()])
     arrays, kinds = roster.arrays.names, roster.kinds.names
     return _encode_lines(
         StoredReport(
@@ -58,6 +59,7 @@ def export_reports(
             level_db=more[0],
             temperature_c=more[1],
             duration_s=more[2],
+            age_s=more[6],
             received=received_s,
             token=more[3],
             withdrawn=more[4],

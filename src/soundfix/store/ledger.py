@@ -210,6 +210,7 @@ class Ledger:
             senders[start : (start := start + count)] = self._number_sender(name)
         arrays, kinds = record.arrays, record.kinds
         if isinstance(record, GuardedReports):
+            table["age_s"] = record.ages_s or 0.0
             table = self._permitted(record, table, outcome)
             # A name that only refused rows have must not enter the roster.
             arrays, kinds = _in_use(arrays, table["array"]), _in_use(kinds, table["kind"])

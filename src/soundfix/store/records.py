@@ -137,6 +137,8 @@ class GuardedReports(Reports, tag=9, kw_only=True):
     copies: list[Copy] = []
     """Of reports below `checked_id`. The ledger finds those of later ones among the rows."""
     regained: dict[str, Regained] = {}
+    ages_s: list[float] = []
+    """The rows' `age_s`, if any has one."""
 
 
 class Claim(_Record, tag=3):
@@ -325,7 +327,7 @@ def pack_reports(
 ) -> Reports:
     """Return the record for some rows of a draft."""
     runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
-    return kind(
+    record = kind(
         math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
         checked_id,
         names.arrays.names,
@@ -333,6 +335,9 @@ def pack_reports(
         pack_rows(table),
         senders=[(names.senders.names[sender], len(list(run))) for sender, run in runs],
     )
+    if isinstance(record, GuardedReports) and table["age_s"].any():
+        record.ages_s = table["age_s"].tolist()
+    return record
 
 
 def pack_rows(table: Table) -> bytes:
