@@ -9,7 +9,6 @@ import argparse
 import contextlib
 import itertools
 import json
-import os
 import random
 import signal
 import socket
@@ -38,16 +37,13 @@ _PORTS = range(10_000, 16_000)  # below those of outgoing connections, which cou
 
 @contextlib.contextmanager
 def site_running(
-    folder: Path, num_nodes: int = 3, broken: str | None = None, old_code: Path | None = None
+    folder: Path, num_nodes: int = 3, broken: str | None = None
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
-    """With `old_code`, the nodes begin on that, and each is upgraded when it is first restarted."""
     folder.mkdir(parents=True, exist_ok=True)
-    paths = os.pathsep.join(filter(None, [str(old_code or ""), os.environ.get("PYTHONPATH")]))
-    environment = os.environ | {"PYTHONPATH": paths}
     options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={free_ports(num_nodes)}"]
     with (folder.parent / "up.log").open("wb") as log:
         command = [sys.executable, "-m", "soundfix", "up", *options]
-        up = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        up = subprocess.Popen(command, stdout=log, stderr=log)
     machines: dict[str, Machine] = {}
     try:
         deadline_s = time.monotonic() + _START_TIMEOUT_S
@@ -117,16 +113,13 @@ def main() -> None:
     either = parser.add_mutually_exclusive_group()
     either.add_argument("--broken", choices=BREAKAGES, help="put a bug into the nodes")
     either.add_argument("--apart", action="store_true", help="give each node a network, a disk and a clock")
-    either.add_argument(
-        "--upgrade-from", type=Path, help="an earlier release's src/, for the nodes' first start"
-    )
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    together = site_running(site, args.nodes, args.broken, args.upgrade_from)
+    together = site_running(site, args.nodes, args.broken)
     running = rack_running(site, args.nodes) if args.apart else together
     record_locally(site.parent, load, plan, running)
     sys.exit(check.report(args.record, site))

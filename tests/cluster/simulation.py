@@ -166,7 +166,7 @@ class CalibratorWorker:
 
     def send(self, message):
         if isinstance(message, Calibrate):
-            self._now_s, self._widened = message.now_s, message.widened
+            self._now_s = message.now_s
 
     async def receive(self, timeout_s):
         await asyncio.sleep(0.1)
@@ -174,7 +174,7 @@ class CalibratorWorker:
         regions["air_time_s"] = self._now_s
         calibration = dataclasses.replace(self._calibration, regions=regions)
         base, self._base = self._base, calibration
-        return Calibrated(pack_calibration(calibration, base, self._widened), base is None, 3.0)
+        return Calibrated(pack_calibration(calibration, base), base is None, 3.0)
 
 
 class Node:

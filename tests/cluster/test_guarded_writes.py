@@ -2,7 +2,6 @@
 
 import json
 
-import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
@@ -13,7 +12,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
 from soundfix.store.marks import Mark
-from soundfix.store.records import Beat, GuardedPut, Put, Reports, decode_entry, encode_entry, encode_record
+from soundfix.store.records import Beat, Put, decode_entry
 from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.settings import hash_token
 from soundfix.web.app import CALLS
@@ -37,23 +36,6 @@ def unstarted(monkeypatch, tmp_path):
 def cluster(unstarted):
     unstarted.start()
     return unstarted
-
-
-def land(cluster, record, delay_s=0.0):
-    cluster.land(encode_entry([encode_record(record)]), delay_s)
-
-
-def beside_old_node(cluster, for_s, knows_senders):
-    """Start on a site that a node of an earlier release has founded, and stays on for a while."""
-    for tick in range(4 * for_s):
-        beat = Beat("old", cluster.wall_s + tick / 4, None, [], {}, 1, knows_senders=knows_senders)
-        land(cluster, beat, tick / 4)
-    if knows_senders:
-        land(cluster, Put("sender/0000000001", 0, msgspec.msgpack.encode("gateway")))
-        cluster.start()
-        for node in cluster.nodes:
-            node.stop()
-    cluster.start()
 
 
 def issue(cluster, role, **limits):
@@ -278,78 +260,6 @@ def test_a_node_does_not_answer_by_its_own_wrong_clock_while_it_starts(cluster):
     assert times_s == [pytest.approx(0, abs=1)]
 
 
-def formats(cluster):
-    return {entry[0] for entry in cluster.records}
-
-
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
-def test_beside_an_earlier_release_the_log_holds_only_what_it_judges_alike(unstarted, release):
-    cluster = unstarted
-    beside_old_node(cluster, 15, knows_senders=release == "0.4.0")
-    one, two, _ = cluster.nodes
-    token, _ = issue(cluster, "device")
-    cluster.call(one, one.service.submit([report()], token.sender))
-    for change in [*CHANGES.values()] * 2:
-        cluster.call(one, change(one.service, Caller("first", repr(change).encode())))
-    assert [each.label for each in cluster.call(one, one.service.tokens())].count("second") == 1
-    two.paused = True
-    cluster.call(one, one.service.revoke_token(token.id))
-    two.paused = False
-    assert cluster.call(two, two.service.submit([report(seq=99)], token.sender)) == {0: REVOKED}
-    (stored,) = stored_reports(cluster, one)
-    assert stored.get("token") == (token.id if release == "0.4.0" else None)
-    # Release 0.4.0 looks for a first mark there, and 0.3.0 would replace it.
-    assert ("mark/i1" in one.service._replica.ledger.settings) == (release == "0.4.0")
-    assert formats(cluster) == {1}
-
-
-def test_a_node_of_release_030_does_not_replace_a_mark(unstarted):
-    cluster = unstarted
-    beside_old_node(cluster, 5, knows_senders=False)
-    node = cluster.nodes[0]
-    cluster.call(node, node.service.marks.add(MARK))
-    later = Mark("i1", "seen", "on my way", "Ben", START_S + 9)
-    version = node.service._replica.ledger.setting("mark/i1").version
-    land(cluster, Put("mark/i1", version, msgspec.msgpack.encode(later)))
-    cluster.run(0.1)
-    assert cluster.call(node, node.service.marks.since(0.0)) == [MARK, later]
-    assert cluster.call(node, node.service.marks.since(0.0)) == [MARK, later]
-
-
-def test_tokens_are_recorded_soon_after_the_last_old_node_has_gone_for_good(unstarted):
-    cluster = unstarted
-    beside_old_node(cluster, 3, knows_senders=False)
-    node = cluster.nodes[0]
-    cluster.until(lambda: cluster.now_s > 20)
-    assert formats(cluster) == {1}, "it may only have been paused"
-    cluster.run(5)
-    # If it comes back it stops at the first guarded record, so its beats hold nothing back.
-    land(cluster, Beat("old", cluster.wall_s, None, [], {}, 1))
-    cluster.run(0.1)
-    cluster.call(node, node.service.submit([report()], Sender("gateway")))
-    assert [each["token"] for each in stored_reports(cluster, node)] == ["gateway"]
-
-
-def test_an_old_node_that_was_off_cannot_read_past_a_report_whose_token_it_would_drop(cluster):
-    node = cluster.nodes[0]
-    cluster.call(node, node.service.submit([report()], Sender("gateway")))
-    holding = (e for e in cluster.records if any(isinstance(record, Reports) for record in decode_entry(e)))
-    assert {entry[0] for entry in holding} == {2}
-
-
-def test_two_admins_who_revoke_each_other_during_an_upgrade_leave_one(unstarted):
-    cluster = unstarted
-    beside_old_node(cluster, 5, knows_senders=False)
-    one, two, _ = cluster.nodes
-    second, secret = issue(cluster, "admin")
-    together(
-        cluster,
-        (one, one.service.revoke_token(second.id, Caller("first"))),
-        (two, two.service.revoke_token(two.service.token_of("first").id, Caller(secret))),
-    )
-    assert len(cluster.call(one, one.service.tokens())) == 1
-
-
 def test_a_retired_name_that_returns_to_every_node_at_once_takes_one_place_in_a_quota(cluster):
     one, sender = cluster.nodes[0], Sender("gateway", max_unplaced=2)
     cluster.call(one, one.service.submit([report(array="oak")]))
@@ -379,8 +289,3 @@ def test_a_report_that_an_honest_token_brought_too_outlasts_the_other_s_withdraw
         cluster.call(node, node.service.submit([report()], Sender(name)))
     cluster.call(node, node.service.withdraw("stolen", None, 0.0, None, "Ada"))
     assert [each.get("withdrawn") for each in stored_reports(cluster, node)] == [None]
-
-
-def test_an_entry_with_a_guarded_record_has_a_format_that_earlier_releases_refuse():
-    plain, guarded = (encode_record(kind("key", 0, b"")) for kind in (Put, GuardedPut))
-    assert (encode_entry([plain])[0], encode_entry([plain, guarded])[0]) == (1, 2)

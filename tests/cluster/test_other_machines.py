@@ -35,7 +35,7 @@ from soundfix.store.disk import replacing
 from soundfix.store.records import Put
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
-from soundfix.store.tie_sets import copy_of_ties, tie_sets
+from soundfix.store.tie_sets import tie_set_key, tie_sets, ties_in_force
 from tests.cluster.folders import (
     add_reports,
     history_of,
@@ -195,8 +195,9 @@ def test_a_set_of_ties_that_only_another_machine_has_keeps_its_version(apart):
     for node_dir, known in ((apart.n1, sets[:1]), (apart.n3, sets)):
         with writing(node_dir) as store:
             for version, ties in enumerate(known):
-                for key, value in copy_of_ties(store.ledger.settings, store.ledger.setting(TIES_KEY)).items():
-                    store.apply(Put(key, 0, value))
+                store.apply(
+                    Put(tie_set_key(version), 0, msgspec.msgpack.encode(ties_in_force(store.ledger.settings)))
+                )
                 store.apply(Put(TIES_KEY, version, msgspec.msgpack.encode(ties)))
     soundfix(*apart.restore)
     take_up_the_restore(apart)

@@ -2,12 +2,14 @@
 
 Each archive holds one node's data folder: 24 simulated arrays, calibrated and tied, killed just after it had
 acknowledged a report from the array `last`. Beside it is what that node had answered, and its tokens.
-That of 0.4.0 also holds the backup which that release made just before the last report.
+From 0.4.0 on it also holds the backup which that release made just before the last report. From 0.5.0 on it
+has marks, two sets of ties, a limited and a revoked token, a withdrawal and a retirement.
 """
 
 import itertools
 import json
 import shutil
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -21,9 +23,17 @@ def parsed(text):
     return [json.loads(line) for line in text.splitlines()]
 
 
+def known_to(old, new):
+    """Returns an answer without the fields that a later release has added."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return {name: known_to(old[name], new[name]) for name in old.keys() & new.keys()}
+    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        return list(map(known_to, old, new))
+    return new
+
+
 def assert_kept(old, new):
-    """A later release may add fields."""
-    assert [{name: now[name] for name in then} for then, now in zip(old, new, strict=True)] == old
+    assert known_to(old, new) == old
 
 
 def as_shown_to(role, line):
@@ -35,7 +45,9 @@ def as_shown_to(role, line):
     return line.replace(count, "").replace(names, count + (names if role == "admin" else ""))
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0's backup"])
+@pytest.mark.parametrize(
+    "release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0's backup", "0.5.0", "0.5.0's backup"]
+)
 def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release):
     release, is_backup, _ = release.partition("'s backup")
     site.up()
@@ -57,6 +69,14 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     for path, answer in given["answers"].items():
         assert_kept(parsed(answer), parsed(site.call(node, path, "admin")))
     assert len(json.loads(site.call(node, "/v1/ties", "admin"))["ties"]) == 8
+    if "in_force" in given:
+        tokens = json.loads(site.call(node, "/v1/tokens", "admin"))["tokens"]
+        ids = {each["id"] for each in given["in_force"]}
+        assert_kept(given["in_force"], [each for each in tokens if each["id"] in ids])
+        site.tokens["revoked"] = given["revoked"]
+        with pytest.raises(urllib.error.HTTPError, match="401") as refusal:
+            site.call(node, "/v1/reports", "revoked", b"")
+        refusal.value.close()
     for role in ("admin", "viewer"):
         headers = {"Authorization": f"Bearer {site.tokens[role]}"}
         request = urllib.request.Request(node["url"] + "/v1/feed?after=0", None, headers)
@@ -64,6 +84,12 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
             lines = (line.decode() for line in feed if b'"revision"' in line)
             wanted = [as_shown_to(role, line) for line in given["feed"]]
             assert list(itertools.islice(lines, len(wanted))) == wanted
+    # A client goes on from the cursor that it holds.
+    held = json.loads(given["feed"][-2].removeprefix("data: "))["cursor"]
+    with LOOPBACK_ONLY.open(
+        urllib.request.Request(f"{node['url']}/v1/feed?after={held}", None, headers)
+    ) as feed:
+        assert next(line.decode() for line in feed if b'"revision"' in line) == wanted[-1]
 
     # The calibrator takes up the stored map: without the ties it has the same arrays, off the Earth.
     def placed():

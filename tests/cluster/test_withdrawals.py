@@ -7,7 +7,7 @@ from soundfix.cluster.roles import calibrator_process
 from soundfix.cluster.roles.messages import Calibrate, Prepare
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Report
-from soundfix.store.records import Beat, Reports, decode_entry, encode_entry, encode_record
+from soundfix.store.records import Reports, decode_entry, encode_entry, encode_record
 from soundfix.store.senders import Sender
 from tests.cluster.simulation import CalibratorWorker, Cluster
 from tests.cluster.test_simulated_faults import read_everything
@@ -81,24 +81,7 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
     assert observed == [0, 2]
 
 
-def test_no_sender_is_recorded_while_a_node_of_an_earlier_release_would_miss_it(monkeypatch, tmp_path):
-    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
-        for tick in range(20):
-            beat = Beat("n4", cluster.wall_s + tick / 4, None, [], {}, 1)
-            cluster.land(encode_entry([encode_record(beat)]), tick / 4)
-        cluster.start()
-        cluster.run(5)
-        node = cluster.nodes[0]
-        for seq, upgraded in enumerate([False, True]):
-            beat = Beat("n4", cluster.wall_s, None, [], {}, 1, knows_senders=upgraded, knows_guards=upgraded)
-            cluster.land(encode_entry([encode_record(beat)]), 0.0)
-            cluster.run(0.5)
-            cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], HONEST))
-        reports, _ = cluster.call(node, read_everything(node.service))
-    assert [each.get("token") for each in reports] == [None, "honest"]
-
-
-def test_an_earlier_release_finds_the_fields_that_it_knows_where_they_were():
+def test_the_fields_of_a_record_stay_where_earlier_releases_put_them():
     record = Reports(1.0, 2, ["a"], ["k"], b"", origin=7, ticket=8, senders=[("t", 1)], num_absent=3)
     assert msgspec.msgpack.decode(encode_record(record))[:8] == [2, 1.0, 2, ["a"], ["k"], b"", 7, 8]
     (old,) = decode_entry(encode_entry([msgspec.msgpack.encode([2, 1.0, 2, ["a"], ["k"], b"", 7, 8])]))

@@ -25,7 +25,8 @@ from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
-from soundfix.store.records import NewerFormat, Put
+from soundfix.store.records import Put
+from soundfix.store.versions import FORMAT, NewerFormat
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
 
 FORMAT_1 = Path(__file__).parent / "format-1.sqlite"
@@ -70,7 +71,7 @@ def test_a_site_stored_in_format_1_is_still_read(tmp_path):
 
 def test_an_archive_of_a_newer_format_is_refused_by_name(tmp_path):
     path = Path(shutil.copy(FORMAT_1, tmp_path))
-    sqlite3.connect(path).execute("PRAGMA user_version = 3").connection.close()
+    sqlite3.connect(path).execute(f"PRAGMA user_version = {FORMAT + 1}").connection.close()
     with pytest.raises(NewerFormat, match="upgrade"):
         Archive(path)
 

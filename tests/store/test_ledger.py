@@ -22,13 +22,13 @@ from soundfix.store.records import (
     CalibrationPart,
     Claim,
     Feed,
-    NewerFormat,
     Put,
     Resign,
     decode_entry,
     encode_steps,
 )
 from soundfix.store.state import NOBODY
+from soundfix.store.versions import FORMAT, NewerFormat
 from tests.store.ledgers import BASE, START_S, Store, location, report
 
 
@@ -170,7 +170,7 @@ def test_a_late_copy_of_a_write_does_not_undo_a_later_one(store):
 
 def test_a_record_of_a_newer_format_stops_the_node():
     with pytest.raises(NewerFormat, match="upgrade"):
-        decode_entry(b"\x03whatever")
+        decode_entry(bytes([FORMAT + 1]) + b"whatever")
 
 
 def test_a_batch_of_any_size_fits_the_log_and_its_checkpoint_counts_only_when_whole(store):

@@ -5,6 +5,7 @@ import importlib
 import click
 
 from soundfix.model.errors import InputError
+from soundfix.store.versions import NewerFormat
 
 # name: (module in soundfix.cli, which holds a click command of that name; summary for --help)
 COMMANDS = {
@@ -72,7 +73,7 @@ class _Commands(click.Group):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise
-        except InputError as error:
+        except (InputError, NewerFormat) as error:
             raise click.ClickException(str(error)) from error
         except OSError as error:
             cause = f"{error.filename}: {error.strerror}" if error.filename else str(error)

@@ -37,10 +37,7 @@ from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
 _FLUSH_TIMEOUT_S = 20.0
-_NO_ANSWER = (
-    "no node here has caught up when asked: none is ready, or they run release 0.4.0 or earlier, "
-    "which only its own `backup` can copy while it runs"
-)
+_NO_ANSWER = "no node here has caught up when asked: none is ready"
 # SQLite makes side files even to read.
 _ROOM_TO_READ_BYTES = 1 << 20
 

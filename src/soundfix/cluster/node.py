@@ -31,10 +31,11 @@ from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_writer import SyncFailed, add_indexes
+from soundfix.store.archive_writer import SyncFailed, upgrade_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
 from soundfix.store.settings import Role
+from soundfix.store.versions import NewerFormat
 
 _RESTART_S = 1.0
 # A node is out of service while it copies, so one that can serve does not try again at once.
@@ -125,7 +126,7 @@ class _Node:
                 await self._recover(failure)
                 try:
                     await self._serve(not_ready)
-                except InputError:
+                except (InputError, NewerFormat):
                     raise
                 except Exception as error:
                     if not isinstance(error, _FORESEEN) and repr(error) != repr(failure):
@@ -133,9 +134,8 @@ class _Node:
                     failure = error
 
     async def _serve(self, not_ready: contextlib.AsyncExitStack) -> None:
-        # On a large archive of an earlier release this is long, and the next node must not be upgraded yet.
-        self.trouble = "indexing its archive"
-        await asyncio.to_thread(add_indexes, self.folder.archive)
+        self.trouble = "bringing its archive to this release's format"
+        await asyncio.to_thread(upgrade_archive, self.folder.archive)
         self.trouble = None
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.

@@ -32,7 +32,6 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
-from soundfix.cluster.serving.upgrade import UpgradeKeeper
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
@@ -70,7 +69,7 @@ class ServiceOptions:
     num_replicas: int = 1
     """A majority of this many clocks sets the service's. A node that is alone also beats less often."""
     nodes: Collection[str] = ()
-    """The names of the site's nodes, workers too. An upgrade waits for each."""
+    """The names of the site's nodes, workers too."""
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
     relay: Relay | None = None
@@ -114,7 +113,6 @@ class Service(SendersDesk):
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
         self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
-        self._upgrade = UpgradeKeeper(replica)
         self._intake = Intake(replica, presence, census, metrics)
         self._calibrator = calibrator = CalibratorRole(
             replica,
@@ -137,7 +135,7 @@ class Service(SendersDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
-        parts += [self.census.run, self.census.keep_reading_ahead, self._upgrade.run]
+        parts += [self.census.run, self.census.keep_reading_ahead]
         try:
             async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
                 await self._watch_readiness()

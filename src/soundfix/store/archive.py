@@ -28,12 +28,10 @@ from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.mirrors import by_key, check_mirror, has_mirrors, mirrored
-from soundfix.store.records import Entry, NewerFormat
+from soundfix.store.records import Entry
 from soundfix.store.state import STORED_MARK, Setting, State
+from soundfix.store.versions import check_format
 
-# An archive takes the second once its log has guarded records. An earlier release that copied it would skip
-# those, and serve. The tables are the same.
-PLAIN_FORMAT, FORMAT = 1, 2
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
 # Long enough to compress well, and short enough to unpack in under a millisecond.
 CHUNK_REPORTS = 4096
@@ -123,8 +121,7 @@ class Archive:
     def _check_format(self) -> None:
         if self.select("PRAGMA application_id")[0][0] != APPLICATION_ID:
             raise ArchiveDamaged("the file is not a soundfix archive")
-        if (version := self.select("PRAGMA user_version")[0][0]) > FORMAT:
-            raise NewerFormat(f"the archive has format {version}: upgrade soundfix to read it")
+        check_format(self.select("PRAGMA user_version")[0][0], "the archive")
 
     def close(self) -> None:
         """Close the file."""

@@ -35,9 +35,8 @@ from soundfix.store.epochs import pack_calibration
 from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
-from soundfix.store.records import decode_entry
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
-from soundfix.store.state import Changes, Setting, State, fingerprint
+from soundfix.store.state import Changes, Setting, State
 
 RESTORED_POSITION = 1
 """Where a restored archive stands. Its new log begins after it."""
@@ -182,8 +181,7 @@ def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
     ledger = Ledger(archive)
     for position, entry in rest:
         if position > ledger.state.position:
-            ledger.state.last_entry = fingerprint(position, entry)
-            for record in decode_entry(entry):
+            for record in ledger.begin_entry(position, entry):
                 ledger.apply(position, record)
     return ledger
 

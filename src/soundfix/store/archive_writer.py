@@ -21,8 +21,6 @@ from soundfix.store.archive import (
     BUCKET_S,
     CHUNK_LINES,
     CHUNK_REPORTS,
-    FORMAT,
-    PLAIN_FORMAT,
     as_json,
     connect,
     copies_key,
@@ -38,12 +36,12 @@ from soundfix.store.disk import sync_path
 from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.mirrors import add_mirrors
 from soundfix.store.records import Entry
-from soundfix.store.settings import GUARDED_KEY
 from soundfix.store.state import Changes, Committed, State
+from soundfix.store.versions import FORMAT, check_format
 
 SCHEMA = f"""
 PRAGMA application_id = {APPLICATION_ID};
-PRAGMA user_version = {PLAIN_FORMAT};
+PRAGMA user_version = {FORMAT};
 BEGIN;
 CREATE TABLE state (block BLOB NOT NULL);
 CREATE TABLE names (block BLOB NOT NULL);
@@ -145,7 +143,7 @@ class ArchiveWriter:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._has_mirrors = False
+        self._is_upgraded = False
         with contextlib.ExitStack() as files, naming_damage():
             self._db = files.enter_context(contextlib.closing(connect(path)))
             self._db.execute("PRAGMA journal_mode = WAL")
@@ -179,10 +177,10 @@ class ArchiveWriter:
         with naming_damage():
             self._db.execute("BEGIN IMMEDIATE")
             with self._db:
-                if not self._has_mirrors:
-                    _add_indexes(self._db)
+                if not self._is_upgraded:
+                    _upgrade(self._db)
                 self._write(changes)
-        self._has_mirrors = True
+        self._is_upgraded = True
 
     def _write(self, changes: Changes) -> None:
         execute = self._db.execute
@@ -207,8 +205,6 @@ class ArchiveWriter:
         for after, epoch, published_s in changes.in_force:
             sql = "UPDATE epochs SET published_s = ? WHERE epoch > ? AND epoch <= ?"
             execute(sql, [published_s, after, epoch])
-        if GUARDED_KEY in changes.settings:
-            execute(f"PRAGMA user_version = {FORMAT}")
         for key, setting in changes.settings.items():
             execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [key, seal(setting)])
 
@@ -263,15 +259,18 @@ class ArchiveWriter:
         self._db.execute(f"INSERT INTO {series.table} VALUES (?, ?, ?)", row)
 
 
-def add_indexes(path: Path) -> None:
-    """Give an archive, if there is one, the indexes that an earlier release did not make."""
+def upgrade_archive(path: Path) -> None:
+    """Bring an archive, if there is one, to this release's format, which earlier releases refuse."""
     if path.exists():
         with naming_damage(), contextlib.closing(connect(path)) as db, db:
             db.execute("BEGIN IMMEDIATE")
-            _add_indexes(db)
+            _upgrade(db)
 
 
-def _add_indexes(db: sqlite3.Connection) -> None:
+def _upgrade(db: sqlite3.Connection) -> None:
+    if (found := db.execute("PRAGMA user_version").fetchone()[0]) != FORMAT:
+        check_format(found, "the archive")
+        db.execute(f"PRAGMA user_version = {FORMAT}")
     num_indexed(db)  # makes its tables
     db.execute(COPIES_TABLE)
     db.execute(DEPARTURES_TABLE)

@@ -1,6 +1,6 @@
 """The events that have left each incident. The index of events has only an event's newest incident.
 
-Only lines that follow the end of an upgrade are noted, so that every node has the same rows.
+Releases before 0.5.0 noted none. So their lines are never noted, and every node has the same rows.
 """
 
 import sqlite3

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import Calibration, Refusal
+from soundfix.model.calibration import Calibration
 from soundfix.model.tables import recast
 from soundfix.store.blocks import pack_table, seal, unpack_run, unseal
 
@@ -44,21 +44,14 @@ class _Stored(msgspec.Struct):
     widened: bool = False
 
 
-def pack_calibration(calibration: Calibration, base: Calibration | None, widened: bool = True) -> bytes:
+def pack_calibration(calibration: Calibration, base: Calibration | None) -> bytes:
     """Return the calibration as a difference from `base`, or as a key frame."""
     tables = {name: pack_table(getattr(calibration, name), base=getattr(base, name, None)) for name in TABLES}
     rest = {name: getattr(calibration, name) for name in _FIELDS if name not in TABLES}
     encoded = msgspec.msgpack.encode(rest, enc_hook=lambda numbers: numbers.tolist())
     # Once stored, a calibration that cannot be read back would keep every node from starting.
     _decode_rest(encoded)
-    return seal(_Stored(tables, encoded, widened))
-
-
-def for_release_040(calibration: Calibration) -> Calibration:
-    """Return a calibration without the refusal that nodes of that release would fail on."""
-    arrays = calibration.arrays.copy()
-    arrays["refusal"][arrays["refusal"] == Refusal.WHOLE_SECONDS] = Refusal.NONE
-    return dataclasses.replace(calibration, arrays=arrays)
+    return seal(_Stored(tables, encoded, widened=True))
 
 
 def is_widened(block: bytes) -> bool:

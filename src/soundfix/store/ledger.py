@@ -5,14 +5,14 @@ Whether a record counts is decided here and nowhere else. Invariants:
 - A seat's records count only in their own term and in sequence, so a former holder's are void.
 - Cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
 - No guarded record counts after the revocation of the token that it came by.
-- Once an upgrade is over, only guarded records and the leader change a setting or add a report.
+- The format of the entries that count never falls, so a node of an earlier release changes nothing.
 """
 
 import copy
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from dataclasses import dataclass, field
 
 import msgspec
@@ -32,13 +32,13 @@ from soundfix.store.recent import RecentCopies, RecentReports
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
-    Beat,
     CalibrationPart,
     Claim,
     Copy,
     Feed,
     GuardedPut,
     GuardedReports,
+    PlainBeat,
     Put,
     Record,
     Regained,
@@ -46,8 +46,10 @@ from soundfix.store.records import (
     Resign,
     SeatName,
     Step,
+    decode_entry,
     decode_outline,
     decode_step,
+    format_of,
     needs_guard,
     unpack_rows,
 )
@@ -62,8 +64,19 @@ from soundfix.store.senders import (
     Sender,
     read_all,
 )
-from soundfix.store.settings import GUARDED_KEY, TOKEN_PREFIX, decode_token, token_id_of
-from soundfix.store.state import LAST_HEARD, NOBODY, STORED_MARK, Changes, Committed, Seat, Setting
+from soundfix.store.settings import TOKEN_PREFIX, decode_token, token_id_of
+from soundfix.store.state import (
+    LAST_HEARD,
+    NOBODY,
+    STORED_MARK,
+    Changes,
+    Committed,
+    Seat,
+    Setting,
+    State,
+    fingerprint,
+)
+from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, GUARDED_KEY
 
 # Start-up reads at most twice this many reports to recognise repeats again: about 0.1 s.
 _MARKS_EVERY = 250_000
@@ -120,26 +133,35 @@ class Ledger:
 
     @property
     def guarded(self) -> bool:
-        """Whether guarded records may be written, since any node that cannot judge them has stopped."""
-        return GUARDED_KEY in self.settings
+        """Whether the ledger judges tokens. It does not among the entries of a release before 0.5.0."""
+        return is_guarded(self.state, self.settings)
 
     @property
     def last_heard(self) -> Table:
         """A `LAST_HEARD` for each array of the roster."""
         return self._last_heard[: len(self.roster.arrays)]
 
+    def begin_entry(self, position: int, entry: bytes) -> list[Record]:
+        """Move on to the log's next entry, and return the records to `apply`."""
+        records, state = decode_entry(entry), self.state
+        state.position, state.last_entry = position, fingerprint(position, entry)
+        if format_of(entry) < state.format:
+            return []
+        if format_of(entry) >= ALWAYS_GUARDED_FORMAT:  # Release 0.5.0 mixed the two formats before that.
+            state.format = format_of(entry)
+        return records
+
     def apply(self, position: int, record: Record) -> Outcome:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
         assert position >= self.state.position, "records must be applied in order"
         match record:
-            case _ if self.guarded and needs_guard(record):
-                # It is from a node that has missed the end of the upgrade, and perhaps revocations since.
+            case _ if self.state.format < ALWAYS_GUARDED_FORMAT and self.guarded and needs_guard(record):
                 outcome = Outcome(taken=False)
             case Reports():
                 outcome = self._add_reports(record)
             case Feed():
                 outcome = self._add_steps(record)
-            case Beat():
+            case PlainBeat():
                 outcome = Outcome(self._beat(record))
             case Claim():
                 outcome = Outcome(self._claim(record))
@@ -338,7 +360,7 @@ class Ledger:
         for array in filter(self._retired_s.__contains__, arrays):
             if (heard_s := self._heard_s(array)) > self._retired_s[array]:
                 del self._retired_s[array]
-                # An earlier release's ledger would not store it, and so would differ.
+                # A node that applied this entry under its own release did not store it.
                 if self.guarded:
                     key = RETURN_PREFIX + array
                     self._store(Setting(key, self.setting(key).version + 1, msgspec.msgpack.encode(heard_s)))
@@ -358,7 +380,7 @@ class Ledger:
             return arrays.add(name) if len(arrays) - num_absent < self._max_arrays else _UNKNOWN
         return number
 
-    def _beat(self, beat: Beat) -> bool:
+    def _beat(self, beat: PlainBeat) -> bool:
         state = self.state
         if not state.cursor_base:
             state.cursor_base = state.cursor = beat.cursor_base
@@ -455,6 +477,11 @@ class Ledger:
             for array in retirement.arrays:
                 if self._heard_s(array) <= retirement.time:
                     self._retired_s[array] = max(self._retired_s.get(array, -math.inf), retirement.time)
+
+
+def is_guarded(state: State, settings: Container[str]) -> bool:
+    """Return `Ledger.guarded` of a ledger with this state and these settings."""
+    return state.format >= ALWAYS_GUARDED_FORMAT or GUARDED_KEY in settings
 
 
 def _in_use(names: list[str], column: NDArray[np.int32]) -> list[str]:

@@ -2,7 +2,7 @@
 
 An incident's marks are under `mark/INCIDENT/1` and so on, with no gaps. One more may be under
 `mark/INCIDENT`: the first that release 0.4.0 made, or the only one of a release up to 0.3.0, whose nodes
-replace it. Each that they replace during an upgrade is copied to `mark-replaced/INCIDENT/VERSION`.
+replaced it. Release 0.5.0 copied each that they replaced beside it to `mark-replaced/INCIDENT/VERSION`.
 """
 
 import bisect
@@ -53,10 +53,8 @@ def _numbered_keys(incident: str) -> Iterator[str]:
     return (f"{_PREFIX}{incident}/{number}" for number in itertools.count(1))
 
 
-def next_mark_key(settings: Mapping[str, Setting], incident: str, for_release_040: bool) -> str:
-    """Return the setting for an incident's next mark. Release 0.4.0 shows none without the unnumbered one."""
-    if for_release_040 and not keyed_marks(settings, incident):
-        return _PREFIX + incident
+def next_mark_key(settings: Mapping[str, Setting], incident: str) -> str:
+    """Return the setting for an incident's next mark."""
     return next(itertools.filterfalse(settings.__contains__, _numbered_keys(incident)))
 
 
@@ -76,13 +74,6 @@ def keyed_marks(settings: Mapping[str, Setting], incident: str) -> list[tuple[st
                 marks.insert(place, (setting.key, mark))
                 place += 1
     return marks
-
-
-def copy_of_mark(replaced: Setting) -> dict[str, bytes]:
-    """Return the setting that would keep a replaced one, if that held a mark."""
-    if not replaced.key.startswith(_PREFIX) or replaced.value is None:
-        return {}
-    return {_replaced_key(replaced.key.removeprefix(_PREFIX), replaced.version): replaced.value}
 
 
 def _replaced_key(incident: str, version: int) -> str:

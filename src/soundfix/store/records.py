@@ -3,10 +3,6 @@
 Any record may land twice, late, or not at all. Each therefore carries what the ledger needs to void a
 stale copy: reports their own identity, a claim the seat as it was seen, a seat holder's records
 their term and sequence, and a setting the version that it replaces.
-
-Releases up to 0.4.0 cannot judge the guarded kinds. An entry that holds one has format 2, at which such a
-node stops instead of going on with another history. None is written until those nodes are gone, which the
-setting `GUARDED_KEY` records.
 """
 
 import itertools
@@ -21,8 +17,8 @@ from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_KINDS, REPORT, Names, Report, Roster, tabulate
 from soundfix.site.history import Batch
+from soundfix.store.versions import FORMAT, check_format
 
-_PLAIN_FORMAT, _GUARDED_FORMAT = b"\x01", b"\x02"
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.
 PART_BYTES = 256 * 1024
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
@@ -60,8 +56,10 @@ class _Record(msgspec.Struct, array_like=True, kw_only=True, gc=False):
 
 
 # A record's fields are stored by position, those of `_Record` last. A release passes over any that follow
-# the ones that it knows, so further fields are keyword-only, in a subclass, and have defaults.
-class _BeatFields(_Record):
+# the ones that it knows. A new field is keyword-only, has a default, and goes last in the last subclass.
+class PlainBeat(_Record, tag=1):
+    """What the ledger reads of a heartbeat. The first in a log founds the site."""
+
     node: str
     wall_s: float
     """The machine's own clock."""
@@ -74,13 +72,9 @@ class _BeatFields(_Record):
     """The base that it proposes for a new site."""
 
 
-class Beat(_BeatFields, tag=1, kw_only=True):
-    """A node's heartbeat. The first in a log founds the site."""
+class Beat(PlainBeat, tag=10, kw_only=True):
+    """A node's heartbeat, with what it tells the other nodes."""
 
-    knows_senders: bool = False
-    """Whether its ledger reads the further fields of `Reports`. None is used until every node's does."""
-    knows_guards: bool = False
-    """Whether it reads the guarded kinds of record."""
     faults: list[str] = []
     """What on that node does not work, for the operator."""
     core_lag: int = 0
@@ -214,7 +208,9 @@ class GuardedPut(Put, tag=8, kw_only=True):
     """Settings that it adds, none of which may exist."""
 
 
-Record = Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put | GuardedPut | GuardedReports
+Record = (
+    PlainBeat | Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put | GuardedPut | GuardedReports
+)
 _KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -223,10 +219,6 @@ _decode_entry = msgspec.msgpack.Decoder(list[Record]).decode
 decode_step = msgspec.msgpack.Decoder(Step).decode
 decode_location = msgspec.json.Decoder(Location).decode
 decode_report_ids = msgspec.msgpack.Decoder(list[int]).decode
-
-
-class NewerFormat(Exception):
-    """A newer release wrote this. Skipping it would make this node's history differ from the others'."""
 
 
 def encode_record(record: Record) -> bytes:
@@ -240,21 +232,24 @@ def kind_of(record: bytes) -> type[Record]:
 
 
 def needs_guard(record: Record) -> bool:
-    """Return whether it rests on a token that only its sender has judged, as during an upgrade."""
+    """Return whether it rests on a token that only its sender has judged, as formats 1 and 2 allowed."""
     return type(record) is Reports or (type(record) is Put and record.term is None)
 
 
-def encode_entry(records: Sequence[bytes]) -> bytes:
+def encode_entry(records: Sequence[bytes], version: int = FORMAT) -> bytes:
     """Return encoded records as one entry of the log."""
-    guarded = any(kind_of(record) in (GuardedPut, GuardedReports) for record in records)
-    return (_GUARDED_FORMAT if guarded else _PLAIN_FORMAT) + _encode(list(map(msgspec.Raw, records)))
+    return bytes([version]) + _encode(list(map(msgspec.Raw, records)))
 
 
-def decode_entry(data: bytes) -> list[Record]:
+def format_of(entry: bytes) -> int:
+    """Return the version of an entry's format."""
+    return entry[0]
+
+
+def decode_entry(entry: bytes) -> list[Record]:
     """Return an entry's records."""
-    if data[:1] not in (_PLAIN_FORMAT, _GUARDED_FORMAT):
-        raise NewerFormat(f"the log holds an entry of format {data[0]}: upgrade this node")
-    return _decode_entry(memoryview(data)[1:])
+    check_format(format_of(entry), "an entry of the log")
+    return _decode_entry(memoryview(entry)[1:])
 
 
 def cut_at_reports(line: bytes) -> tuple[bytes, bytes, bytes]:
@@ -322,12 +317,10 @@ def draft_reports(reports: Sequence[Report], site_kinds: Sequence[str] = ()) -> 
     return table, names
 
 
-def pack_reports(
-    table: Table, names: Roster, received_s: float, checked_id: int, kind: type[Reports] = Reports
-) -> Reports:
+def pack_reports(table: Table, names: Roster, received_s: float, checked_id: int) -> GuardedReports:
     """Return the record for some rows of a draft."""
     runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
-    record = kind(
+    record = GuardedReports(
         math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
         checked_id,
         names.arrays.names,
@@ -335,7 +328,7 @@ def pack_reports(
         pack_rows(table),
         senders=[(names.senders.names[sender], len(list(run))) for sender, run in runs],
     )
-    if isinstance(record, GuardedReports) and table["age_s"].any():
+    if table["age_s"].any():
         record.ages_s = table["age_s"].tolist()
     return record
 

@@ -31,9 +31,9 @@ from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import ArchiveDamaged, join, seal, unseal, verify
 from soundfix.store.copies import COPY, succeeding
 from soundfix.store.epochs import pack_calibration
+from soundfix.store.ledger import is_guarded
 from soundfix.store.log import Entry as LogEntry
 from soundfix.store.records import Entry, decode_outline
-from soundfix.store.settings import GUARDED_KEY
 from soundfix.store.state import Changes, Committed, State
 
 
@@ -161,7 +161,7 @@ def _is_among(ids: Ints, in_order: Ints) -> Mask:
 
 
 def _copy_lines(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
-    cursor, guarded, holes = state.cursor_base, GUARDED_KEY in source.settings(), list[tuple[int, int]]()
+    cursor, guarded, holes = state.cursor_base, is_guarded(state, source.settings()), list[tuple[int, int]]()
 
     def pass_over(after: int, last: int) -> None:
         for start, stop in [*state.holes, (last, last)]:

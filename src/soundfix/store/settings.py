@@ -21,10 +21,6 @@ TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
 RECEIPT_PREFIX = "receipt/"
 """What each request that came with an idempotency key has done."""
-GUARDED_KEY = "guarded"
-"""Written once no node of release 0.4.0 or earlier is left. From then on the log has guarded records."""
-PENDING_KEY = "pending"
-"""Before that, the change that is being made in pieces."""
 
 SECRET_PREFIX = "sf_"
 _SECRET_BYTES = 32

@@ -53,6 +53,8 @@ class State(msgspec.Struct):
     """Of the last entry applied."""
     last_entry: tuple[int, int] = (0, 0)
     """Its `fingerprint`, unless an earlier release applied it."""
+    format: int = 0
+    """The latest that an entry of the log has had, from format 3 on."""
     cursor_base: int = 0
     """The site's first line has the next cursor. 0 until the site is founded."""
     gaps: list[tuple[int, int]] = []
@@ -120,7 +122,7 @@ class Committed(msgspec.Struct, frozen=True, gc=False):
     entry: Entry
     location: Location
     guarded: bool = False
-    """Whether it came after every node of an earlier release had stopped."""
+    """As `Ledger.guarded`."""
 
 
 @dataclass(slots=True)

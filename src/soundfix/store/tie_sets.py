@@ -49,13 +49,6 @@ def tie_set(settings: Mapping[str, Setting], version: int) -> TieSet | None:
     return msgspec.structs.replace(author, ties=found.ties) if found and author else found
 
 
-def copy_of_ties(settings: Mapping[str, Setting], replaced: Setting) -> dict[str, bytes]:
-    """Return the setting that would keep a replaced one, if that held a set which is not kept."""
-    if replaced.key != TIES_KEY or (key := tie_set_key(replaced.version)) in settings:
-        return {}
-    return {key: msgspec.msgpack.encode(_as_set(settings, replaced))}
-
-
 def _as_set(settings: Mapping[str, Setting], ties: Setting) -> TieSet:
     earlier = [number for number in _kept_versions(settings) if number < ties.version]
     return TieSet(ties.version, read_ties(ties.value), undo=max(earlier, default=None))

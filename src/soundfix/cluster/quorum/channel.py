@@ -61,8 +61,8 @@ class Progress(msgspec.Struct, frozen=True):
     wall_s: float | None = None
     # As `NodeFolder.taken_up`.
     taken_up: list[Origin] = []
-    # The names that its settings list. None from an earlier release.
-    replicas: list[str] | None = None
+    # The names that its settings list.
+    replicas: list[str] = []
     # As `archived`, though an old block be damaged. 0 unless the node is ready.
     served: int = 0
 

@@ -19,7 +19,7 @@ from soundfix.cluster.quorum.etcd_wal import (
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, verified
 from soundfix.store.log import Entry, Trimmed
-from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record
+from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record, format_of
 
 _TRANSACTION = 6
 
@@ -64,4 +64,4 @@ def _requests_only(entry: bytes) -> bytes:
     sent = [
         each for each in records if isinstance(each, Reports) or (isinstance(each, Put) and not each.term)
     ]
-    return encode_entry(list(map(encode_record, sent)))
+    return encode_entry(list(map(encode_record, sent)), format_of(entry))

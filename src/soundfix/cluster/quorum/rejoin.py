@@ -46,8 +46,6 @@ class Holding(msgspec.Struct, frozen=True):
     site: int = 0
     served_s: float = 0.0
     wall_s: float = 0.0
-    # It answers `Peers.histories`, as earlier releases do not.
-    tells: bool = False
     # The last position in its stopped member's log, or 0.
     logged: int = 0
 

@@ -116,7 +116,6 @@ class Voter:
             site=folder.site,
             served_s=folder.served_s,
             wall_s=now_s,
-            tells=self._histories is not None,
             logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
         )
 
@@ -186,7 +185,7 @@ class Voter:
             peers = [each for each in (await self._peers.progress(self._other_nodes)).values() if each]
             if not (lists := [each.replicas for each in peers if each.origin == origin]):
                 return Wait("no replica of the restored site answers")
-            if self._member.has_folder and not any(each is None or self._node.name in each for each in lists):
+            if self._member.has_folder and not any(self._node.name in each for each in lists):
                 raise self._removed()
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
@@ -298,7 +297,7 @@ class Voter:
         if any(
             each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
         ):
-            return await self._heed(answers, origin)
+            return await self._heed(origin)
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
@@ -349,12 +348,10 @@ class Voter:
         }
         return max(ends, key=ends.__getitem__, default=None)
 
-    async def _heed(self, holdings: Mapping[str, Holding], origin: Origin) -> Wait:
+    async def _heed(self, origin: Origin) -> Wait:
         """The restored node learns from the others' histories, which stay in place until it has."""
         if self._folder.origin == origin and (untried := self._folder.untried):
-            told = await self._peers.histories(
-                [each for each in self._other_nodes if holdings[each.name].tells]
-            )
+            told = await self._peers.histories(self._other_nodes)
             if silent := [name for name, each in told.items() if each is None]:
                 return Wait(
                     f"{', '.join(silent)} cannot read its history, which may hold revocations: "

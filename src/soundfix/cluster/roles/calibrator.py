@@ -119,7 +119,7 @@ class CalibratorRole:
             ledger = self._replica.ledger
             ties, since_s = ledger.setting(TIES_KEY).value, self._census.awaited_since_s(_COPY_WAIT_S)
             exclude = Exclude.of(self._census.withdrawals, self._census.absent())
-            worker.send(Calibrate(now_s, ties, ledger.guarded, exclude, since_s))
+            worker.send(Calibrate(now_s, ties, exclude, since_s))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0

@@ -22,7 +22,7 @@ from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
 from soundfix.site.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
-from soundfix.store.epochs import KEY_FRAME_EVERY, for_release_040, pack_calibration
+from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.settings import read_ties
 
 _NICENESS = 15
@@ -128,11 +128,9 @@ class CalibratorHost:
         lacking = work.absentees.are_missed(absent, work.newest, lambda: self._first_id(work.newest))
         if not is_new:
             return Calibrated(None, False, pause_s, lacking=lacking)
-        if not request.widened:
-            work.newest = for_release_040(work.newest)
         base = self._base if self._num_packed % KEY_FRAME_EVERY else None
         self._base, self._num_packed = work.newest, self._num_packed + 1
-        block = pack_calibration(work.newest, base, request.widened)
+        block = pack_calibration(work.newest, base)
         return Calibrated(block, base is None, pause_s, lacking=lacking)
 
     def _run_round(self, request: Calibrate) -> float:

@@ -156,8 +156,6 @@ class Calibrate(_Message):
 
     now_s: float
     ties: bytes | None
-    widened: bool = True
-    """The result's `StoredEpoch.widened`."""
     exclude: Exclude | None = None
     """That of `Prepare`, with what has been spared since, and the arrays that are absent now."""
     awaited_since_s: float = math.inf

@@ -4,18 +4,16 @@ Each goes through `write`, so writers on different nodes cannot cross, and a req
 after a lost answer, takes effect once.
 """
 
-import contextlib
 import heapq
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
 
-from soundfix.cluster.errors import Conflict, Unavailable
+from soundfix.cluster.errors import Conflict
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.upgrade import put_once
-from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
+from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write, write_once
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
 from soundfix.store.marks import (
@@ -95,8 +93,7 @@ class Marks:
                     raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
-            key = next_mark_key(self._settings, mark.incident, self._presence.beside_release_040)
-            return Change(key, _encode(mark))
+            return Change(next_mark_key(self._settings, mark.incident), _encode(mark))
 
         receipt = await write(self._replica, caller, decide)
         return decode_mark(self._settings[receipt.key].value or b"")
@@ -160,18 +157,9 @@ class Ties:
                 version = (await write(self._replica, caller, decide)).version
                 break
             except _NotKept:
-                await self._keep_present()
-        stored = tie_set(self._settings, version) or TieSet(version, ties)
-        if not self._replica.ledger.guarded:
-            # A node of release 0.3.0 would replace it without keeping it.
-            with contextlib.suppress(Unavailable):
-                await self._keep_present()
-        return stored
-
-    async def _keep_present(self) -> None:
-        present = ties_in_force(self._settings)
-        if (key := tie_set_key(present.version)) not in self._settings:
-            await put_once(self._replica, key, 0, _encode(present))
+                present = ties_in_force(self._settings)
+                await write_once(self._replica, tie_set_key(present.version), _encode(present))
+        return tie_set(self._settings, version) or TieSet(version, ties)
 
 
 class _NotKept(Exception):

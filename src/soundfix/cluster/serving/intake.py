@@ -35,7 +35,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.copies import not_in_reserve, originals_of
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import Copy, GuardedReports, Reports, draft_reports, pack_reports, pack_rows
+from soundfix.store.records import Copy, draft_reports, pack_reports, pack_rows
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 
 MAX_REQUEST_REPORTS = 10_000
@@ -285,8 +285,6 @@ class Intake:
         self._metrics.batching.observe(time.monotonic() - group[0].queued_s)
         lane.num_sent += (num_reports := sum(len(piece.reports) for piece in group))
         try:
-            if not self._replica.ledger.guarded:
-                await self._bar_here(group)
             with self._census.admitting([(piece.sender, piece.reports) for piece in group]) as admission:
                 for piece, refused in zip(group, admission.refused, strict=True):
                     piece.refuse(refused)
@@ -315,26 +313,15 @@ class Intake:
         ):
             gate.charge(Counter([names[array] for array in reports["array"].tolist()]), time.monotonic())
 
-    async def _bar_here(self, group: list[_Piece]) -> None:
-        """Judge the tokens by all that any node knows, since during an upgrade the ledger does not."""
-        await self._replica.barrier()
-        for piece in group:
-            arrays = {report.array for report in piece.reports}
-            piece.refuse(self._replica.ledger.barred(piece.sender.name, arrays))
-
     async def _commit(self, group: list[_Piece], admission: Admission, lane: _Lane) -> Outcome:
-        replica, num_absent = self._replica, admission.num_absent
+        replica = self._replica
         reports = [report for piece in group for report in piece.reports]
         draft, names = draft_reports(reports, replica.ledger.roster.kinds.names)
-        kind = GuardedReports if replica.ledger.guarded else Reports
-        if replica.ledger.guarded or self._presence.beside_release_040:
-            draft["sender"] = [
-                sender
-                for piece in group
-                for sender in [names.senders.add(piece.sender.name)] * len(piece.reports)
-            ]
-        else:
-            num_absent = 0
+        draft["sender"] = [
+            sender
+            for piece in group
+            for sender in [names.senders.add(piece.sender.name)] * len(piece.reports)
+        ]
         numbered, verdicts = replica.ledger.recognise(draft, names)
         checked_id = replica.ledger.state.next_report_id
         stored, may_be_copies = numbered[:0], self._may_be_copies(group)
@@ -361,26 +348,20 @@ class Intake:
             fit = [piece.ration.take(report.array) for piece, report in itertools.compress(owners, new)]
             new[new.copy()], num_settled = fit, num_settled - fit.count(False)
         if new.any() or copies:
-            record = pack_reports(draft[new], names, self._clock(), checked_id, kind)
-            record.num_absent = num_absent
-            if isinstance(record, GuardedReports):
-                record.room, record.num_known, record.copies = admission.room, admission.num_known, copies
-                record.regained = admission.regained
-            if not (outcome := await replica.commit(record)).taken:
-                # An upgrade has just ended, so it must go as a guarded record.
-                for piece in group:
-                    piece.unsure.clear()
-                return await self._commit(group, admission, lane)
+            record = pack_reports(draft[new], names, self._clock(), checked_id)
+            record.num_absent, record.regained = admission.num_absent, admission.regained
+            record.room, record.num_known, record.copies = admission.room, admission.num_known, copies
+            outcome = await replica.commit(record)
         num_stored = 0 if outcome.reports is None else len(outcome.reports)
         self._metrics.reports.labels("stored").inc(num_stored)
         self._metrics.reports.labels("repeated_or_refused").inc(num_settled - num_stored)
         return outcome
 
     def _may_be_copies(self, group: list[_Piece]) -> bool:
-        """Whether another sender can have brought any of their reports, and the ledger would note that."""
+        """Whether another sender can have brought any of their reports."""
         ledger = self._replica.ledger
         senders = {*ledger.roster.senders.names[:3], *(piece.sender.name for piece in group)}
-        return ledger.guarded and len(senders - {""}) > 1
+        return len(senders - {""}) > 1
 
     def _copies(self, repeats: Table, names: Roster, stored: Table) -> list[Copy]:
         """`repeats` have the site's numbers for their arrays, and those of `names` for the rest."""

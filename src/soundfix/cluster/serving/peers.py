@@ -14,7 +14,7 @@ from soundfix.store.records import Beat, SeatName
 
 ALIVE_S = 3.0
 _FORGET_S = 24 * 3600.0
-# Longer than a pause or a restart. A node of an earlier release that stays away longer must be upgraded.
+# Longer than a pause or a restart.
 _GONE_S = 20.0
 _SLOWEST_BEAT_S = 6.0  # a node that runs beats this often, however far behind: it gives up on a write at 5 s
 # Another's beat is late by the oldest of this node's last few. A stall of the log delays one of each.
@@ -107,20 +107,6 @@ class Peers:
         """Return how many reports most nodes' cores have still to read."""
         lags = [peer.beat.core_lag for peer in self._peers.values() if now_s - peer.heard_s < ALIVE_S]
         return statistics.median_low(lags or [0])
-
-    def all_know_senders(self, now_s: float) -> bool:
-        """Return whether every node heard in the last day would apply all of a `Reports` record."""
-        peers = self._peers.values()
-        return all(peer.beat.knows_senders or now_s - peer.heard_s >= _FORGET_S for peer in peers)
-
-    def all_know_guards(self, now_s: float, listening_since_s: float, nodes: Collection[str]) -> bool:
-        """Return whether no node is left that would stop at a guarded record, among the site's `nodes`."""
-        peers = self._peers.values()
-        heard_s = [peer.heard_s for peer in peers if not peer.beat.knows_guards]
-        names = {self._name, *self._peers}
-        if not heard_s and len(names) >= self._num_replicas and names.issuperset(nodes):
-            return True
-        return now_s - max([listening_since_s, *heard_s]) >= _GONE_S
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""

@@ -1,7 +1,4 @@
-"""Carries letters between the nodes' cores. Some are lost, as while a link is opened; none come out of order.
-
-A node of an earlier release has no such path, so it never answers and is given no part.
-"""
+"""Carries letters between the nodes' cores. Some are lost, as while a link opens; none come out of order."""
 
 from collections.abc import Callable
 

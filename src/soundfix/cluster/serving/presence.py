@@ -1,4 +1,4 @@
-"""A node's heartbeat, and what follows from it: whether it is current, the time, and when an upgrade is over.
+"""A node's heartbeat, and what follows from it: whether it is current, and the time.
 
 A node is current while its own beats come back promptly, for it has then applied all that came before.
 """
@@ -17,8 +17,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, GuardedPut, Record, SeatName
-from soundfix.store.settings import GUARDED_KEY
+from soundfix.store.records import LEADER, Beat, Record, SeatName
 
 _LEADER_BEAT_S = 0.1
 _BEAT_S = 0.25
@@ -87,13 +86,6 @@ class Presence:
         return prompt and self._replica.log.connected and self.peers.clock_in_use
 
     @property
-    def beside_release_040(self) -> bool:
-        """Whether an upgrade is under way from release 0.4.0, the first to record senders, and no earlier."""
-        ledger = self._replica.ledger
-        has_senders = len(ledger.roster.senders) > 1
-        return not ledger.guarded and has_senders and self.peers.all_know_senders(time.monotonic())
-
-    @property
     def has_namesake(self) -> bool:
         """Whether another machine is running under this node's name."""
         return time.monotonic() - self._namesake_heard_s < ALIVE_S
@@ -134,7 +126,6 @@ class Presence:
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
                 self._confirmed_s = sent_s
-                await self._end_upgrade()
                 if self.peers.clock_in_use or await self._can_set_clock():
                     self._steer_clock()
             with contextlib.suppress(TimeoutError):
@@ -152,16 +143,7 @@ class Presence:
         clock_s = self.now_s() if self.ready else None
         wall_s, base = self._wall_clock(), self._cursor_base
         return Beat(
-            self.name,
-            wall_s,
-            clock_s,
-            able,
-            holds,
-            base,
-            knows_senders=True,
-            knows_guards=True,
-            faults=self.faults(),
-            core_lag=self.core_lag(),
+            self.name, wall_s, clock_s, able, holds, base, faults=self.faults(), core_lag=self.core_lag()
         )
 
     def _observe(self, record: Record, _: Outcome) -> None:
@@ -172,16 +154,6 @@ class Presence:
 
     def _fresh(self, now_s: float) -> bool:
         return now_s - self._confirmed_s < _FRESH_S + 2 * self.round_trip_s
-
-    async def _end_upgrade(self) -> None:
-        """Let the log have guarded records, on a site that this node founded or that has no older node."""
-        ledger, now_s, since_s = self._replica.ledger, time.monotonic(), self._listening_since_s
-        if ledger.guarded:
-            return
-        founder = ledger.state.cursor_base == self._cursor_base
-        has_listened = self._alone or now_s - since_s >= _LISTEN_S
-        if founder or (has_listened and self.peers.all_know_guards(now_s, since_s, self.nodes)):
-            await self._replica.commit(GuardedPut(GUARDED_KEY, 0, b"1"))
 
     async def _can_set_clock(self) -> bool:
         if not self._alone and time.monotonic() - self._listening_since_s < _LISTEN_S:

@@ -19,8 +19,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
-from soundfix.store.records import Beat, Feed, Record, Reports, decode_entry, encode_record
-from soundfix.store.state import fingerprint
+from soundfix.store.records import Beat, Feed, Record, Reports, encode_record
 
 _TIMEOUT_S = 5.0
 # While catching up, the event loop gets a turn this often.
@@ -139,8 +138,7 @@ class Replica:
             raise Unavailable("this node is still catching up") from None
 
     def _apply(self, position: int, data: bytes) -> None:
-        records = decode_entry(data)
-        self.ledger.state.last_entry = fingerprint(position, data)
+        records = self.ledger.begin_entry(position, data)
         if not all(isinstance(record, Beat) for record in records):
             self.archiver.note(position, len(data))
         for record in records:

@@ -10,8 +10,7 @@ import msgspec
 from soundfix.cluster.errors import Conflict, Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.upgrade import put_once
-from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
+from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write, write_once
 from soundfix.model.errors import InputError
 from soundfix.store.records import LEADER, Put
 from soundfix.store.settings import (
@@ -144,9 +143,8 @@ class SettingsDesk:
     async def _add_first_tokens(self, digests: Mapping[str, Role]) -> None:
         """Store those that the site has never had, so that a revoked one stays revoked."""
         for digest, role in digests.items():
-            if TOKEN_PREFIX + digest not in self._replica.ledger.settings:
-                token = new_token(digest, role, f"first {role} token", self._presence.now_s())
-                await put_once(self._replica, TOKEN_PREFIX + digest, 0, _encode(token))
+            token = new_token(digest, role, f"first {role} token", self._presence.now_s())
+            await write_once(self._replica, TOKEN_PREFIX + digest, _encode(token))
 
     async def _put(self, key: str, value: bytes | None, term: int) -> None:
         for _ in range(_ATTEMPTS):

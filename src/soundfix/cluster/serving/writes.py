@@ -14,7 +14,6 @@ import msgspec
 
 from soundfix.cluster.errors import Revoked
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.upgrade import finish_pending, propose
 from soundfix.store.records import GuardedPut
 from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token
 
@@ -67,7 +66,6 @@ async def write(replica: Replica, caller: Caller, decide: Callable[[], Change | 
     receipt_key = RECEIPT_PREFIX + caller.derive("receipt")[:_RECEIPT_BYTES].hex()
     await replica.barrier()
     while True:
-        await finish_pending(replica)
         if (done := ledger.setting(receipt_key).value) is not None:
             return msgspec.msgpack.decode(done, type=Receipt)
         if any(ledger.setting(key).value is None for key in token):
@@ -80,15 +78,18 @@ async def write(replica: Replica, caller: Caller, decide: Callable[[], Change | 
             change = Change(receipt_key, msgspec.msgpack.encode(receipt), (change,))
         else:
             receipt = Receipt(change.key, ledger.setting(change.key).version + 1)
-            # A pending change may be finished by another node, and only the receipt tells of that.
-            if caller.request is not None or not ledger.guarded:
+            if caller.request is not None:
                 change = change._replace(
                     beside={**change.beside, receipt_key: msgspec.msgpack.encode(receipt)}
                 )
         guards = {key: ledger.setting(key).version for key in (*token, *change.rests_on)}
         version = ledger.setting(change.key).version
         put = GuardedPut(change.key, version, change.value, guards=guards, beside={**change.beside})
-        if not ledger.guarded:
-            await propose(replica, put)
-        elif (await replica.commit(put)).taken:
+        if (await replica.commit(put)).taken:
             return receipt
+
+
+async def write_once(replica: Replica, key: str, value: bytes) -> None:
+    """Store a setting, unless it has ever been written."""
+    if key not in replica.ledger.settings:
+        await replica.commit(GuardedPut(key, 0, value))
