@@ -1,12 +1,11 @@
-# During an upgrade, a node of an earlier release keeps that release's faults (cannot be fixed)
+# During an upgrade, a node of an earlier release kept that release's faults
 
-- **Found by** a reading of the changelog of 0.4.0.
-- **How it showed.** A node of 0.3.0 shows viewers the arrays' names, ignores limits on tokens, and may answer 500 to
-  `/v1/calibration`.
-- **Cause.** It runs its own code, and answers its own clients.
-- **Fix.** No later code can change that. What can be done is done: the upgraded nodes keep the marks and ties that it
-  replaces, and once every node is upgraded an old one that returns answers 503.
-- **Test.** None can show it, since the old code is not in this tree. `tests/cluster/test_upgrades.py` tests the upgraded
-  nodes' side.
-- **Seen under load.** In an upgrade from 0.3.0, a node that was still of that release, a second after it had been cut off, let an admin token issue
-  another just after its revocation. No upgraded node did. So after an upgrade, look through `soundfix token list` for tokens that you do not know.
+- **Found by** a reading of the changelog of 0.4.0, and then under load: a node of 0.3.0 that had just been cut off let a revoked admin token issue another.
+- **Cause.** An old node ran its own code beside the new ones, which wrote only what it could judge alike.
+- **Fix.** Releases no longer run side by side. Every entry has format 3, at which a node of 0.5.0 or earlier stops serving, and the
+  ledger voids every later entry of an earlier format. A new node's first heartbeat is such an entry, so it precedes any revocation
+  that a new node confirms. That replaced the pending change, the copies of replaced marks and ties, and the wait for old nodes to fall silent.
+- **An option that lost.** Confirming a revocation only once every old node had it would have kept all that code, for one stop of the site a release.
+- **Checked with 0.5.0 itself.** One node of three was upgraded. The other two answered 503 with "the log holds an entry of format 3: upgrade this
+  node", and their etcd members went on voting. 0.5.0 exited on the upgraded folder. After the upgrade all three had every report.
+- **Test.** `tests/cluster/test_upgrades.py`, and `tests/cluster/test_released_site.py` for what earlier releases stored.

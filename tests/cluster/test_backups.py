@@ -222,9 +222,7 @@ def test_a_node_that_runs_but_cannot_catch_up_is_not_backed_up_unasked(tmp_path,
     monkeypatch.setattr(backups, "_FLUSH_TIMEOUT_S", 0.1)
     add_reports(old / "n1", 2)
     with locked(old / "n1"):
-        assert "none is ready, or they run release 0.4.0" in refusal(
-            "backup", tmp_path / "backup", "--dir", old
-        )
+        assert "none is ready" in refusal("backup", tmp_path / "backup", "--dir", old)
         assert "2 reports" in soundfix("backup", tmp_path / "backup", "--dir", old, "--incomplete")
     assert not list((old / "n1").glob("flush*"))
 

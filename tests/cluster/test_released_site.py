@@ -72,6 +72,7 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     if "in_force" in given:
         tokens = json.loads(site.call(node, "/v1/tokens", "admin"))["tokens"]
         ids = {each["id"] for each in given["in_force"]}
+        given["in_force"][0]["unplaced"] += not is_backup  # The array `last` came after that answer.
         assert_kept(given["in_force"], [each for each in tokens if each["id"] in ids])
         site.tokens["revoked"] = given["revoked"]
         with pytest.raises(urllib.error.HTTPError, match="401") as refusal:
