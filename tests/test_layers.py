@@ -38,6 +38,7 @@ INNER_LAYERS = {
         "queries",
         "records",
         "blocks",
+        "versions",
     ],
 }
 CORE = LAYERS[LAYERS.index("site") : LAYERS.index("compiler")]
