@@ -8,6 +8,8 @@ An array is unreachable when it has
 It is reachable again with its next report.
 """
 
+import math
+
 import msgspec
 import numpy as np
 from scipy.sparse import coo_array
@@ -16,6 +18,7 @@ from scipy.spatial import cKDTree
 
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
 
@@ -27,6 +30,8 @@ _FIRST_BEATS = 3  # so many gaps may cut the estimate at once, as the first may 
 _BEAT_DISAGREEMENT = 0.5
 _CODES_AN_OCTAVE = 12  # a gap is stored in one byte, by its logarithm
 _LEAST_SKIP_S = 5.0
+_MANY_SHARE = 0.1  # of the arrays; fewer change no region's published state
+_MANY_ARRAYS = 10  # the same for a small region of a large site
 # A sound counts against a silent array only once its report would have arrived.
 _GRACE_S = 3.0
 # An array is caught out when a reachable one would stay so silent less than once in e^this times.
@@ -70,6 +75,24 @@ class Verdicts(msgspec.Struct, frozen=True):
     """By array: a code for the usual gap between its heartbeats, or 0."""
 
 
+@compiled
+def _take_beats(reports: Table, rows: Table) -> None:
+    """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
+    for report in reports:
+        if report["kind"] != HEARTBEAT_KIND:
+            continue
+        row = rows[report["array"]]
+        gap_s, usual_s = report["array_time_s"] - row["beat_s"], row["beat_gap_s"]
+        apart_s = report["received_s"] - row["beat_received_s"]
+        row["beat_s"], row["beat_received_s"] = report["array_time_s"], report["received_s"]
+        if gap_s >= 0 and abs(gap_s - apart_s) <= _BEAT_DISAGREEMENT * max(gap_s, apart_s) + _BEAT_SLACK_S:
+            # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
+            shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
+            longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
+            row["beat_gap_s"] = gap_s if np.isnan(usual_s) else min(max(gap_s, shortest_s), longest_s)
+            row["num_beat_gaps"] += 1
+
+
 class Reachability:
     """Follows every array of the roster. Times are on the clock of `received_s`."""
 
@@ -91,6 +114,16 @@ class Reachability:
         codes = np.nan_to_num(1 + _CODES_AN_OCTAVE * np.log2(1 + self._rows["beat_gap_s"]))
         gaps = codes.round().clip(0, 255).astype(np.uint8).tobytes().rstrip(b"\0")
         return Verdicts(np.flatnonzero(self._rows["unreachable"]).tolist(), next_report_id, gaps)
+
+    def outlook(self) -> tuple[float, Mask]:
+        """Return the earliest time by which many more arrays can have missed their heartbeats.
+
+        Return also the arrays that are unreachable now, if they are many. Fewer change no region's state.
+        """
+        rows = self._rows
+        many = min(math.ceil(_MANY_SHARE * len(rows)), _MANY_ARRAYS)
+        missed_s = np.sort(np.append(self._missed_s()[~rows["unreachable"]], np.full(many + 1, np.inf)))
+        return float(missed_s[max(many - 1, 0)]), rows["unreachable"] & (rows["unreachable"].sum() >= many)
 
     def skip(self, leap_s: float) -> None:
         """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
@@ -123,7 +156,7 @@ class Reachability:
             self._adopt(self._believed)
             self._believed = None
         rows = self._rows
-        rows["unreachable"] |= now_s - rows["heard_s"] > _MISSED_BEATS * rows["beat_gap_s"] + _BEAT_SLACK_S
+        rows["unreachable"] |= now_s > self._missed_s()
         if len(epoch.placed) > _NEAREST_TO_SOUND:
             self._survey(epoch)
             self._count_misses(now_s, epoch)
@@ -132,6 +165,10 @@ class Reachability:
         if now_s - self._spots_since_s > _SPOT_S:
             self._spots, self._spots_since_s = set(), now_s
         return ~rows["unreachable"]
+
+    def _missed_s(self) -> Floats:
+        """Return, by array, when it will have missed its heartbeats; NaN if it sends none."""
+        return np.asarray(self._rows["heard_s"] + _MISSED_BEATS * self._rows["beat_gap_s"] + _BEAT_SLACK_S)
 
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
@@ -161,25 +198,7 @@ class Reachability:
         rows["last_id"][reports["array"]] = reports["id"]
         rows["missed_nats"][reports["array"]] = 0.0
         rows["unreachable"][reports["array"]] = False
-        beats = reports[reports["kind"] == HEARTBEAT_KIND]
-        for array, beat_s, received_s in beats[["array", "array_time_s", "received_s"]].tolist():
-            self._take_beat(rows[array], beat_s, received_s)
-
-    @staticmethod
-    def _take_beat(row: np.void, beat_s: float, received_s: float) -> None:
-        """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
-        gap_s, apart_s, usual_s = (
-            beat_s - row["beat_s"],
-            received_s - row["beat_received_s"],
-            row["beat_gap_s"],
-        )
-        row["beat_s"], row["beat_received_s"] = beat_s, received_s
-        if gap_s >= 0 and abs(gap_s - apart_s) <= _BEAT_DISAGREEMENT * max(gap_s, apart_s) + _BEAT_SLACK_S:
-            # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
-            shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
-            longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
-            row["beat_gap_s"] = gap_s if np.isnan(usual_s) else np.clip(gap_s, shortest_s, longest_s)
-            row["num_beat_gaps"] += 1
+        _take_beats(reports, rows)
 
     def _survey(self, epoch: Epoch) -> None:
         """Index the placed arrays, again whenever they have changed by more than a calibration's noise."""

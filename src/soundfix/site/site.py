@@ -110,12 +110,16 @@ class Site:
     @property
     def settled(self) -> bool:
         """Whether everything that can be located so far has been, open tracks aside."""
-        return self._leader is not None and self._leader.settled
+        return self._leader is not None and self._leader.settled and self._chores_s >= self._received_s
 
     @property
     def call(self) -> Call | None:
         """The leader's call, if it has lately made one."""
         return self._speaker.call
+
+    def outlook(self) -> tuple[float, Mask]:
+        """Return until when the regions keep their states, unless a sound comes or certain arrays report."""
+        return self._reachability.outlook()
 
     def adopt(self, epoch: int, calibration: Calibration) -> None:
         """Locate with this calibration from now on. It comes into force with the next batch."""

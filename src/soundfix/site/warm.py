@@ -8,6 +8,8 @@ from soundfix.locate.proposal import Sort
 from soundfix.locate.runs.again import fit_again
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
+from soundfix.site.epoch import Epoch
+from soundfix.site.reachability import Reachability
 
 
 def warm_up() -> None:
@@ -19,6 +21,9 @@ def warm_up() -> None:
         (Frame(""),), np.zeros(1, REGION), placements=np.zeros(1, PLACEMENT), clocks=clocks
     )
     ClockIndex(calibration.clocks).read(reports)
+    reachability = Reachability()
+    reachability.hear(reports)
+    reachability.judge(0.0, 1, Epoch(0, Calibration()))
     locator = Locator(calibration)
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)

@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
+from soundfix.calibrate.pace import Pace
+from soundfix.calibrate.signs import Signs
 from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
 from soundfix.cluster.roles.absentees import Absentees, crowd
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
@@ -78,6 +80,7 @@ class CalibratorHost:
         self._base: Calibration | None = None
         self._coarse = set[str]()
         self._num_packed, self._unsaved_s = 0, 0.0
+        self._signs, self._pace, self._pause_s = Signs(), Pace(), 0.0
 
     def _begin(self, stored: Calibration, exclude: Exclude) -> _Work:
         prepare, state, roster = self._prepare, self._archive.state(), self._archive.roster()
@@ -141,7 +144,12 @@ class CalibratorHost:
             work.ties, ties = request.ties, read_ties(request.ties)
             work.shortlist.tied = [tie.array for tie in ties]
             work.calibrator.set_ties(ties)
-        outcome = work.calibrator.run(self._read_news(request))
+            self._pace.wake()
+        if (read_s := self._read_news(request)) < self._pace.due_s:
+            return self._pause_s
+        outcome = work.calibrator.run(read_s)
+        self._pace.ran(read_s, outcome)
+        self._pause_s = outcome.pause_s
         if news := set(outcome.coarse) - self._coarse:
             # A site whose arrays all do so has no epoch to say it in.
             _logger.warning(
@@ -170,7 +178,8 @@ class CalibratorHost:
             stored = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
             settled = before_awaited(stored, withdrawals, request.awaited_since_s)
             reports = work.absentees.pass_over(without_withdrawn(settled, withdrawals))
-            work.calibrator.observe(work.shortlist.take(reports))
+            work.calibrator.observe(listed := work.shortlist.take(reports))
+            self._pace.note(self._signs.find(listed), len(work.shortlist.roster.arrays))
             if len(settled) < len(stored):
                 stop_id, read_s = first_id + len(settled), min(read_s, stored["received_s"][len(settled)])
                 break

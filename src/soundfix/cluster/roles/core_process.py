@@ -27,7 +27,7 @@ from soundfix.cluster.roles.messages import (
 )
 from soundfix.cluster.roles.room import Room
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
-from soundfix.model.report import REPORT, Roster
+from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.site.parts import MOST_PARTS, Parts
 from soundfix.site.site import Prepared, Site
 from soundfix.site.speaker import Answer, Call
@@ -36,7 +36,7 @@ from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.records import encode_steps
 
 _TICK_S = 0.01
-# With no report for this long, no sound is waiting on the clock, and a quiet site can save its CPU.
+# With no detection for this long, no sound is waiting on the clock, and a quiet site can save its CPU.
 _QUIET_S = 10.0
 _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
@@ -147,8 +147,10 @@ class CoreHost:
 
     def _hear(self) -> None:
         if self._unheard:
-            rows, self._unheard, self._heard_s = self._unheard, bytearray(), time.monotonic()
-            self._site.receive(self._history.mask(np.frombuffer(rows, REPORT)))
+            reports, self._unheard = np.frombuffer(self._unheard, REPORT), bytearray()
+            if (reports["kind"] != HEARTBEAT_KIND).any():
+                self._heard_s = time.monotonic()
+            self._site.receive(self._history.mask(reports))
 
     def _adopt(self, wait: bool) -> None:
         """Go on toward the newest stored epoch, or all the way there."""
