@@ -39,7 +39,7 @@ def run(test, tls=None):
                 assert path is None or await is_served((reader, writer), path)
                 return reader, writer
 
-            async with asyncio.timeout(DEADLINE_S), Port(listener, tls).serving(app):
+            async with asyncio.timeout(DEADLINE_S), Port(listener, tls and (lambda: tls)).serving(app):
                 await test(connect)
 
     uvloop.run(main())
@@ -97,7 +97,7 @@ def test_little_waits_for_a_slow_client_over_https(tmp_path):
         with listen("127.0.0.1", 0) as listener:
             url = "https://{}:{}/".format(*listener.getsockname())
             async with (
-                Port(listener, tls_context(own, ssl.Purpose.CLIENT_AUTH)).serving(app),
+                Port(listener, lambda: tls_context(own, ssl.Purpose.CLIENT_AUTH)).serving(app),
                 ClientSession() as session,
                 session.get(url, ssl=tls_context(own, ssl.Purpose.SERVER_AUTH)) as answer,
             ):

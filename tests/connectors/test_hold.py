@@ -14,7 +14,7 @@ from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.connectors import hold
 from soundfix.connectors.hold import HOLD_FILE
 from soundfix.connectors.uplinks import Uplinks
-from soundfix.store.senders import Sender
+from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import Uplink, UplinkFile
 from tests.connectors.test_uplinks import frame
@@ -29,7 +29,7 @@ class Service:
 
     def __init__(self, ready=True, flooding=(), tokens=TOKENS):
         self.ready, self.flooding, self._tokens = ready, frozenset(flooding), tokens
-        self.stored = []
+        self.stored, self.withdrawn, self._withdrawn_senders = [], [], set()
 
     def now_s(self):
         return 1.8e9
@@ -37,15 +37,24 @@ class Service:
     async def tokens(self):
         return self._tokens
 
+    async def withdrawals(self):
+        return []
+
+    async def withdraw(self, sender, *_):
+        self._withdrawn_senders.add(sender)
+
     async def submit(self, reports, sender):
         await asyncio.sleep(0)
+        if sender.name in self._withdrawn_senders:
+            self.withdrawn += [(each.array, each.seq) for each in reports]
+            return {}
         foreign = {each.array for each in reports if sender.arrays and each.array not in sender.arrays}
         self.stored += [
             (each.array, each.seq) for each in reports if each.array not in self.flooding | foreign
         ]
         if flooding := self.flooding & {each.array for each in reports}:
             raise Flooding(flooding, {})
-        return {index: "not its array" for index, each in enumerate(reports) if each.array in foreign}
+        return {index: NOT_ITS_ARRAY for index, each in enumerate(reports) if each.array in foreign}
 
 
 @contextlib.asynccontextmanager
@@ -168,7 +177,14 @@ def test_a_flooding_array_waits_alone_and_the_others_are_not_sent_again(tmp_path
 )
 def test_a_held_uplink_is_judged_by_its_token_as_that_is_when_it_is_stored(tmp_path, tokens, stored):
     hold_and_stop(tmp_path, [("oak", 1), ("ash", 2)])
-    assert stored_after_a_start(tmp_path, tokens=tokens) == stored
+    service = Service(tokens=tokens)
+
+    async def main():
+        async with node(tmp_path) as uplinks:
+            return await drain(uplinks, service)
+
+    assert asyncio.run(main()) == stored
+    assert sorted(service.withdrawn + stored) == [("ash", 2), ("oak", 1)]
 
 
 def test_an_uplink_that_met_a_full_disk_is_written_once_there_is_room(tmp_path, monkeypatch):

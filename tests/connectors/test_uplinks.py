@@ -28,7 +28,7 @@ from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from soundfix.store.uplink_file import UplinkFile
 from tests.connectors.tools import loopback_identity
-from tests.web.scripted import DEADLINE_S, Node, wait_for
+from tests.web.scripted import DEADLINE_S, Node, Relay, wait_for
 
 EUI = "0004A30B001C0530"
 TOPIC = "application/7f3c/device/0004a30b001c0530/event/up"
@@ -154,7 +154,7 @@ def test_an_uplink_whose_reports_are_refused_is_answered_with_the_cause(node, mo
     assert (answer.status, "max_unplaced" in answer.json["error"]) == (400, True)
 
 
-def test_a_held_uplink_is_not_stored_if_its_token_is_revoked_meanwhile(node, monkeypatch):
+def test_a_held_uplink_is_stored_as_withdrawn_if_its_token_is_revoked_meanwhile(node, monkeypatch):
     issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"})).json
     with monkeypatch.context() as patch:
         patch.setattr(node.service, "submit", refuse)
@@ -162,7 +162,12 @@ def test_a_held_uplink_is_not_stored_if_its_token_is_revoked_meanwhile(node, mon
         assert answer.status == 202
         node.ask("DELETE", f"/v1/tokens/{issued['id']}")
     wait_for(lambda: metric(node, "held_reports") == 0)
-    assert (stored(node), metric(node, "uplinks_total", outcome="dropped")) == ([], 1)
+    assert [each["withdrawn"] for each in stored(node)] == [True]
+    assert sum(node.ask("GET", "/v1/status").json["arrays"].values()) == 0
+    (withdrawal,) = node.ask("GET", "/v1/withdrawals").json["withdrawals"]
+    assert withdrawal["token"] == f"held/{issued['id']}"
+    node.ask("DELETE", f"/v1/withdrawals/{withdrawal['id']}")
+    assert [(each["seq"], "withdrawn" in each) for each in stored(node)] == [(1, False)]
 
 
 class Broker:
@@ -317,6 +322,37 @@ def test_a_subscription_ends_even_if_its_library_swallows_a_cancellation(broker,
     assert not node._thread.is_alive()
 
 
+def test_a_stall_of_the_link_to_the_broker_loses_no_uplink(broker, tmp_path):
+    with contextlib.closing(Relay(broker)) as link:
+        settings = replace(broker.settings("chirpstack"), port=int(link.url.rpartition(":")[2]))
+        with Node(tmp_path, brokers=[settings]) as node:
+            until_connected(node)
+            link.flowing.clear()
+            # The stall itself is what is tested. With a keep-alive of 5 s the broker hung up within 8 s.
+            for seq in range(12):
+                broker.publish(chirpstack(frame(seq)))
+                time.sleep(1)
+            until_connected(node, connected=0)
+            link.flowing.set()
+            wait_for(lambda: len(stored(node)) == 12)
+
+
+def test_a_dead_connection_is_replaced_long_before_its_keep_alive_ends(broker, tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
+    monkeypatch.setattr(mqtt, "_PING_EVERY_S", 0.5)
+    with contextlib.closing(Relay(broker)) as link:
+        settings = replace(broker.settings("chirpstack"), port=int(link.url.rpartition(":")[2]))
+        with Node(tmp_path, brokers=[settings]) as node:
+            until_connected(node)
+            # The relay forgets the connection and tells neither end, as a router that restarts does.
+            dead, link.cut = list(link._sockets), link._sockets[:2]
+            wait_for(lambda: "spare connection" in caplog.text)
+            wait_for(lambda: len(link._sockets) > len(dead))
+            until_connected(node)
+            broker.publish(chirpstack(frame(1)))
+            wait_for(lambda: stored(node))
+
+
 def packet(first_byte, body):
     return bytes([first_byte, len(body) & 127 | 128, len(body) >> 7]) + body
 
@@ -338,6 +374,7 @@ def test_uplinks_that_come_before_the_subscription_is_answered_are_stored(tmp_pa
 def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, monkeypatch):
     # So that nothing but the reset can end the first connection.
     monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
+    monkeypatch.setattr(mqtt, "_PING_EVERY_S", 3600)
     reading, loop_read = threading.Event(), PahoClient.loop_read
     reading.set()
     monkeypatch.setattr(PahoClient, "loop_read", lambda client: reading.wait() and loop_read(client))

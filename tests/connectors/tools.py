@@ -24,7 +24,9 @@ def loopback_identity(folder):
 
 
 class Server:
-    def __init__(self, server):
+    def __init__(self, server, tls=None):
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         self.port, self._server = server.server_address[1], server
         server.daemon_threads = True
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -37,7 +39,7 @@ class Server:
 class HttpServer(Server):
     """With `answering` clear it acts on each request and then hangs. With `status` set a proxy says that."""
 
-    def __init__(self):
+    def __init__(self, tls=None):
         self.answering, self.status, self.num_requests = threading.Event(), None, 0
         self.retry_after = None
         self.answering.set()
@@ -64,7 +66,7 @@ class HttpServer(Server):
             def log_message(self, *_):
                 pass
 
-        super().__init__(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        super().__init__(ThreadingHTTPServer(("127.0.0.1", 0), Handler), tls)
         self.url = f"http://127.0.0.1:{self.port}"
 
     def close(self):
@@ -75,9 +77,9 @@ class HttpServer(Server):
 class Receiver(HttpServer):
     """Checks a Standard Webhook's signature and age, and keeps the first message with each id."""
 
-    def __init__(self):
+    def __init__(self, tls=None):
         self.by_id = {}
-        super().__init__()
+        super().__init__(tls)
 
     def answer(self, request, body):
         name, sent = request.headers["webhook-id"], request.headers["webhook-timestamp"]
@@ -166,10 +168,7 @@ class Tak(Server):
                         self.wfile.write(owner._take(event))
                 owner.items.pop(sender, None)
 
-        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
-        if tls:
-            server.socket = tls.wrap_socket(server.socket, server_side=True)
-        super().__init__(server)
+        super().__init__(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler), tls)
 
     def _take(self, event):
         assert {"version", "uid", "type", "time", "start", "stale", "how"} <= set(event.attrib)

@@ -245,6 +245,8 @@ class Relay:
     def __init__(self, node):
         self.flowing = threading.Event()
         self.flowing.set()
+        self.cut = []
+        """Sockets whose bytes vanish."""
         self._listener, self._sockets = socket.create_server(("127.0.0.1", 0)), []
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, args=(node.port,), daemon=True).start()
@@ -268,6 +270,7 @@ class Relay:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 self.flowing.wait()
-                sink.sendall(data)
+                if source not in self.cut:
+                    sink.sendall(data)
             self.flowing.wait()
             sink.shutdown(socket.SHUT_WR)

@@ -20,6 +20,7 @@ COMMANDS = {
     "score": ("score", "Score a result against a simulated world."),
     "replay": ("replay", "Run the service's logic over a recording."),
     "status": ("status", "Show the nodes, the calibration and the regions."),
+    "device-faults": ("device_faults", "List the devices whose reports are refused, and why."),
     "watch": ("watch", "Print locations as they are published."),
     "ties": ("ties", "Set or show the phone fixes that put the map on the Earth."),
     "export": ("export", "Save history as GeoJSON, GPX, CSV or JSON Lines."),

@@ -14,6 +14,7 @@ from click.core import ParameterSource
 
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
+from soundfix.cluster.files.tls import client_context
 from soundfix.model.errors import InputError
 from soundfix.store.settings import Role
 
@@ -33,6 +34,9 @@ def _read_cluster_file(folder: Path) -> ClusterFile:
 
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+ca_option = click.option(
+    "--ca", type=_FILE, envvar="SOUNDFIX_CA", show_envvar=True, help="Trust this PEM certificate for HTTPS."
+)
 _OPTIONS = (
     click.option(
         "--dir",
@@ -56,14 +60,16 @@ _OPTIONS = (
         show_envvar=True,
         help="Prefer the variable: others can see arguments.",
     ),
-    click.option(
-        "--ca",
-        type=_FILE,
-        envvar="SOUNDFIX_CA",
-        show_envvar=True,
-        help="Trust this PEM certificate for HTTPS.",
-    ),
+    ca_option,
 )
+
+
+def trusting(ca: Path | None) -> ssl.SSLContext | None:
+    """Return the context for --ca."""
+    try:
+        return client_context(ca) if ca else None
+    except ssl.SSLError as error:
+        raise InputError(f"--ca, {ca}, must be a PEM certificate: {error}") from None
 
 
 def with_client(
@@ -77,8 +83,7 @@ def with_client(
             folder: Path | None, urls: tuple[str, ...], token: str | None, ca: Path | None, **rest: Any
         ) -> None:
             async def run() -> None:
-                tls = ssl.create_default_context(cafile=ca) if ca else None
-                options = ClientOptions(tls=tls, working_s=working_s)
+                options = ClientOptions(tls=trusting(ca), working_s=working_s)
                 async with Client(*_find(folder, list(urls), token, role), options) as client:
                     await body(client, **rest)
 

@@ -10,6 +10,7 @@ import click
 import msgspec
 import uvloop
 
+from soundfix.cli.remote import ca_option, trusting
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.player import LEAD_S, Playback, play
 from soundfix.simulator.scenario import EFFECTS, SCENARIOS
@@ -38,6 +39,7 @@ def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -
     "--to", "urls", metavar="URL...", multiple=True, help="Play the world to these nodes in real time."
 )
 @click.option("--token", envvar="SOUNDFIX_TOKEN", show_envvar=True, help="A device token, for --to.")
+@ca_option
 @click.option(
     "--shard", metavar="I/N", default="0/1", callback=_parse_shard, help="Play share I of N, from 0."
 )
@@ -64,6 +66,7 @@ def simulate(
     out: Path | None,
     urls: tuple[str, ...],
     token: str | None,
+    ca: Path | None,
     shard: tuple[int, int],
     start: float | None,
     received: bool,
@@ -78,7 +81,7 @@ def simulate(
     if start is not None and not 0 < start < _LAST_START_S:
         raise click.BadParameter("give Unix seconds", param_hint="--start")
     if urls:
-        playback = Playback(urls=urls + more_urls, token=token or "", shard=shard, out=out)
+        playback = Playback(urls=urls + more_urls, token=token or "", shard=shard, out=out, tls=trusting(ca))
         stage = draw_stage(chosen, seed, start or _default_start_s(shard))
         click.echo(msgspec.json.encode(uvloop.run(play(stage, playback))))
     elif out and not more_urls and shard == (0, 1):

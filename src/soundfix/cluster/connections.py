@@ -11,7 +11,7 @@ import socket
 import ssl
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -40,7 +40,8 @@ def max_connections() -> int:
 class Port:
     """A listening socket that outlives the applications on it, so that no client is refused in between."""
 
-    def __init__(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, listener: socket.socket, tls: Callable[[], ssl.SSLContext] | None) -> None:
+        """`tls` gives the context for each new connection."""
         self._listener, self._tls = listener, tls
         self._max_open = max_connections()
         self._open: dict[int, socket.socket] = {}
@@ -96,7 +97,7 @@ class Port:
     async def _connect(self, link: socket.socket, server: web.Server) -> None:
         with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                server, link, ssl=self._tls
+                server, link, ssl=self._tls() if self._tls else None
             )
             if not transport.is_closing():
                 transport.set_write_buffer_limits(_UNSENT_BYTES)

@@ -22,6 +22,7 @@ from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
+from soundfix.cluster.files.tls import Renewable, server_context
 from soundfix.cluster.flushing import answer_flushes
 from soundfix.cluster.heeding import FolderHistories
 from soundfix.cluster.ports import listen
@@ -200,12 +201,7 @@ class _Node:
         await asyncio.sleep(_RESTART_S)
 
 
-def _client_tls(http: HttpSettings) -> ssl.SSLContext | None:
-    if http.certificate is None:
+def _client_tls(http: HttpSettings) -> Renewable[ssl.SSLContext] | None:
+    if (certificate := http.certificate) is None:
         return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(http.certificate, http.key)
-    except OSError as error:
-        raise InputError(f"cannot use `http.certificate` and `http.key`: {error}") from error
-    return context
+    return Renewable([certificate, http.key], lambda: server_context(certificate, http.key))

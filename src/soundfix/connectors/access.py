@@ -1,12 +1,10 @@
-"""What a connector needs to reach another server: its secrets and its TLS.
-
-Files are read when the node starts, so a mistake stops it then and not at the first gunshot.
-"""
+"""What a connector needs to reach another server: its secrets and its TLS."""
 
 import ssl
 from pathlib import Path
 
 from soundfix.cluster.files.settings import TlsSettings
+from soundfix.cluster.files.tls import Renewable, client_context
 from soundfix.model.errors import InputError
 
 
@@ -22,13 +20,22 @@ def read_secret(path: Path, key: str) -> str:
     return secret
 
 
-def client_tls(settings: TlsSettings) -> ssl.SSLContext:
+def renewable_secret(path: Path, key: str) -> Renewable[str]:
+    """Return `read_secret` of a file that may be replaced."""
+    return Renewable([path], lambda: read_secret(path, key))
+
+
+def client_tls(settings: TlsSettings) -> Renewable[ssl.SSLContext]:
     """Return a context that verifies the server, and shows a certificate of ours if one is set."""
-    try:
-        context = ssl.create_default_context(cafile=settings.ca)
-        if settings.certificate:
-            # Without a password given, OpenSSL would ask for that of an encrypted key at the terminal.
-            context.load_cert_chain(settings.certificate, settings.key, password="")
-    except OSError as error:
-        raise InputError(f"cannot use `ca`, `certificate` or `key` of {settings.name}: {error}") from None
-    return context
+
+    def load() -> ssl.SSLContext:
+        try:
+            context = client_context(settings.ca, settings.server_name)
+            if settings.certificate:
+                # Without a password given, OpenSSL would ask for that of an encrypted key at the terminal.
+                context.load_cert_chain(settings.certificate, settings.key, password="")
+        except OSError as error:
+            raise InputError(f"cannot use `ca`, `certificate` or `key` of {settings.name}: {error}") from None
+        return context
+
+    return Renewable([settings.ca, settings.certificate, settings.key], load)

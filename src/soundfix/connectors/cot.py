@@ -10,6 +10,7 @@ import contextlib
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from soundfix.cluster.files.settings import CotSettings, join_address
+from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
 from soundfix.formats.exports import NOT_XML
@@ -51,7 +52,8 @@ class CotTool:
         """Write the alert's events."""
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                reader, writer = await asyncio.open_connection(self._host, self._port, ssl=self._tls)
+                tls = self._tls() if self._tls else None
+                reader, writer = await asyncio.open_connection(self._host, self._port, ssl=tls)
                 with contextlib.closing(writer):
                     writer.write(render(alert, self.shown_for_s))
                     await writer.drain()
@@ -60,7 +62,7 @@ class CotTool:
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except (OSError, UnicodeError) as error:
-            raise Undelivered(str(error) or type(error).__name__) from None
+            raise Undelivered(explain(error)) from None
 
     async def aclose(self) -> None:
         """No connection outlives its alert."""

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from soundfix.cluster.files.settings import EarthRangerSettings
-from soundfix.connectors.access import read_secret
+from soundfix.connectors.access import renewable_secret
 from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
@@ -67,7 +67,7 @@ class EarthRangerTool(HttpTool):
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)
         self.address = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
-        self._headers = {"Authorization": f"Bearer {read_secret(settings.token_file, 'alerts.token_file')}"}
+        self._token = renewable_secret(settings.token_file, "alerts.token_file")
         self._event_type = settings.event_type
         self._memo = Memo()
         self._last_look_s = 0.0
@@ -128,8 +128,9 @@ class EarthRangerTool(HttpTool):
         (await self._ask("PATCH", path, changes)).check()
 
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
+        headers = {"Authorization": f"Bearer {self._token()}"}
         return await self._call(
-            method, self.address + path, self._headers, None if body is None else msgspec.json.encode(body)
+            method, self.address + path, headers, None if body is None else msgspec.json.encode(body)
         )
 
 

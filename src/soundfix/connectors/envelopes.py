@@ -1,5 +1,6 @@
 """The JSON in which each LoRaWAN server sends an uplink. Radio metadata is never read."""
 
+import time
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
 
@@ -7,8 +8,8 @@ import msgspec
 from msgspec import Meta
 
 from soundfix.cluster.files.settings import RadioServer
-from soundfix.formats.frames import PORT, count_reports
-from soundfix.model.errors import InputError
+from soundfix.formats.frames import PORT, count_reports, is_recent_frame
+from soundfix.model.errors import DeviceError, InputError
 
 MAX_UPLINK_BYTES = 256 << 10
 
@@ -78,10 +79,18 @@ def read_uplink(server: RadioServer, body: bytes) -> tuple[str, bytes] | None:
         uplink = _OPENERS[server](body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"this is not the JSON that {server} sends: {error}") from None
+    # One server writes an EUI in capitals and the other does not.
+    array = uplink.device.lower()[:64]
     if uplink.port != PORT:
+        if is_recent_frame(uplink.frame, time.time()):
+            raise DeviceError(array, f"it sends reports on port {uplink.port}, and only port {PORT} is read")
         return None
     if uplink.encrypted:
-        raise InputError(f"the payload is still encrypted: {server} must have the AppSKey, and use it")
-    count_reports(uplink.frame)
-    # One server writes an EUI in capitals and the other does not.
-    return uplink.device.lower()[:64], uplink.frame
+        raise DeviceError(
+            array, f"the payload is still encrypted: {server} must have the AppSKey, and use it"
+        )
+    try:
+        count_reports(uplink.frame)
+    except InputError as error:
+        raise DeviceError(array, str(error)) from None
+    return array, uplink.frame

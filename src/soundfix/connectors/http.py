@@ -9,6 +9,7 @@ import aiohttp
 from aiohttp import hdrs
 
 from soundfix.cluster.files.settings import TlsSettings
+from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Undelivered
 
@@ -62,11 +63,12 @@ class HttpTool:
 
     async def _call(self, method: str, url: str, headers: Mapping[str, str], body: bytes | None) -> Answer:
         self._session = self._session or aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._tls),
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
             headers={hdrs.CONTENT_TYPE: "application/json", hdrs.ACCEPT: "application/json"},
         )
-        request = self._session.request(method, url, headers=headers, data=body, allow_redirects=False)
+        request = self._session.request(
+            method, url, headers=headers, data=body, allow_redirects=False, ssl=self._tls()
+        )
         try:
             async with request as response:
                 answer = bytearray()
@@ -76,7 +78,7 @@ class HttpTool:
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except aiohttp.ClientConnectorError as error:
-            raise Undelivered(str(error)) from None
+            raise Undelivered(explain(error)) from None
         except (aiohttp.ClientError, OSError) as error:
             # Their messages may quote the URL, and some services put a secret in it.
             raise Undelivered(f"the call broke off ({type(error).__name__})") from None

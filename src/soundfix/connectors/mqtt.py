@@ -5,13 +5,18 @@ again to a node that stopped first. Acknowledgements go in the order of the mess
 
 The connection has a thread and an event loop of its own. After a socket's error uvloop reads it only once
 more, and aiomqtt, which reads a message at a time, would never learn that the connection is lost.
+
+A connection that falls silent may be stalled, and then TCP still brings its uplinks, or it may be dead. So it
+is kept for minutes, and meanwhile a spare connection takes the new uplinks.
 """
 
 import asyncio
 import contextlib
 import functools
 import logging
+import math
 import threading
+import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
 from typing import Any, NoReturn
@@ -24,19 +29,23 @@ from prometheus_client import Gauge
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.files.settings import MqttSettings, RadioServer
+from soundfix.cluster.files.tls import explain
 from soundfix.cluster.serving.flood_gate import BURST_REPORTS
 from soundfix.cluster.tasks import keep_running, running
-from soundfix.connectors.access import client_tls, read_secret
+from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.hold import Held
 from soundfix.connectors.uplinks import Uplinks
-from soundfix.model.errors import InputError
+from soundfix.model.errors import DeviceError, InputError
 from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
 
 _TOPICS: dict[RadioServer, str] = {
     "chirpstack": "application/+/device/+/event/up",
     "things-stack": "v3/+/devices/+/up",
 }
-_KEEPALIVE_S = 5
+# A broker hangs up after one and a half times this, and uplinks at QoS 0 that are on their way are then lost.
+_KEEPALIVE_S = 120
+_PING_EVERY_S = 3.0  # A connection that brings nothing between two pings gets a spare.
+_SPARE_LINGER_S = 10.0  # It stays this much longer, for the uplinks that are on their way through it.
 _SUBSCRIBE_S = 120.0
 _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
@@ -65,7 +74,6 @@ class Subscription:
         self._connection = _Connection(settings, node, connected)
         self._messages = asyncio.Queue[tuple[aiomqtt.Message, _Link]]()
         self._owed = asyncio.Queue[tuple[Held | None, aiomqtt.Message, _Link]]()
-        self._complaints = _Complaints(settings.name)
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
@@ -91,8 +99,8 @@ class Subscription:
                 held = await self._hold(message, link)
             except (InputError, Overloaded) as error:
                 held = None
-                text = f"dropped a message on {str(message.topic)!r}: {error}"
-                self._complaints.make(type(error).__name__, text)
+                array = error.array if isinstance(error, DeviceError) else None
+                self._uplinks.faults.note(self._sender.name, array, f"{error} (on {message.topic})")
             if message.qos:
                 self._owed.put_nowait((held, message, link))
 
@@ -129,10 +137,19 @@ class _Link:
 
     def __init__(self, client: aiomqtt.Client) -> None:
         self.lost = False
+        self.has_brought = False
+        """Whether a message has come since the last ping."""
         self._loop = asyncio.get_running_loop()
         # aiomqtt 2 does not pass on the late acknowledgements of the library under it.
         self._paho = client._client
         self._paho.manual_ack_set(True)
+
+    def ping(self) -> bool:
+        """Ask for a sign of life, and return whether one has come since the last call."""
+        is_alive, self.has_brought = self.has_brought or not self._paho._ping_t, False
+        if not self._paho._ping_t:
+            self._paho._send_pingreq()
+        return is_alive
 
     def acknowledge(self, message: aiomqtt.Message) -> None:
         # The loop is closed once the subscription has ended.
@@ -151,8 +168,12 @@ class _Connection:
         self._settings = settings
         self._identifier = f"soundfix-{settings.name}-{node}"
         self._connected = connected
+        self._working: set[_Link] = set()
+        """The connections that are subscribed, and not silent."""
+        self._spare_until_s = -math.inf
+        """Until when a spare is wanted, by the monotonic clock."""
         path = settings.password_file
-        self._password = read_secret(path, "mqtt.password_file") if path else None
+        self._password = renewable_secret(path, "mqtt.password_file") if path else None
         self._tls = client_tls(settings) if settings.tls else None
         self._complaints = _Complaints(settings.name)
 
@@ -161,43 +182,53 @@ class _Connection:
             runner.run(self._run(receive, stop))
 
     async def _run(self, receive: _Receive, stop: Future[None]) -> None:
-        listening = asyncio.create_task(keep_running(functools.partial(self._keep_listening, receive)))
+        works = (functools.partial(self._keep_listening, receive, is_spare) for is_spare in (False, True))
+        listening = [asyncio.create_task(keep_running(work)) for work in works]
         await asyncio.wrap_future(stop)
         # aiomqtt can swallow a cancellation that comes together with the broker's answer.
-        while listening.cancel():
-            await asyncio.wait([listening], timeout=_CANCEL_EVERY_S)
+        while sum(task.cancel() for task in listening):
+            await asyncio.wait(listening, timeout=_CANCEL_EVERY_S)
 
-    async def _keep_listening(self, receive: _Receive) -> NoReturn:
+    async def _keep_listening(self, receive: _Receive, is_spare: bool) -> NoReturn:
         while True:
             try:
-                await self._listen(receive)
+                if not is_spare or time.monotonic() < self._spare_until_s:
+                    await self._listen(receive, is_spare)
             except aiomqtt.MqttError as error:
-                self._complaints.make(str(error), f"no connection to the broker: {error}")
+                self._complaints.make(str(error), f"no connection to the broker: {explain(error)}")
             await asyncio.sleep(_RECONNECT_S)
 
-    async def _listen(self, receive: _Receive) -> None:
+    async def _listen(self, receive: _Receive, is_spare: bool) -> None:
+        """Return only when a spare is no longer wanted."""
         settings = self._settings
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
-        lasting = settings.server == "chirpstack"
+        lasting = settings.server == "chirpstack" and not is_spare
         client = aiomqtt.Client(
             settings.host,
             settings.port or (8883 if settings.tls else 1883),
             username=settings.username,
-            password=self._password,
-            identifier=self._identifier,
+            password=self._password() if self._password else None,
+            # A broker would close the first connection for another with the same id.
+            identifier=self._identifier + ".spare" * is_spare,
             keepalive=_KEEPALIVE_S,
-            tls_context=self._tls,
+            tls_context=self._tls() if self._tls else None,
             **(_lasting_session() if lasting else {"clean_session": True}),
         )
         link = _Link(client)
+
+        async def read() -> None:
+            async for message in client.messages:
+                link.has_brought = True
+                receive(message, link)
+
         try:
             # A broker first sends all that it has kept, and only then answers a subscription.
-            async with client, running(self._subscribe(client, lasting)):
-                async for message in client.messages:
-                    receive(message, link)
+            async with client, running(read()):
+                await self._subscribe(client, lasting)
+                await self._watch(link, is_spare)
         finally:
             link.lost = True
-            self._connected.set(False)
+            self._note(link, is_working=False)
 
     async def _subscribe(self, client: aiomqtt.Client, lasting: bool) -> None:
         usual = _TOPICS[self._settings.server]
@@ -208,7 +239,22 @@ class _Connection:
             await client.unsubscribe(usual, timeout=_SUBSCRIBE_S)
         _logger.info("%s: subscribed to %s", self._settings.name, self.topic)
         self._complaints = _Complaints(self._settings.name)
-        self._connected.set(True)
+
+    async def _watch(self, link: _Link, is_spare: bool) -> None:
+        is_working = True
+        while not is_spare or time.monotonic() < self._spare_until_s:
+            self._note(link, is_working)
+            if not (is_spare or is_working):
+                self._spare_until_s = math.inf
+                self._complaints.make("silent", "the broker is silent, so a spare connection is opened")
+            elif not is_spare:
+                self._spare_until_s = min(self._spare_until_s, time.monotonic() + _SPARE_LINGER_S)
+            await asyncio.sleep(_PING_EVERY_S)
+            is_working = link.ping()
+
+    def _note(self, link: _Link, is_working: bool) -> None:
+        (self._working.add if is_working else self._working.discard)(link)
+        self._connected.set(bool(self._working))
 
 
 class _Complaints:

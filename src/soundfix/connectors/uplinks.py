@@ -7,7 +7,6 @@ stores through whichever service the node has. Each sender has queues of its own
 import asyncio
 import contextlib
 import functools
-import logging
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
@@ -21,18 +20,17 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.cluster.serving.intake import LIVE_S
 from soundfix.cluster.tasks import keep_running
+from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import read_uplink
 from soundfix.connectors.hold import Held, Hold
 from soundfix.formats.frames import decode_frame
-from soundfix.model.errors import InputError
-from soundfix.store.senders import BROKER_PREFIX, Sender
+from soundfix.model.errors import DeviceError, InputError
+from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.uplink_file import Uplink
 
 _BATCH_UPLINKS = 250  # of at most 36 reports each, so within one request's limit
 _RETRY_S = 0.2
-_REVOKED = "the token is unknown or has been revoked"
-
-_logger = logging.getLogger(__name__)
+_BARRED = (REVOKED, NOT_ITS_ARRAY)
 
 
 class _Queue(NamedTuple):
@@ -52,11 +50,11 @@ class Uplinks:
     def __init__(self, folder: Path, brokers: Mapping[str, Sender], registry: CollectorRegistry) -> None:
         self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]))
         self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
+        self.faults = DeviceFaults()
         self._brokers = brokers
         self._service: Service | None = None
         self._queues: dict[_Queue, deque[Held]] = {}
         self._workers: dict[_Queue, asyncio.Task[None]] = {}
-        self._causes_told: set[tuple[str, str]] = set()
         held = Gauge(
             "soundfix_held_reports", "Uplinks' reports that the log does not have", registry=registry
         )
@@ -69,7 +67,9 @@ class Uplinks:
             # A token's limit may have changed unknown to this node, so it is judged on the way to the log.
             limit = sender.arrays if sender.name in self._brokers else None
             if found and limit is not None and found[0] not in limit:
-                raise InputError(f"{found[0]!r} is not among the `arrays` that this sender may report for")
+                raise DeviceError(
+                    found[0], f"{found[0]!r} is not among the `arrays` that this sender may report for"
+                )
         except InputError:
             self.outcomes.labels("bad").inc()
             raise
@@ -138,15 +138,19 @@ class Uplinks:
         """Settle the uplinks, except those of the arrays that are returned as flooding."""
         if not service.ready:
             raise Unavailable
-        refused: Mapping[str, str] = {held.uplink.array: _REVOKED for held in batch}
+        refused: Mapping[str, str] = {held.uplink.array: REVOKED for held in batch}
         flooding: frozenset[str] = frozenset()
         if sender := queue.limits or await self._look_up(service, queue.sender):
-            reports = [each for held in batch for each in decode_frame(held.uplink.array, held.uplink.frame)]
-            try:
-                causes = await service.submit(reports, sender)
-                refused = {reports[index].array: cause for index, cause in causes.items()}
-            except Flooding as error:
-                refused, flooding = error.refused, error.arrays
+            refused, flooding = await self._submit(service, batch, sender)
+        # One that is safe may have been answered 202, and nobody will send it again.
+        barred = [held for held in batch if held.safe and refused.get(held.uplink.array) in _BARRED]
+        if barred and not queue.sender.startswith(BROKER_PREFIX):
+            keeper = Sender(HELD_PREFIX + queue.sender, max_unplaced=(sender or Sender()).max_unplaced)
+            await _withdraw_from_now(service, keeper.name)
+            lost, waiting = await self._submit(service, barred, keeper)
+            note = f"; what a node had taken is stored as withdrawn, under the token {keeper.name}"
+            kept = {held.uplink.array: refused[held.uplink.array] + note for held in barred}
+            refused, flooding = {**refused, **kept, **lost}, flooding | waiting
         for held in batch:
             if held.uplink.array not in flooding:
                 self._settle(held, refused.get(held.uplink.array))
@@ -160,7 +164,23 @@ class Uplinks:
     def _settle(self, held: Held, refusal: str | None) -> None:
         self.hold.settle(held, refusal)
         self.outcomes.labels("dropped" if refusal else "stored").inc(held.copies)
-        if refusal and (held.uplink.sender, refusal) not in self._causes_told:
-            # A radio server tells nobody of a refusal.
-            self._causes_told.add((held.uplink.sender, refusal))
-            _logger.warning("dropped uplinks from %s: %s", held.uplink.sender, refusal)
+        if refusal:
+            self.faults.note(held.uplink.sender, held.uplink.array, refusal)
+
+    async def _submit(
+        self, service: Service, batch: list[Held], sender: Sender
+    ) -> tuple[Mapping[str, str], frozenset[str]]:
+        """Return the cause for each array that is refused, and the arrays that must wait."""
+        reports = [each for held in batch for each in decode_frame(held.uplink.array, held.uplink.frame)]
+        self.faults.inspect(sender.name, reports)
+        try:
+            causes = await service.submit(reports, sender)
+        except Flooding as error:
+            return error.refused, error.arrays
+        return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
+
+
+async def _withdraw_from_now(service: Service, sender: str) -> None:
+    """Return once whatever this sender brings next is withdrawn. An admin can cancel that."""
+    if not any(each.token == sender and not each.cancelled for each, _ in await service.withdrawals()):
+        await service.withdraw(sender, None, service.now_s(), None, "soundfix")

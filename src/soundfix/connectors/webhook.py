@@ -8,6 +8,7 @@ import msgspec
 from standardwebhooks.webhooks import Webhook
 
 from soundfix.cluster.files.settings import WebhookSettings
+from soundfix.cluster.files.tls import Renewable
 from soundfix.connectors.access import read_secret
 from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.http import MAX_REST_S, HttpTool
@@ -29,7 +30,7 @@ class WebhookTool(HttpTool):
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)
         self.address = settings.url
-        self._signer = Webhook(_read_key(settings))
+        self._signer = Renewable([settings.secret_file], lambda: Webhook(_read_key(settings)))
 
     async def send(self, alert: Alert, memo: Memo | None = None) -> None:
         """Post the alert, signed afresh so that a late one is not taken for a replay."""
@@ -42,7 +43,7 @@ class WebhookTool(HttpTool):
         headers = {
             "webhook-id": message_id,
             "webhook-timestamp": str(math.floor(now.timestamp())),
-            "webhook-signature": self._signer.sign(message_id, now, body),
+            "webhook-signature": self._signer().sign(message_id, now, body),
         }
         answer = await self._call("POST", self.address, headers, body)
         if answer.status == _GONE:

@@ -7,6 +7,7 @@ docs/radios.md is the specification; the encoder here is its reference.
 
 import itertools
 import math
+import re
 from collections.abc import Iterable, Iterator
 
 from soundfix.model.errors import InputError
@@ -23,6 +24,7 @@ _HEADER_BITS = (14, 18)  # boot; the time's high part
 _LOW_TIME_BITS = 26
 _RECORD_BITS = (8, _LOW_TIME_BITS, 3, 3, 16)  # seq; the time's low part; kind; reliability; value
 _TICKS_PER_S = 4096
+_RECENT_S = 1800.0  # Few arrays' clocks are further out.
 _AZIMUTH_STEPS, _ELEVATION_STEPS, _RELIABILITY_STEPS = 512, 128, 7
 _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermometer
 
@@ -30,7 +32,9 @@ _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermomet
 def count_reports(frame: bytes) -> int:
     """Return how many reports a frame has, or raise `InputError`. Any frame of a possible length is valid."""
     if len(frame) < HEADER_BYTES + RECORD_BYTES or (len(frame) - HEADER_BYTES) % RECORD_BYTES:
-        raise InputError(f"a frame has 11, 18, 25... bytes, but this has {len(frame)}")
+        is_text = re.fullmatch(rb"[0-9A-Fa-f]{22,}", frame)
+        advice = ": it looks like hexadecimal text, so have the modem send the bytes" if is_text else ""
+        raise InputError(f"a frame has 11, 18, 25... bytes, but this has {len(frame)}{advice}")
     return (len(frame) - HEADER_BYTES) // RECORD_BYTES
 
 
@@ -40,6 +44,14 @@ def decode_frame(array: str, frame: bytes) -> list[Report]:
     boot, high_time = _unpack(frame[:HEADER_BYTES], _HEADER_BITS)
     starts = range(HEADER_BYTES, len(frame), RECORD_BYTES)
     return [_decode_record(array, boot, high_time, frame[at : at + RECORD_BYTES]) for at in starts]
+
+
+def is_recent_frame(payload: bytes, now_s: float) -> bool:
+    """Return whether a payload is a frame of about this time. Other data passes once in a million."""
+    try:
+        return abs(decode_frame("-", payload)[0].time - now_s) < _RECENT_S
+    except InputError:
+        return False
 
 
 def encode_frames(reports: Iterable[Report], max_bytes: int = 51) -> Iterator[bytes]:

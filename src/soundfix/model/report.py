@@ -6,16 +6,19 @@ number is finite and within its limits, and a direction is a unit vector or has 
 
 import codecs
 import math
-from collections.abc import Iterable, Sequence
+import re
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
 from msgspec import Meta
 
 from soundfix.model.arrays import Table
+from soundfix.model.errors import InputError
+from soundfix.model.firmware_json import PADDING, standard_json
 from soundfix.model.kinds import HEARTBEAT, kind_of
 
 MAX_LINE_BYTES = 4096  # ten times a report with every hint
@@ -67,24 +70,88 @@ class Rejection(msgspec.Struct, frozen=True):
     error: str
 
 
+OnFault = Callable[[str | None, str, bool], None]
+"""Takes an array's name if that can be read, what is wrong with its line, and whether the line is refused."""
+
 _decode = msgspec.json.Decoder(Report).decode
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_FIELDS = {each.name: each for each in msgspec.structs.fields(Report)}
+# Any other optional field is a hint: a report is whole without it.
+_NOT_HINTS = ("doa", "reliability", "received")
+_HINTS = [name for name, each in _FIELDS.items() if not each.required and name not in _NOT_HINTS]
+_ROUNDED_RELIABILITY = 0.001  # A sum of 32-bit floats may pass 0 or 1 by this much.
+_ARRAY_NAME = re.compile(rb'"array"\s*:\s*"?([^",}]{1,64})')
+_UNREADABLE = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
 def parse_reports(
-    lines: Iterable[bytes], first_line: int = 1
+    lines: Iterable[bytes], first_line: int = 1, on_fault: OnFault = lambda *_: None
 ) -> tuple[list[Report], list[int], list[Rejection]]:
     """Return the good reports, their line numbers, and the refused lines. Blank lines are skipped."""
     reports, numbers, rejected = [], [], []
     for number, line in enumerate(lines, first_line):
-        if len(line) > MAX_LINE_BYTES:
-            rejected.append(Rejection(number, f"line is longer than {MAX_LINE_BYTES} bytes"))
-        elif text := line.removeprefix(codecs.BOM_UTF8).strip():
+        if not (text := line.removeprefix(codecs.BOM_UTF8).rstrip(PADDING).strip()):
+            continue
+        try:
+            if len(text) > MAX_LINE_BYTES:
+                raise InputError(f"line is longer than {MAX_LINE_BYTES} bytes")
             try:
                 reports.append(_decode(text))
-                numbers.append(number)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                rejected.append(Rejection(number, str(error)))
+            except _UNREADABLE:
+                reports.append(_decode_loosely(text, on_fault))
+            numbers.append(number)
+        except InputError as error:
+            rejected.append(Rejection(number, str(error)))
+            named = _ARRAY_NAME.search(text, 0, MAX_LINE_BYTES)
+            on_fault(named[1].decode(errors="replace") if named else None, str(error), True)
     return reports, numbers, rejected
+
+
+def _decode_loosely(text: bytes, on_fault: OnFault) -> Report:
+    """Read a line as firmware may have printed it, leaving out any faulty hint. Raises `InputError`."""
+    fields: dict[str, Any] = {}
+    faulty_hints = {}
+    try:
+        for name, raw in _decode_fields(standard_json(text)).items():
+            if name in _HINTS:
+                try:
+                    fields[name] = msgspec.convert(msgspec.json.decode(raw), _FIELDS[name].type, strict=False)
+                except _UNREADABLE as error:
+                    faulty_hints[name] = error
+            elif name in _FIELDS:
+                fields[name] = msgspec.json.decode(raw)
+        report = msgspec.convert(_mended(fields), Report, strict=False)
+    except _UNREADABLE as error:
+        raise InputError(str(error) + _advice(fields)) from None
+    for name, cause in faulty_hints.items():
+        on_fault(report.array, f"`{name}` is left out: {cause}", False)
+    return report
+
+
+def _mended(fields: dict[str, Any]) -> dict[str, Any]:
+    """Return a report's fields, with each unusual form that has only one meaning put in the usual one."""
+    array, doa, reliability = map(fields.get, ("array", "doa", "reliability"))
+    if type(array) is int:
+        fields["array"] = str(array)
+    if isinstance(doa, dict) and doa.keys() == {"x", "y", "z"}:
+        fields["doa"] = [doa[axis] for axis in "xyz"]
+    if isinstance(reliability, float) and -_ROUNDED_RELIABILITY < reliability < 1 + _ROUNDED_RELIABILITY:
+        fields["reliability"] = min(max(reliability, 0.0), 1.0)
+    if kind_of(str(fields.get("kind"))) == HEARTBEAT:
+        fields.pop("reliability", None)
+    elif fields.get("reliability") not in (0, "0"):
+        return fields
+    # A direction that is not used may hold anything.
+    return fields | {"doa": None}
+
+
+def _advice(fields: dict[str, Any]) -> str:
+    time = fields.get("time")
+    if isinstance(time, int | float) and time > MAX_TIME_S:
+        return ": `time` must be in seconds, with a fraction, and not in milliseconds or a finer unit"
+    if any(isinstance(count := fields.get(name), int) and count < 0 for name in ("boot", "seq")):
+        return ": print the counters as unsigned numbers"
+    return ""
 
 
 REPORT = np.dtype(

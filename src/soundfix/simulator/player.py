@@ -7,11 +7,12 @@ waits are counted from then. Another process makes the world, so that its bursts
 import asyncio
 import logging
 import re
+import ssl
 import time
 from array import array
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import AsyncExitStack, aclosing, closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import cycle
 from pathlib import Path
 
@@ -49,6 +50,7 @@ class Playback:
     token: str = field(repr=False)
     shard: tuple[int, int] = (0, 1)  # this player has every array whose number is I modulo N
     out: Path | None = None  # gets the whole world, and sends.csv with this player's batches
+    tls: ssl.SSLContext | None = None
 
     def __post_init__(self) -> None:
         for url in self.urls:
@@ -87,8 +89,9 @@ async def play(stage: Stage, playback: Playback) -> Figures:
     """Return, with the counts and waits of the run, once every report has been acknowledged."""
     async with AsyncExitStack() as stack:
         urls, token = playback.urls, playback.token
+        options = replace(_GATEWAY, tls=playback.tls)
         rotations = [urls[first:] + urls[:first] for first in range(len(urls))]
-        uplink = _Uplink([await stack.enter_async_context(Client(own, token, _GATEWAY)) for own in rotations])
+        uplink = _Uplink([await stack.enter_async_context(Client(own, token, options)) for own in rotations])
         pieces = await stack.enter_async_context(aclosing(_fetch_pieces(stage, playback)))
         try:
             async with asyncio.TaskGroup() as batches:

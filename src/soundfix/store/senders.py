@@ -25,6 +25,8 @@ RETURN_PREFIX = "return/"
 REGAINED_PREFIX = "regained/"
 """The ledger itself writes these, by sender: how often a name of the roster has entered its quota."""
 BROKER_PREFIX = "mqtt/"
+HELD_PREFIX = "held/"
+"""With a token's id, it names the sender of uplinks that a node held while the token was revoked."""
 
 MAX_UNPLACED = 25_000
 """A sender's default quota of names that have no place yet: a park of 20,000 arrays, with room to spare."""

@@ -13,7 +13,19 @@ from aiohttp.typedefs import Middleware
 from soundfix.cluster.files.settings import AlertSettings
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Radios, add_couriers
-from soundfix.web import admin, basemap, condition, feed, health, history, ingest, radios, senders, ties
+from soundfix.web import (
+    admin,
+    basemap,
+    condition,
+    devices,
+    feed,
+    health,
+    history,
+    ingest,
+    radios,
+    senders,
+    ties,
+)
 from soundfix.web.calls import SERVICE, refusals, reply
 from soundfix.web.openapi import openapi
 from soundfix.web.siblings import ORIGINS, add_siblings
@@ -27,6 +39,7 @@ CALLS = (
     *ties.calls,
     *condition.calls,
     *senders.calls,
+    *devices.calls,
     *health.calls,
     *basemap.calls,
 )
@@ -37,11 +50,15 @@ _CONTENT_SECURITY_POLICY = (
 )
 
 
-def bare_app(*outer: Middleware) -> web.Application:
+def bare_app(receivers: Radios, *outer: Middleware) -> web.Application:
     """Return an application with no calls yet, which reads bodies and words refusals as every call needs."""
     logging.getLogger("aiohttp.server").addFilter(_is_not_bad_http)
     # aiohttp's own unzipping takes a body that is cut short for a whole one.
-    return web.Application(middlewares=[*outer, refusals], handler_args={"auto_decompress": False})
+    app = web.Application(
+        middlewares=[*outer, refusals, devices.noting_refusals], handler_args={"auto_decompress": False}
+    )
+    app[radios.UPLINKS], app[devices.FAULTS] = receivers.uplinks, receivers.uplinks.faults
+    return app
 
 
 def create_app(
@@ -52,13 +69,12 @@ def create_app(
     node_urls: Sequence[str] = (),
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
-    app = bare_app()
+    app = bare_app(receivers)
     app[SERVICE] = service
     app[ingest.BODIES] = ingest.Bodies(service.registry)
     app[admin.SHELF] = admin.Shelf()
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
-    app[radios.UPLINKS] = receivers.uplinks
     service.registry.register(receivers.registry)
     add_couriers(service, tools)
     for call in CALLS:
@@ -70,6 +86,7 @@ def create_app(
     app.cleanup_ctx.append(feed.run_hub)
     app.cleanup_ctx.append(condition.keep_sampling)
     app.cleanup_ctx.append(_store_uplinks)
+    app.cleanup_ctx.append(devices.keep_sharing)
     app.on_shutdown.append(feed.end_streams)
     app.on_response_prepare.append(_add_headers)
     return app

@@ -168,6 +168,10 @@ async def read_body(
     """Return the body unzipped, telling `held` the size of each piece."""
     if _BODY in request:
         return request[_BODY]
+    has_length = hdrs.CONTENT_LENGTH in request.headers or hdrs.TRANSFER_ENCODING in request.headers
+    if not has_length and request.method != hdrs.METH_DELETE:
+        # HTTP takes such a request for an empty one, so what follows its head would be dropped unseen.
+        raise web.HTTPLengthRequired(text="send the header `Content-Length`, with the body's size in bytes")
     encoding = request.headers.get(hdrs.CONTENT_ENCODING, "").strip().lower() or "identity"
     if encoding != "identity" and encoding not in _UNZIPPERS:
         raise web.HTTPUnsupportedMediaType(text=f"the body is encoded with {encoding}: use gzip, or nothing")

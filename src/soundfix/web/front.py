@@ -59,8 +59,7 @@ class WebFront:
 
             return serve
 
-        app = bare_app(_closing)
-        app[radios.UPLINKS] = self._radios.uplinks
+        app = bare_app(self._radios, _closing)
         for call in radios.calls:
             app.router.add_route(call.method, call.path, guarded(call))
         app.router.add_route("*", "/{path:.*}", not_ready)

@@ -10,8 +10,10 @@ from prometheus_client import CollectorRegistry, Counter
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.formats.text import as_utf8
-from soundfix.model.report import Rejection, Report, parse_reports
+from soundfix.model.firmware_json import as_json_lines
+from soundfix.model.report import OnFault, Rejection, Report, parse_reports
 from soundfix.web.calls import SERVICE, TOKEN, Calls, read_body, reply, too_large
+from soundfix.web.devices import FAULTS
 
 MAX_BODY_BYTES = 8 << 20
 MAX_BODY_LINES = 10_000
@@ -62,17 +64,25 @@ calls = Calls()
 async def post_reports(request: web.Request) -> web.Response:
     """Store reports, one JSON object a line. A bad line is refused alone."""
     bodies, service = request.app[BODIES], request.app[SERVICE]
+    faults, sender = request.app[FAULTS], request[TOKEN].sender
+
+    def note(array: str | None, cause: str, lost: bool) -> None:
+        faults.note(sender.name, array, cause, lost=lost)
+
     with bodies.holding() as hold:
-        body = as_utf8(await read_body(request, MAX_BODY_BYTES, hold))
+        body = as_json_lines(as_utf8(await read_body(request, MAX_BODY_BYTES, hold)))
         num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
         if num_lines > MAX_BODY_LINES:
             raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
         with service.expecting(num_lines) as admit:
-            reports, numbers, rejected = await _parse(body.splitlines())
+            reports, numbers, rejected = await _parse(body.splitlines(), note)
             if len(reports) > MAX_BODY_LINES:
                 raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
             admit(reports)
-            refused = await service.submit(reports, request[TOKEN].sender) if reports else {}
+            refused = await service.submit(reports, sender) if reports else {}
+    faults.inspect(sender.name, reports)
+    for index, cause in refused.items():
+        note(reports[index].array, cause, True)
     rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
     if rejected:
         rejected.sort(key=lambda rejection: rejection.line)
@@ -80,11 +90,11 @@ async def post_reports(request: web.Request) -> web.Response:
     return reply(Receipt(len(reports) - len(refused), rejected))
 
 
-async def _parse(lines: list[bytes]) -> tuple[list[Report], list[int], list[Rejection]]:
-    reports, numbers, rejected = parse_reports(lines[:_SLICE_LINES])
+async def _parse(lines: list[bytes], on_fault: OnFault) -> tuple[list[Report], list[int], list[Rejection]]:
+    reports, numbers, rejected = parse_reports(lines[:_SLICE_LINES], 1, on_fault)
     for start in range(_SLICE_LINES, len(lines), _SLICE_LINES):
         await asyncio.sleep(0)
-        more = parse_reports(lines[start : start + _SLICE_LINES], first_line=start + 1)
+        more = parse_reports(lines[start : start + _SLICE_LINES], start + 1, on_fault)
         reports += more[0]
         numbers += more[1]
         rejected += more[2]

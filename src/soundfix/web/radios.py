@@ -11,7 +11,7 @@ from soundfix.cluster.files.settings import RadioServer
 from soundfix.connectors.envelopes import MAX_UPLINK_BYTES
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.formats.frames import count_reports
-from soundfix.model.errors import InputError
+from soundfix.model.errors import DeviceError
 from soundfix.web.calls import TOKEN, Calls, read_body, reply
 
 # ChirpStack posts to its list of nodes in turn, so a node that cannot store must not keep it long.
@@ -62,7 +62,7 @@ async def _take(request: web.Request, server: RadioServer) -> web.Response:
             await hold.until(lambda: held.settled)
     await hold.until(lambda: held.safe or hold.failure)
     if held.refusal:
-        raise InputError(held.refusal)
+        raise DeviceError(uplink.array, held.refusal)
     if not held.safe:
         raise Unavailable(hold.failure)
     if not held.settled:

@@ -112,6 +112,8 @@ class TlsSettings(Section, frozen=True, kw_only=True):
     ca: Path | None = None
     certificate: Path | None = None
     key: Path | None = None
+    server_name: Host | None = None
+    """The name in the server's certificate, if that is not the one by which it is reached."""
 
 
 class SocketSettings(TlsSettings, frozen=True, kw_only=True):

@@ -33,6 +33,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import Put, Record, Regained
 from soundfix.store.senders import (
+    HELD_PREFIX,
     NOTICE_KEY,
     RETIREMENT_PREFIX,
     RETURN_PREFIX,
@@ -282,7 +283,7 @@ class Census:
             for key, setting in settings.items()
             if key.startswith(TOKEN_PREFIX) and setting.value is None
         }
-        self._revoked = np.array([name in revoked for name in roster.senders.names])
+        self._revoked = np.array([name.removeprefix(HELD_PREFIX) in revoked for name in roster.senders.names])
 
 
 SITE_IS_FULL = f"the site already has {MAX_ARRAYS} arrays, which is its limit"

@@ -15,6 +15,7 @@ from soundfix.site.leader import Checkpoint
 from soundfix.site.withdrawals import DONE
 from soundfix.store.archive import Archive
 from soundfix.store.senders import (
+    HELD_PREFIX,
     NOTICE_KEY,
     RETIREMENT_PREFIX,
     WITHDRAWAL_PREFIX,
@@ -71,7 +72,7 @@ class SendersDesk(SettingsDesk):
         roster, archiver = self._replica.ledger.roster, self._replica.archiver
         if array is not None and array not in roster.arrays.index:
             raise InputError("no array has reported under that name")
-        if array is None and not (token and token in roster.senders.index):
+        if array is None and not (token and (token in roster.senders.index or token.startswith(HELD_PREFIX))):
             raise InputError("no stored report was brought by a token with that id")
         if since_s > (now_s := self._presence.now_s()):
             raise InputError("`since` is in the future, so nothing would be withdrawn")

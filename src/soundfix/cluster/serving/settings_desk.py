@@ -118,6 +118,10 @@ class SettingsDesk:
     async def get_values(self, prefix: str) -> dict[str, bytes]:
         """Return the values whose names begin so."""
         await self._replica.barrier()
+        return self.known_values(prefix)
+
+    def known_values(self, prefix: str) -> dict[str, bytes]:
+        """Return the same as far as this node has applied the log, with no round trip."""
         return {
             key.removeprefix(VALUE_PREFIX): setting.value
             for key, setting in self._replica.ledger.settings.items()
@@ -139,6 +143,10 @@ class SettingsDesk:
         if term is None:
             raise Unavailable("this node does not lead")
         await self._put(VALUE_PREFIX + name, value, term)
+
+    async def share_value(self, name: str, value: bytes) -> None:
+        """Store a named value that only this node writes, whether or not it leads."""
+        await write(self._replica, SERVICE_ITSELF, lambda: Change(VALUE_PREFIX + name, value))
 
     async def _add_first_tokens(self, digests: Mapping[str, Role]) -> None:
         """Store those that the site has never had, so that a revoked one stays revoked."""
