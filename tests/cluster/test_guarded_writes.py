@@ -57,9 +57,7 @@ def held_up(cluster, node, coroutine, meanwhile):
     append, held = node.log.append, []
 
     async def hold(entry):
-        # The set of ties in force is copied first, which changes nothing.
-        others = (record for record in decode_entry(entry) if not isinstance(record, Beat))
-        if any(getattr(record, "key", "") != "ties/0" for record in others):
+        if not all(isinstance(record, Beat) for record in decode_entry(entry)):
             held.append(entry)
         else:
             await append(entry)

@@ -21,9 +21,9 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.outlasting import tokens_in_force
 from soundfix.formats.ties import parse_ties
 from soundfix.store.archive_files import read_state
+from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token, new_token
-from soundfix.store.tie_sets import tie_sets
 from tests.cluster.folders import (
     add_reports,
     history_of,
@@ -215,7 +215,7 @@ def test_ties_that_two_histories_gave_one_version_are_both_kept(one, tmp_path):
     walked = set_ties(one.n1, 55)
     for _ in range(2):
         soundfix(*restore_later)
-        sets = [each.ties for each in tie_sets(history_of(one.n1).settings)]
+        sets = [each.pieces for each in TIES.history(history_of(one.n1).settings)]
         assert (sets[0], sets.count(walked)) == (saved, 1)
 
 

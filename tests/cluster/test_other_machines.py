@@ -32,10 +32,10 @@ from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
+from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
-from soundfix.store.tie_sets import tie_set_key, tie_sets, ties_in_force
 from tests.cluster.folders import (
     add_reports,
     history_of,
@@ -195,13 +195,12 @@ def test_a_set_of_ties_that_only_another_machine_has_keeps_its_version(apart):
     for node_dir, known in ((apart.n1, sets[:1]), (apart.n3, sets)):
         with writing(node_dir) as store:
             for version, ties in enumerate(known):
-                store.apply(
-                    Put(tie_set_key(version), 0, msgspec.msgpack.encode(ties_in_force(store.ledger.settings)))
-                )
+                replaced = TIES.in_force(store.ledger.settings)
+                store.apply(Put(TIES.set_key(version), 0, msgspec.msgpack.encode(replaced)))
                 store.apply(Put(TIES_KEY, version, msgspec.msgpack.encode(ties)))
     soundfix(*apart.restore)
     take_up_the_restore(apart)
-    found = {each.version: each.ties for each in tie_sets(history_of(apart.n1).settings)}
+    found = {each.version: each.pieces for each in TIES.history(history_of(apart.n1).settings)}
     assert [found.get(version) for version in (1, 2, 3)] == [*sets, []]
 
 

@@ -35,9 +35,9 @@ from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import check_archive, export_archive
 from soundfix.store.atlas import moved_since
+from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
-from soundfix.store.tie_sets import tie_sets
 from tests.cluster.folders import (
     add_reports,
     first_tokens,
@@ -380,8 +380,8 @@ def test_a_restore_gives_no_version_of_the_ties_again_and_keeps_the_later_sets(o
     with writing(one.n1) as store:
         store.apply(Put(TIES_KEY, 0, msgspec.msgpack.encode(ties)))
     soundfix(*one.restore)
-    sets = tie_sets(history_of(one.n1).settings)
-    assert [(each.version, each.ties) for each in sets] == [(2, []), (1, ties), (0, [])]
+    sets = TIES.history(history_of(one.n1).settings)
+    assert [(each.version, each.pieces) for each in sets] == [(2, []), (1, ties), (0, [])]
 
 
 def test_a_restore_is_undone_by_restoring_what_it_set_aside(one):

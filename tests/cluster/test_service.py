@@ -63,7 +63,7 @@ def test_a_read_on_any_node_shows_what_another_has_acknowledged(cluster):
     cluster.call(one, one.service.ties.replace([Tie("a1", 54.3, -2.4, 8.0)]))
     cluster.call(one, one.service.marks.add(Mark("i1", "confirmed", "two men", "", 0.0)))
     two.paused = False
-    assert cluster.call(two, two.service.ties.in_force()).ties == [Tie("a1", 54.3, -2.4, 8.0)]
+    assert cluster.call(two, two.service.ties.in_force()).rows == [Tie("a1", 54.3, -2.4, 8.0)]
     assert cluster.call(two, two.service.marks.since(0.0))[0].note == "two men"
     assert len(stored_reports(cluster, two)) == 1
 
@@ -83,7 +83,9 @@ def test_marks_and_ties_written_at_once_through_different_nodes_are_all_kept(clu
     assert answers[0] == answers[1] == answers[2]
     marks, sets = answers[0]
     assert (
-        sorted(mark.by for mark in marks) == sorted(tie.array for each in sets for tie in each.ties) == names
+        sorted(mark.by for mark in marks)
+        == sorted(tie.array for each in sets for tie in each.pieces)
+        == names
     )
 
 

@@ -49,14 +49,14 @@ def test_a_node_of_an_earlier_release_can_read_no_entry_of_this_one(cluster):
 def test_a_node_of_an_earlier_release_changes_nothing(cluster):
     leader, (node, _) = cluster.leader(), bystander(cluster)
     ties = cluster.call(node, node.service.ties.replace(TIES, "Ada"))
-    land(cluster, GuardedPut("ties", ties.version, msgspec.msgpack.encode([])), LAST_FORMAT_OF_050)
+    land(cluster, GuardedPut("ties", ties.kept.version, msgspec.msgpack.encode([])), LAST_FORMAT_OF_050)
     land(cluster, pack_reports(*draft_reports([report()]), START_S, 0), LAST_FORMAT_OF_050)
     leader.paused = True
     cluster.run(0.05)
     seat = node.service._state.seats[LEADER]
     land(cluster, Claim("old", LEADER, seat.term, seat.pulse), 1)
     leader.paused = False
-    assert cluster.call(node, node.service.ties.in_force()).ties == TIES
+    assert cluster.call(node, node.service.ties.in_force()).rows == TIES
     assert stored_reports(cluster, node) == [] and node.service._state.seats[LEADER].node != "old"
 
 

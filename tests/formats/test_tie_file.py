@@ -4,8 +4,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from soundfix.formats.ties import MAX_TIES, parse_ties
+from soundfix.formats import fix_files
+from soundfix.formats.known_sounds import parse_known_sounds
+from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
+from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 
 HEADER = "array,lat,lon,accuracy_m\n"
@@ -56,7 +59,8 @@ def test_a_tie_that_is_merely_far_off_is_left_to_the_calibration():
     ("text", "cause"),
     [
         ("", "header"),
-        ("array,lat,lon\na,1,1", "accuracy_m cannot be found"),
+        ("array,lat,accuracy_m\na,1,1", "lon cannot be found"),
+        ("array,lat,lon,Accuracy (ft)\na,1,1,30", "`accuracy_ft`.*in metres"),
         ("array,lat,lat,lon,accuracy_m", "twice"),
         (HEADER + "a,151.2,-33.8,8", "line 2: .*swapped"),
         (PLAIN + "\nb,-2.46,54.31,8", "line 5: .*swapped"),
@@ -70,19 +74,92 @@ def test_a_tie_that_is_merely_far_off_is_left_to_the_calibration():
         ("array;lat;lon;accuracy_m;alt_m\na;54,3;-2;8;1.148", "`alt_m`.*thousands"),
         ("array,lat,lon,accuracy_m,heading_deg\na,54.3,-2,8,400", "`heading_deg` is 400"),
         (HEADER + "a,54,31,-2,47,8", "line 2: more cells"),
-        (HEADER + "a,54°18'N,-2,8", "line 2: `lat`.*not a decimal number"),
+        (HEADER + "a,54°18'N north,-2,8", "line 2: `lat`.*not a decimal number"),
+        (HEADER + "a,54°61'N,-2,8", "line 2: `lat`.*below 60"),
+        (HEADER + "a,54.5°18'N,-2,8", "only the last part has a fraction"),
+        (HEADER + "a,-54.3 N,-2,8", "both hemispheres"),
+        (HEADER + "a,2.4 W,54.3 N,8", "line 2: .*swapped"),
+        ("a,2°9'S,34°40'E,8\n" + HEADER, "line 1: a tie is above the header"),
+        ("array,lat,lon,moved\na,54,-2,yes", "needs its `time`"),
+        ("array,lat,lon,moved\na,54,-2,perhaps", "yes or no"),
+        ('<gpx><wpt lat="1" lon="2"/></gpx>', "waypoint 1: `name` is empty"),
+        ('<gpx><trk><trkseg><trkpt lat="1" lon="2"/></trkseg></trk></gpx>', "no waypoints"),
+        ('<gpx><wpt lat="1" lon="2"><name>a</name></wpt>', "cut short"),
+        ("<kml></kml>", "kml and not GPX"),
         (HEADER + "a,nan,-2,8", "not a decimal number"),
-        (HEADER + "a,54,-2", "`accuracy_m` is empty"),
+        (HEADER + "a,54", "`lon` is empty"),
         (HEADER + "a,54,-2,0", "above 0"),
         (HEADER + "a,5431204,-247133,8", "decimal degrees"),
         ("array,lat,lon,accuracy_m,time\na,54,-2,8,2027-01-05 10:00", "no time zone"),
         ("array,lat,lon,accuracy_m,time\na,54,-2,8,01/02/2027", "ISO 8601"),
-        pytest.param(HEADER + "a,54,-2,8\n" * (MAX_TIES + 1), f"more than {MAX_TIES}", id="too many"),
     ],
 )
 def test_a_refusal_names_the_cause(text, cause):
     with pytest.raises(InputError, match=cause):
         parse_ties(text.encode())
+
+
+def test_too_many_ties_are_refused(monkeypatch):
+    monkeypatch.setattr(fix_files, "MAX_FIXES", 50)
+    with pytest.raises(InputError, match="line 52: more than 50 ties"):
+        parse_ties((HEADER + "a,54,-2,8\n" * 51).encode())
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "2.1505 S,34.68 E",
+        "s2.1505,e34.68",
+        "2.1505°S,+34.68°",
+        "-2.1505 S,34.68",
+        "2°09.03'S,34°40.8'E",
+        "S 2 09.03,E 034 40.8",
+        "-2°9.03',34° 40.8",
+        """"2°09'1.8""S","34°40'48""E\"""",
+        """2°09'1.8"S,34°40'48''E""",
+        "2º 9\N{PRIME} 1.8\N{DOUBLE PRIME} S,34º40\N{RIGHT SINGLE QUOTATION MARK}48",
+        "-2:09:01.8,34:40:48",
+        "2.1505,34.68,S,E",
+    ],
+)
+def test_a_place_may_have_minutes_seconds_and_hemispheres(cells):
+    (tie,) = parse_ties(f"array,lat,lon,N/S,E/W\na,{cells}".encode())
+    assert (tie.lat, tie.lon) == pytest.approx((-2.1505, 34.68), abs=1e-12)
+
+
+def test_minutes_keep_the_sign_of_a_place_within_a_degree_of_the_equator():
+    assert parse_ties("array,lat,lon\na,-0°30',0°15'W".encode()) == [Tie("a", -0.5, -0.25, 10.0)]
+
+
+def test_a_fix_with_no_accuracy_has_the_usual_one():
+    for text in ("array,lat,lon\na,54,-2", HEADER + "a,54,-2,"):
+        assert parse_ties(text.encode()) == [Tie("a", 54, -2, 10.0)]
+
+
+@pytest.mark.parametrize(
+    ("creator", "inside", "accuracy_m"),
+    [
+        ("OsmAnd 4", "<hdop>4</hdop>", 4),
+        ("eTrex", "<hdop>0.9</hdop>", 10),
+        ("eTrex", "<hdop>4</hdop>", 20),
+        ("eTrex", "", 10),
+        ("Logger", "<extensions><accuracy>6</accuracy><name>other</name></extensions>", 6),
+    ],
+)
+def test_gpx_gives_its_waypoints(creator, inside, accuracy_m):
+    text = f"""<?xml version="1.0" encoding="UTF-8"?>
+        <gpx creator="{creator}" xmlns="http://www.topografix.com/GPX/1/1"><metadata><name>day</name></metadata>
+        <wpt lat="-2.15" lon="34.68"><ele>9</ele><time>2027-01-05T11:53:20</time><name>a1</name>{inside}</wpt>
+        <trk><name>walk</name><trkseg><trkpt lat="1" lon="2"/></trkseg></trk></gpx>"""
+    assert parse_ties(text.encode()) == [Tie("a1", -2.15, 34.68, accuracy_m, 1799150000)]
+    assert parse_known_sounds(text.encode()) == [KnownSound(-2.15, 34.68, accuracy_m, 1799150000)]
+
+
+def test_a_test_sound_needs_a_time():
+    text = "time;Latitude;Longitude;time_accuracy_s\n2027-01-05T11:53:20Z;2,15 S;34,68 E;5\n"
+    assert parse_known_sounds(text.encode()) == [KnownSound(-2.15, 34.68, 10, 1799150000, 5)]
+    with pytest.raises(InputError, match="line 3: `time` is empty"):
+        parse_known_sounds((text + ";1;2;").encode())
 
 
 def test_another_encoding_is_refused_and_not_guessed():

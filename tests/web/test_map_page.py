@@ -204,10 +204,10 @@ def test_an_operator_sees_why_an_array_is_suspect_and_enters_a_tie(node, visit):
     expect(page.locator("#nodes")).to_contain_text("n1ready")
     for field, value in {"array": names[1], "lat": "151,2", "lon": "-33.8", "accuracy": "8"}.items():
         page.fill(f"#tie-{field}", value)
-    page.click("#tie-form button")
+    page.click("#tie-add")
     expect(page.locator("#tie-error")).to_contain_text("swapped")
     page.fill("#tie-lat", "54,3")
-    page.click("#tie-form button")
+    page.click("#tie-add")
     expect(page.locator("#ties")).to_contain_text("set aside: 250 m from the others")
     assert [tie["lat"] for tie in node.ask("GET", "/v1/ties").json["ties"]] == [54.3]
     page.click("#ties button")

@@ -100,14 +100,15 @@ def test_edits_of_the_ties_cannot_cross(node, visit):
     page, overtaken = visit(node.url, OPERATOR), []
 
     def overtake(route):
-        if route.request.method == "PUT" and not overtaken:
+        if route.request.method == "POST" and not overtaken:
             overtaken.append(node.ask("PUT", "/v1/ties", ties_file("a1", "a2", "a3", "a4")))
         route.continue_()
 
-    page.route(re.compile(r"/v1/ties\?"), overtake)
+    page.route(re.compile(r"/v1/ties/remove"), overtake)
     expect(page.locator("#ties li")).to_have_count(3)
     page.eval_on_selector_all("#ties button", "(all) => all.slice(0, 2).forEach((each) => each.click())")
     expect(page.locator("#ties li b")).to_have_text(["a3", "a4"])
+    assert overtaken
     page.set_input_files(
         "#tie-file", {"name": "t.csv", "mimeType": "text/csv", "buffer": ties_file().encode()}
     )

@@ -16,7 +16,7 @@ from tests.web.test_map_page_edges import OPERATOR, notes
 from tests.web.test_marks_ties_and_kinds import incident, mark, tied
 
 # ruff: noqa: F811
-MARK, TIES = re.compile(r"/mark$"), re.compile(r"/v1/ties\?.")
+MARK, TIES = re.compile(r"/mark$"), re.compile(r"/v1/ties\?.*moved")
 
 
 def opened(node, visit, **device):

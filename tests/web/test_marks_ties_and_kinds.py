@@ -137,7 +137,7 @@ def test_kinds_match_however_they_are_spelt(node):
 def test_emptying_the_ties_must_be_meant(node):
     node.ask("PUT", "/v1/ties", ties_file("a1", "a2"))
     assert node.ask("PUT", "/v1/ties", HEADER).status == 400
-    assert "--clear" in command(node, "ties", "-", input=HEADER).output
+    assert "--clear" in command(node, "ties", "--replace", "-", input=HEADER).output
     assert tied(node) == ["a1", "a2"]
     assert "a1, a2" in command(node, "ties", "--clear").output
     assert tied(node) == []
@@ -149,7 +149,7 @@ def test_undo_goes_back_one_change_at_a_time_to_the_ties_of_an_earlier_release(n
     store_as_an_earlier_release(node, "ties", [{"array": "a0", "lat": 54.0, "lon": -2.0, "accuracy_m": 8.0}])
     sets = [["a0"], ["a1"], ["a1", "a2"], ["a1"]]
     for names in sets[1:]:
-        assert command(node, "ties", "-", input=ties_file(*names)).exit_code == 0
+        assert command(node, "ties", "--replace", "-", input=ties_file(*names)).exit_code == 0
     for names in sets[-2::-1]:
         assert command(node, "ties", "--undo").exit_code == 0
         assert tied(node) == names

@@ -39,6 +39,7 @@ from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -126,6 +127,9 @@ class Calibrator:
         self._publisher.set_ties(ties)
         self._tied = {tie.array for tie in ties}
         self._due_s = -math.inf
+
+    def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
+        """Replace the test sounds. A map from sounds alone has no use for them."""
 
     @property
     def heard_s(self) -> Floats:

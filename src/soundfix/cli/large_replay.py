@@ -19,6 +19,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.pool import SiteWorkers
+from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import REPORT
 from soundfix.model.tie import Tie
 from soundfix.site.history import Batch
@@ -71,10 +72,14 @@ def is_worth_sharing(recording: Recording) -> bool:
 
 
 def replay_alone(
-    spool: Spool, ties: Sequence[Tie], options: CalibratorOptions, executor: Inline
+    spool: Spool,
+    ties: Sequence[Tie],
+    options: CalibratorOptions,
+    executor: Inline,
+    test_sounds: Sequence[KnownSound] = (),
 ) -> Generator[Batch | Adopted, None, None]:
     """Yield what `replay` does, on this thread alone."""
-    rounds = calibrate(spool.recording, ties, options, InProcess())
+    rounds = calibrate(spool.recording, ties, options, InProcess(), test_sounds)
     with tempfile.TemporaryFile() as feed:
         yield from spool.paged_out(
             replay(spool.recording, rounds, executor, InProcess(), map, _FileShelf(feed))
@@ -82,13 +87,20 @@ def replay_alone(
 
 
 def replay_shared(
-    spool: Spool, ties: Sequence[Tie], options: CalibratorOptions, executor: Inline, num_workers: int | None
+    spool: Spool,
+    ties: Sequence[Tie],
+    options: CalibratorOptions,
+    executor: Inline,
+    num_workers: int | None,
+    test_sounds: Sequence[KnownSound] = (),
 ) -> Generator[Batch | Adopted, None, None]:
     """Yield what `replay` does, while another process works on the calibrator's next rounds."""
     roster = spool.rest.roster
     ahead = _ARRAYS_AHEAD // len(roster.arrays)
     with (
-        closing(Stream(ahead, _rounds, spool.path, spool.rest, ties, options, num_workers)) as rounds,
+        closing(
+            Stream(ahead, _rounds, spool.path, spool.rest, ties, options, num_workers, test_sounds)
+        ) as rounds,
         closing(SiteWorkers(roster, num_workers)) as workers,
         ThreadPoolExecutor(num_workers) as threads,
         tempfile.TemporaryFile() as feed,
@@ -98,8 +110,13 @@ def replay_shared(
 
 
 def _rounds(
-    path: Path, rest: Recording, ties: Sequence[Tie], options: CalibratorOptions, num_workers: int | None
+    path: Path,
+    rest: Recording,
+    ties: Sequence[Tie],
+    options: CalibratorOptions,
+    num_workers: int | None,
+    test_sounds: Sequence[KnownSound],
 ) -> Iterator[Adopted]:
     spool = Spool(path, rest)
     with closing(SiteWorkers(rest.roster, num_workers)) as workers:
-        yield from spool.paged_out(calibrate(spool.recording, ties, options, workers))
+        yield from spool.paged_out(calibrate(spool.recording, ties, options, workers, test_sounds))

@@ -17,10 +17,12 @@ from rich.console import Console
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
 from soundfix.cli.result_folder import ResultFolder
+from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
+from soundfix.model.tie import MIRRORED
 from soundfix.site import replay as core
 from soundfix.site.recording import Recording
 
@@ -49,7 +51,8 @@ class _Logged(core.Inline):
 @click.option(
     "--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the result."
 )
-@click.option("--ties", type=_FILE, help="CSV of phone fixes, which put the map on the Earth.")
+@click.option("--ties", type=_FILE, help="CSV or GPX of phone fixes, which put the map on the Earth.")
+@click.option("--test-sounds", type=_FILE, help="CSV or GPX of sounds made at known places and times.")
 @click.option("--temperature", type=float, help="Air temperature in °C, if no array has a thermometer.")
 @click.option(
     "--thermometer-error",
@@ -64,6 +67,7 @@ def replay(
     reports: Path,
     out: Path,
     ties: Path | None,
+    test_sounds: Path | None,
     temperature: float | None,
     thermometer_error: float,
     humidity: float,
@@ -78,6 +82,7 @@ def replay(
         thermometer_error_c=thermometer_error,
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
+    sounds = parse_known_sounds(test_sounds.read_bytes()) if test_sounds else []
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())
         gc.set_threshold(_OBJECTS_A_COLLECTION)
@@ -92,9 +97,9 @@ def replay(
         spool = Spool(Path(file.name), rest)
         recording = spool.recording
         if is_worth_sharing(recording) if workers is None else workers > 1:
-            outputs = replay_shared(spool, fixes, options, _Logged(), workers)
+            outputs = replay_shared(spool, fixes, options, _Logged(), workers, sounds)
         else:
-            outputs = replay_alone(spool, fixes, options, _Logged())
+            outputs = replay_alone(spool, fixes, options, _Logged(), sounds)
         stack.enter_context(closing(outputs))
         folder = stack.enter_context(closing(ResultFolder(out, recording)))
         start_s, end_s = recording.reports["received_s"][[0, -1]].tolist()
@@ -110,6 +115,8 @@ def replay(
     )
     for array, cause in folder.calibration.rejected_ties:
         click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
+    if any(frame.mirrored for frame in folder.calibration.frames):
+        click.echo(f"Check the ties: {MIRRORED}.", err=True)
     if unknown := sorted({fix.array for fix in fixes}.difference(recording.roster.arrays.names)):
         click.echo(f"These ties name no array in the recording: {', '.join(unknown)}", err=True)
 

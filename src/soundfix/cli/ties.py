@@ -1,4 +1,4 @@
-"""`soundfix ties`: set and show the phone fixes that put the map on the Earth."""
+"""`soundfix ties`: add, show and remove the phone fixes that put the map on the Earth."""
 
 from typing import Any, BinaryIO
 
@@ -8,63 +8,117 @@ import msgspec
 from soundfix.cli.remote import plain, print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.times import format_time
+from soundfix.model.tie import MIRRORED
 
-_NO_ROWS = b"array,lat,lon,accuracy_m\n"
-_MAX_NAMES = 5  # of the arrays that a change touched
+_NO_ROWS = b"array,lat,lon\n"
+_MAX_NAMES = 5  # So many of the arrays that a change touched are named.
+_AFTER_CHANGE = {"limit": 100}  # After a change, so many of the newest ties are listed.
+_WORKING_S = 60.0  # The largest file takes a busy node this long.
 
 
 @click.command()
 @click.argument("file", type=click.File("rb"), required=False)
-@click.option("--undo", is_flag=True, help="Take back the last change. Repeat it to go further back.")
+@click.option("--moved", is_flag=True, help="With FILE: the arrays were moved since the earlier ties.")
+@click.option("--replace", is_flag=True, help="With FILE: remove every tie that is not in it.")
+@click.option("--remove", metavar="ARRAY", multiple=True, help="Remove this array's ties; repeat for more.")
+@click.option(
+    "--undo", is_flag=True, help="Take back this token's last change. Repeat it to go further back."
+)
 @click.option("--history", is_flag=True, help="List every set of ties that the site has had.")
 @click.option("--restore", type=click.IntRange(0), metavar="VERSION", help="Bring back a set of --history.")
 @click.option("--clear", is_flag=True, help="Remove every tie, which takes the map off the Earth.")
-@with_client("admin")
+@with_client("admin", _WORKING_S)
 async def ties(
-    client: Client, file: BinaryIO | None, undo: bool, history: bool, restore: int | None, clear: bool
+    client: Client,
+    file: BinaryIO | None,
+    moved: bool,
+    replace: bool,
+    remove: tuple[str, ...],
+    undo: bool,
+    history: bool,
+    restore: int | None,
+    clear: bool,
 ) -> None:
-    """Replace the ties with those of a CSV FILE, or with no FILE show how each is faring.
+    """Add the ties of a CSV or GPX FILE, or with no FILE show how each tie is faring.
 
-    The columns are array, lat, lon and accuracy_m, and optionally time, alt_m and heading_deg.
+    The columns are array, lat and lon, and optionally accuracy_m, time, alt_m, heading_deg and moved.
     Every earlier set is kept.
     """
-    if sum([file is not None, undo, history, restore is not None, clear]) > 1:
-        raise click.UsageError("give only one of FILE, --undo, --history, --restore and --clear")
+    if sum([file is not None, bool(remove), undo, history, restore is not None, clear]) > 1:
+        raise click.UsageError("give only one of FILE, --remove, --undo, --history, --restore and --clear")
+    if moved + replace > (file is not None):
+        raise click.UsageError("--moved and --replace each need a FILE, and do not go together")
     if history:
-        _print_history((await client.call("GET", "/v1/ties/history"))["sets"])
+        _print_history((await client.call("GET", "/v1/ties/history", {"limit": 0}))["sets"])
         return
-    before = stored = await client.call("GET", "/v1/ties")
-    seen = {"if_version": before["version"]}
-    if undo and (restore := before["undo"]) is None:
-        raise click.ClickException("there is no earlier set of ties to go back to")
-    if restore is not None:
-        wish = {"version": restore} if undo else {"version": restore, "undo": False}
-        stored = await client.call("PUT", "/v1/ties/restore", seen, msgspec.json.encode(wish))
-    elif clear:
+    if not (file or remove or undo or clear) and restore is None:
+        await _print_states(client)
+        return
+    version = (await client.call("GET", "/v1/ties", {"limit": 0}))["version"]
+    seen = {"if_version": version, **_AFTER_CHANGE}
+    if undo:
+        stored = await client.call("POST", "/v1/ties/undo", _AFTER_CHANGE, b"{}")
+    elif restore is not None:
+        wish = msgspec.json.encode({"version": restore, "undo": False})
+        stored = await client.call("PUT", "/v1/ties/restore", seen, wish)
+    elif remove:
+        stored = await client.call("POST", "/v1/ties/remove", _AFTER_CHANGE, await _ties_of(client, remove))
+    elif file is None:
         stored = await client.call("PUT", "/v1/ties", {**seen, "empty": "true"}, _NO_ROWS)
-    elif file:
+    elif replace:
         stored = await client.call("PUT", "/v1/ties", seen, file.read())
-    if stored["ties"]:
-        await _print_ties(client, stored, just_stored=stored is not before)
     else:
-        click.echo("There are no ties. Two or more put the map on the Earth.")
-    if not undo and (gone := _lacking(before, stored)):
-        click.echo(f"Removed or changed: {gone}. `soundfix ties --undo` takes that back.", err=True)
+        stored = await client.call(
+            "POST", "/v1/ties", {**_AFTER_CHANGE, "moved": str(moved).lower()}, file.read()
+        )
+    _print_ties(stored, None)
+    _print_change(stored["change"] if stored.get("changed", stored["version"] != version) else None, undo)
 
 
-async def _print_ties(client: Client, stored: dict[str, Any], just_stored: bool) -> None:
+async def _ties_of(client: Client, arrays: tuple[str, ...]) -> bytes:
+    found = []
+    for array in arrays:
+        if not (own := (await client.call("GET", "/v1/ties", {"array": array}))["ties"]):
+            raise click.ClickException(f"{plain(array)} has no tie")
+        found += own
+    return msgspec.json.encode({"ties": found})
+
+
+def _print_change(change: dict[str, Any] | None, was_undo: bool) -> None:
+    if change is None:
+        click.echo("Nothing changed.", err=True)
+        return
+    if added := _names(change, "added"):
+        click.echo(f"Added: {added}.", err=True)
+    if removed := _names(change, "removed"):
+        advice = "" if was_undo else " `soundfix ties --undo` takes that back."
+        click.echo(f"Removed or changed: {removed}.{advice}", err=True)
+
+
+async def _print_states(client: Client) -> None:
+    stored = await client.call("GET", "/v1/ties")
     calibration = b"".join([piece async for piece in client.download("/v1/calibration")])
     arrays = {line["array"]: line for line in msgspec.json.Decoder().decode_lines(calibration)}
-    rows = []
+    _print_ties(stored, arrays)
+    if any(line.get("mirrored") for line in arrays.values()):
+        click.echo(f"Check the ties: {MIRRORED}.", err=True)
+
+
+def _print_ties(stored: dict[str, Any], arrays: dict[str, dict[str, Any]] | None) -> None:
+    """`arrays` has the calibration's lines, unless the ties are too new for it."""
+    if not stored["ties"]:
+        click.echo("There are no ties. Two or more put the map on the Earth.")
+        return
+    rows, unheard = [], set(stored["unheard"])
     for tie in stored["ties"]:
-        if tie["array"] in stored["unheard"]:
+        if tie["array"] in unheard:
             state = "no array of this name has reported"
-        elif just_stored:
-            state = "stored"
         else:
-            state = _state(tie, arrays.get(tie["array"], {}))
-        rows.append([tie["array"], tie["lat"], tie["lon"], tie["accuracy_m"], state])
+            state = "stored" if arrays is None else _state(tie, arrays.get(tie["array"], {}))
+        rows.append([tie["array"], round(tie["lat"], 8), round(tie["lon"], 8), tie["accuracy_m"], state])
     print_table(["ARRAY", "LAT", "LON", "ACCURACY_M", "STATE"], rows)
+    if len(rows) < stored["num_ties"]:
+        click.echo(f"These are the newest of {stored['num_ties']:,} ties. `soundfix ties` lists them all.")
 
 
 def _state(tie: dict[str, Any], line: dict[str, Any]) -> str:
@@ -80,21 +134,19 @@ def _state(tie: dict[str, Any], line: dict[str, Any]) -> str:
 def _print_history(sets: list[dict[str, Any]]) -> None:
     rows = [
         [
-            new["version"],
-            format_time(new["time"]) if new["time"] else "",
-            new["by"] or "",
-            len(new["ties"]),
-            _lacking(new, old),
-            _lacking(old, new),
+            each["version"],
+            format_time(each["time"]) if each["time"] else "",
+            each["by"] or "",
+            each["num_ties"],
+            _names(each["change"], "added"),
+            _names(each["change"], "removed"),
         ]
-        for new, old in zip(sets, [*sets[1:], {"ties": []}], strict=True)
+        for each in sets
     ]
     print_table(["VERSION", "TIME", "BY", "TIES", "ADDED", "REMOVED"], rows)
 
 
-def _lacking(one: dict[str, Any], other: dict[str, Any]) -> str:
-    """Name the arrays whose ties are in one set and not in the other."""
-    others = {tuple(tie.values()) for tie in other["ties"]}
-    names = [tie["array"] for tie in one["ties"] if tuple(tie.values()) not in others]
-    more = f" and {len(names) - _MAX_NAMES} more" if len(names) > _MAX_NAMES else ""
-    return plain(", ".join(names[:_MAX_NAMES])) + more
+def _names(change: dict[str, Any], what: str) -> str:
+    """Name the arrays whose ties a change has `added`, or `removed`."""
+    more = change[f"num_{what}"] - _MAX_NAMES
+    return plain(", ".join(change[what][:_MAX_NAMES])) + (f" and {more:,} more" if more > 0 else "")

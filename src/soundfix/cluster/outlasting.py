@@ -13,10 +13,10 @@ from typing import get_args
 import msgspec
 
 from soundfix.cluster.stopped import TRIAL_KEY, History
+from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, Role, Token, token_id_of
+from soundfix.store.settings import TOKEN_PREFIX, Role, Token, token_id_of
 from soundfix.store.state import Setting
-from soundfix.store.tie_sets import tie_set_key, tie_sets, ties_in_force
 
 WITHHELD_PREFIX = "withheld/"
 """Before a token's key: a restore left that token out, and no admin revoked it."""
@@ -127,7 +127,9 @@ def _with_later(
                 if not (token and token.role == "device" and other.was_trial_of(source)):
                     settings[key] = Setting(key, max(setting.version, settings.get(key, setting).version))
     own = [each for each in histories if each.state.cursor_base == source.state.cursor_base]
-    _pass_later_ties(source, settings, [each for each in own if not each.was_trial_of(source)])
+    real = [each for each in own if not each.was_trial_of(source)]
+    _pass_later_sets(TIES, source, settings, real)
+    _pass_later_sets(KNOWN_SOUNDS, source, settings, real)
     return settings
 
 
@@ -160,30 +162,37 @@ def _known_until_s(history: History) -> float:
     return max([history.state.active_s, *(token.issued for token in tokens_in_force(history.settings))])
 
 
-def _pass_later_ties(source: History, settings: dict[str, Setting], histories: Sequence[History]) -> None:
+def _pass_later_sets(
+    register: Register[Row], source: History, settings: dict[str, Setting], histories: Sequence[History]
+) -> None:
     """Keep the sets made since, and put the source's in force after them, so that no version repeats."""
-    own = ties_in_force(settings)
+    own = register.in_force(settings)
     later = {
         each.version: each
         for history in histories
-        for each in tie_sets(history.settings)
+        for each in register.history(history.settings)
         # The command may have given the source's set a version that only another machine knew to be taken.
         if each.version > own.version
         or (each.version == own.version and each != own and history.covers(source))
     }
     # Histories that forked may each have given a version to a set of their own.
-    kept = [each.ties for each in (*tie_sets(settings), *later.values())]
-    for each in (each for history in histories for each in reversed(tie_sets(history.settings))):
-        if each.ties and each.ties not in kept:
-            kept.append(each.ties)
+    kept = [each.pieces for each in (*register.history(settings), *later.values())]
+    for each in (each for history in histories for each in reversed(register.history(history.settings))):
+        if each.pieces and each.pieces not in kept:
+            kept.append(each.pieces)
             version = max([own.version, *later]) + 1
-            later[version] = msgspec.structs.replace(each, version=version, undo=own.version)
+            later[version] = KeptSet(version, each.pieces, each.time, each.by, undo=own.version)
     if later:
+        for history in histories:
+            blocks = (
+                each for each in history.settings.values() if each.key.startswith(register.block_prefix)
+            )
+            settings.update((block.key, block) for block in blocks)
         again = msgspec.structs.replace(own, version=max(later) + 1)
         for each in (own, *later.values(), again):
-            key = tie_set_key(each.version)
+            key = register.set_key(each.version)
             settings[key] = Setting(key, 1, msgspec.msgpack.encode(each))
-        settings[TIES_KEY] = Setting(TIES_KEY, again.version, msgspec.msgpack.encode(own.ties))
+        settings[register.key] = Setting(register.key, again.version, msgspec.msgpack.encode(own.pieces))
 
 
 def _fitted(setting: Setting, later: History, source: History) -> Setting:

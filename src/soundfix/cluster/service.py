@@ -22,7 +22,8 @@ from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.feed import FeedTail, Listener
-from soundfix.cluster.serving.field_notes import Marks, Ties
+from soundfix.cluster.serving.field_notes import Marks
+from soundfix.cluster.serving.fixes import Fixes
 from soundfix.cluster.serving.intake import Admit, Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
@@ -46,6 +47,7 @@ from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
+from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.queries import Line, Page, Query, StoredIncident
@@ -112,7 +114,9 @@ class Service(SendersDesk):
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
         self._feed = FeedTail(replica, presence, archive, metrics)
-        self.marks, self.ties = Marks(replica, presence), Ties(replica, presence.now_s)
+        self.marks = Marks(replica, presence)
+        self.ties = Fixes(TIES, replica, presence.now_s)
+        self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
         self._intake = Intake(replica, presence, census, metrics)
         self._calibrator = calibrator = CalibratorRole(
             replica,

@@ -6,7 +6,7 @@ USUAL_TIME_ACCURACY_S = 60.0
 """A time that was read off a watch, or tapped in just afterwards, is right to about a minute."""
 
 
-class KnownSound(msgspec.Struct, frozen=True):
+class KnownSound(msgspec.Struct, frozen=True, gc=False):
     """One test sound. Its place is a fix like a tie's, with the errors of `model.fix_error`."""
 
     lat: float

@@ -1,7 +1,8 @@
 """Ties: rough phone fixes of arrays, which put a frame on the Earth."""
 
 import math
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -9,8 +10,17 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 
+MIRRORED = (
+    "they are the map's mirror image, so either the arrays' axes are left-handed, "
+    "or the minus signs of a southern latitude or a western longitude were dropped"
+)
+"""What an operator is told of the ties of a mirrored frame. No fit can tell those causes apart."""
 
-class Tie(msgspec.Struct, frozen=True):
+_SAME_SPOT_DEG = 0.002  # This is about 200 m, within which any two fixes of one array lie.
+_SITE_SPAN_DEG = 1.0  # Few sites reach further than this from their middle.
+
+
+class Tie(msgspec.Struct, frozen=True, gc=False):
     """One fix. `accuracy_m` is the 68% radius. `time` picks the placement; None is the array's first."""
 
     array: str
@@ -21,6 +31,54 @@ class Tie(msgspec.Struct, frozen=True):
     alt_m: float | None = None
     heading_deg: float | None = None
     """Where the array's +x axis points, clockwise from true north."""
+    moved: bool = False
+    """The operator's word that the arrays were moved between the earlier ties and this one."""
+
+
+def in_one_site(tie: Tie, lat: float, lon: float) -> bool:
+    """Return whether a tie and a place are near enough to be in one site."""
+    return math.hypot(tie.lat - lat, tie.lon - lon) < _SITE_SPAN_DEG
+
+
+def merged(stored: Sequence[Tie], new: Sequence[Tie]) -> list[Tie]:
+    """Return the stored ties with some added. A new one takes a stored one's place only to correct it."""
+    ties, indices = list(stored), defaultdict[str, list[int]](list)
+    for index, tie in enumerate(ties):
+        indices[tie.array].append(index)
+    for tie in new:
+        own = indices[tie.array]
+        if same := [index for index in own if _is_same_fix(tie, ties[index])]:
+            old = ties[same[0]]
+            time = old.time if tie.time is None else tie.time
+            ties[same[0]] = msgspec.structs.replace(tie, time=time, moved=tie.moved or old.moved)
+        elif slipped := [index for index in own if _is_slip_of(tie, ties[index])]:
+            ties[slipped[0]] = tie
+        else:
+            own.append(len(ties))
+            ties.append(tie)
+    return ties
+
+
+def as_moved(new: Sequence[Tie], stored: Sequence[Tie], now_s: float) -> list[Tie]:
+    """Return some ties marked as taken after a move. One with no time has its stored self's, or else now."""
+    times_s = {(tie.array, tie.lat, tie.lon): tie.time for tie in stored}
+    return [
+        msgspec.structs.replace(
+            tie, moved=True, time=tie.time or times_s.get((tie.array, tie.lat, tie.lon)) or now_s
+        )
+        for tie in new
+    ]
+
+
+def _is_same_fix(one: Tie, other: Tie) -> bool:
+    same_time = one.time == other.time or one.time is None or other.time is None
+    return same_time and (one.lat, one.lon) == (other.lat, other.lon)
+
+
+def _is_slip_of(one: Tie, other: Tie) -> bool:
+    """Return whether two ties are of one spot, but for swapped columns or dropped signs."""
+    first, second = (sorted((abs(tie.lat), abs(tie.lon))) for tie in (one, other))
+    return math.dist(first, second) < _SAME_SPOT_DEG and not in_one_site(one, other.lat, other.lon)
 
 
 def judged(verdicts: Iterable[tuple[int, Tie, str]]) -> tuple[Table, tuple[tuple[int, str], ...]]:

@@ -24,6 +24,7 @@ from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.history import Batch
@@ -123,7 +124,11 @@ class _Cursor:
 
 
 def calibrate(
-    recording: Recording, ties: Sequence[Tie], options: CalibratorOptions, workers: Workers
+    recording: Recording,
+    ties: Sequence[Tie],
+    options: CalibratorOptions,
+    workers: Workers,
+    test_sounds: Sequence[KnownSound] = (),
 ) -> Iterator[Adopted]:
     """Yield the rounds that a live calibrator would have finished. The recording must not be empty.
 
@@ -135,6 +140,7 @@ def calibrate(
     def start(memory_s: float) -> AnyCalibrator:
         calibrator = calibrator_for(cursor.roster, newest, options, workers)
         calibrator.set_ties(ties)
+        calibrator.set_test_sounds(test_sounds)
         calibrator.observe(cursor.recent(memory_s))
         return calibrator
 

@@ -13,13 +13,14 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.location import Location
+from soundfix.model.tie import Tie
 from soundfix.site.restating import LEAST_SHARED, Passage, Survey, has_moved
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import unseal
+from soundfix.store.fix_sets import TIES, KeptSet
 from soundfix.store.queries import Line
 from soundfix.store.records import decode_location
 from soundfix.store.state import Setting
-from soundfix.store.tie_sets import AUTHOR_PREFIX, TieSet
 
 _TABLES = ("placements", "regions")
 # A placement takes 52 bytes in a survey. Whatever its size, a survey costs as much again as this many.
@@ -102,8 +103,8 @@ class Atlas:
         select = self._archive.select
         published = select("SELECT published_s FROM epochs WHERE epoch = ?", epoch)
         since_s = (published[0][0] or 0.0) if published else 0.0
-        for (block,) in select("SELECT block FROM settings WHERE key GLOB ?", f"{AUTHOR_PREFIX}*"):
-            time_s = msgspec.msgpack.decode(unseal(block, Setting).value or b"", type=TieSet).time
+        for (block,) in select("SELECT block FROM settings WHERE key GLOB ?", f"{TIES.author_prefix}*"):
+            time_s = msgspec.msgpack.decode(unseal(block, Setting).value or b"", type=KeptSet[Tie]).time
             if time_s is not None and time_s > since_s - _TYING_S:
                 for side, order, count in (("<=", "DESC", 1), (">", "ASC", _TYING_EPOCHS)):
                     sql = f"""SELECT epoch FROM epochs WHERE epoch > ? AND published_s {side} ?

@@ -1,4 +1,4 @@
-"""The small things that people store beside the history: tokens, ties and named values.
+"""The small things that people store beside the history: tokens, ties, test sounds and named values.
 
 Each is one setting of the ledger, in MessagePack, under a key from here.
 """
@@ -11,12 +11,12 @@ from typing import Literal
 
 import msgspec
 
-from soundfix.model.tie import Tie
 from soundfix.store.senders import MAX_UNPLACED, Sender
 
 Role = Literal["device", "viewer", "admin"]
 
 TIES_KEY = "ties"
+TEST_SOUNDS_KEY = "test-sounds"
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
 RECEIPT_PREFIX = "receipt/"
@@ -76,8 +76,3 @@ def token_id_of(digest: str) -> str:
 def new_token(digest: str, role: Role, label: str, now_s: float) -> Token:
     """Return the token whose secret has this `hash_token`."""
     return Token(token_id_of(digest), role, label, round(now_s, 3))
-
-
-def read_ties(value: bytes | None) -> list[Tie]:
-    """Return the ties that the setting TIES_KEY holds."""
-    return msgspec.msgpack.decode(value, type=list[Tie]) if value else []

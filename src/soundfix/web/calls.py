@@ -62,6 +62,8 @@ class Call:
     gives: Any = None
     query: Mapping[str, str] = field(default_factory=dict)
     """The meaning of each query parameter."""
+    max_body_bytes: int = MAX_SMALL_BODY_BYTES
+    """Of a viewer's or an admin's request."""
     when_cut_off: bool = False
     """Whether it answers also on a node that cannot reach the others, by the tokens that it then knows."""
 
@@ -77,7 +79,7 @@ class Call:
         self._check_query(request)
         if self.role != "device":
             if self.method != hdrs.METH_GET:
-                request[_BODY] = await read_body(request)
+                request[_BODY] = await read_body(request, self.max_body_bytes)
                 request[CALLER] = _caller(request)
             await self._catch_up(request.app[SERVICE])
             check_token(request)

@@ -1,26 +1,66 @@
 """The ties, and their earlier sets. Only an admin may see them, since each shows where an array is."""
 
+import asyncio
 import re
 from collections.abc import Container
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 
+from soundfix.cluster.serving.fixes import FixSet
+from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
-from soundfix.model.tie import Tie
-from soundfix.store.tie_sets import TieSet
+from soundfix.model.tie import Tie, as_moved, merged
+from soundfix.store.fix_sets import KeptSet, without
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 
 _IF_VERSION = {"if_version": "Refuse with 409 if the ties are no longer at this version."}
+_SHOWN = {"limit": "List only so many ties, the newest.", "array": "List only this array's ties."}
+_MAX_NAMES = 20  # A change names so many of the arrays that it touched.
 
 
-class TiesInForce(TieSet, frozen=True, kw_only=True):
+class TieChange(msgspec.Struct, kw_only=True):
+    """What the change that made a version did. Each list has the first 20 ties' arrays."""
+
+    version: int
+    by: str | None
+    added: list[str]
+    removed: list[str]
+    num_added: int
+    num_removed: int
+
+
+class TieSet(msgspec.Struct, kw_only=True):
+    """The ties from one change until the next. Version 0 is a new site's, which has none."""
+
+    version: int
+    ties: list[Tie]
+    num_ties: int
+    time: float | None
+    by: str | None
+    """The label of the token that set them. Neither this nor `time` is known of an early release's."""
+    undo: int | None
+    """The version that restoring would take this change back to."""
+    change: TieChange
+    """From the version before."""
+
+
+class TiesInForce(TieSet, kw_only=True):
     """The present set."""
 
     unheard: list[str]
-    """Its arrays that have never reported. A name here may be misspelt."""
+    """The listed ties' arrays that have never reported. A name here may be misspelt."""
+    to_undo: TieChange | None
+    """The last change of this token that still stands."""
+
+
+class TiesEdited(TiesInForce, kw_only=True):
+    """The set after an edit."""
+
+    changed: bool
+    """Whether this request made `change`. Otherwise the ties were already as it asked."""
 
 
 class TieSets(msgspec.Struct):
@@ -37,13 +77,46 @@ class Restore(msgspec.Struct, forbid_unknown_fields=True):
     """With false, bringing back that set is a change like any other, which the next undo takes back."""
 
 
+class Undo(msgspec.Struct, forbid_unknown_fields=True):
+    """Names a change by the version that it made. The default is `to_undo`."""
+
+    version: int | None = None
+
+
+class UnwantedTies(msgspec.Struct, forbid_unknown_fields=True):
+    """Ties as they are listed. Each takes one away, so of two that are alike the other stays."""
+
+    ties: list[Tie]
+
+
 calls = Calls()
 
 
-@calls.add("GET /v1/ties", "admin", gives=TiesInForce)
+@calls.add("GET /v1/ties", "admin", gives=TiesInForce, query=_SHOWN)
 async def get_ties(request: web.Request) -> web.Response:
     """List the ties."""
-    return _answer(request, await request.app[SERVICE].ties.in_force())
+    return await _answer(request, await request.app[SERVICE].ties.in_force())
+
+
+@calls.add(
+    "POST /v1/ties",
+    "admin",
+    takes="text/csv",
+    gives=TiesEdited,
+    query={**_SHOWN, "moved": "`true` says that the arrays were moved since the earlier ties were taken."},
+    max_body_bytes=MAX_FILE_BYTES,
+)
+async def add_ties(request: web.Request) -> web.Response:
+    """Add the ties of a CSV or GPX file to those that the site has."""
+    if not (ties := await _read_ties(request)):
+        raise InputError("the file has no ties")
+    moved, service = params.choice_of(request, "moved", ("false", "true")) == "true", request.app[SERVICE]
+    now_s = round(service.now_s())
+
+    def add(stored: list[Tie]) -> list[Tie]:
+        return merged(stored, as_moved(ties, stored, now_s) if moved else ties)
+
+    return await _answer(request, await service.ties.edit(add, request[TOKEN].label, None, request[CALLER]))
 
 
 @calls.add(
@@ -51,34 +124,62 @@ async def get_ties(request: web.Request) -> web.Response:
     "admin",
     takes="text/csv",
     gives=TiesInForce,
-    query={**_IF_VERSION, "empty": "`true` lets a file with no rows remove every tie."},
+    query={**_IF_VERSION, **_SHOWN, "empty": "`true` lets a file with no rows remove every tie."},
+    max_body_bytes=MAX_FILE_BYTES,
 )
 async def put_ties(request: web.Request) -> web.Response:
-    """Replace the ties with those of a CSV file. The earlier set is kept."""
-    stored, ties = request.app[SERVICE].ties, parse_ties(await read_body(request))
-    ties = [_as_reported(tie, request.app[SERVICE].roster.arrays.index) for tie in ties]
+    """Replace the ties with those of a CSV or GPX file. The earlier set is kept."""
+    stored, ties = request.app[SERVICE].ties, await _read_ties(request)
     meant = params.choice_of(request, "empty", ("false", "true")) == "true"
-    if not (ties or meant) and (await stored.in_force()).ties:
+    if not (ties or meant) and (await stored.in_force()).rows:
         raise InputError(
             "the file has no ties, so it would remove them all and take the map off the Earth. "
             "If you mean that, add `?empty=true`, or run `soundfix ties --clear`"
         )
     seen = params.count_of(request, "if_version")
-    return _answer(request, await stored.replace(ties, request[TOKEN].label, seen, request[CALLER]))
+    return await _answer(request, await stored.replace(ties, request[TOKEN].label, seen, request[CALLER]))
 
 
-@calls.add("GET /v1/ties/history", "admin", gives=TieSets)
+@calls.add("POST /v1/ties/remove", "admin", takes=UnwantedTies, gives=TiesEdited, query=_SHOWN)
+async def remove_ties(request: web.Request) -> web.Response:
+    """Remove some ties, and leave all the others."""
+    unwanted, stored = (await read_json(request, UnwantedTies)).ties, request.app[SERVICE].ties
+    left = await stored.edit(
+        lambda ties: without(ties, unwanted), request[TOKEN].label, None, request[CALLER]
+    )
+    return await _answer(request, left)
+
+
+@calls.add("POST /v1/ties/undo", "admin", takes=Undo, gives=TiesEdited, query=_SHOWN)
+async def undo_ties(request: web.Request) -> web.Response:
+    """Take back one change of the ties. What others have added or removed since stays so."""
+    wish, stored = await read_json(request, Undo), request.app[SERVICE].ties
+    return await _answer(request, await stored.undo(wish.version, request[TOKEN].label, request[CALLER]))
+
+
+@calls.add("GET /v1/ties/history", "admin", gives=TieSets, query=_SHOWN)
 async def get_tie_sets(request: web.Request) -> web.Response:
     """List every set of ties that the site has had."""
-    return reply(TieSets(await request.app[SERVICE].ties.history()))
+    stored, sets, num_listed = request.app[SERVICE].ties, [], 0
+    history = await stored.history()
+    for kept, before in zip(history, [*(each.version for each in history[1:]), None], strict=True):
+        sets.append(await _described(request, await stored.opened(kept), before))
+        if (num_listed := num_listed + len(sets[-1].ties)) > 2 * MAX_FIXES:
+            raise InputError("the sets hold too many ties for one answer: give a `limit`, or an `array`")
+    return reply(TieSets(sets))
 
 
-@calls.add("PUT /v1/ties/restore", "admin", takes=Restore, gives=TiesInForce, query=_IF_VERSION)
+@calls.add("PUT /v1/ties/restore", "admin", takes=Restore, gives=TiesInForce, query=_IF_VERSION | _SHOWN)
 async def restore_ties(request: web.Request) -> web.Response:
     """Put an earlier set of ties in force again, as a new version."""
     wish, seen = await read_json(request, Restore), params.count_of(request, "if_version")
     stored, by = request.app[SERVICE].ties, request[TOKEN].label
-    return _answer(request, await stored.restore(wish.version, by, seen, request[CALLER], wish.undo))
+    return await _answer(request, await stored.restore(wish.version, by, seen, request[CALLER], wish.undo))
+
+
+async def _read_ties(request: web.Request) -> list[Tie]:
+    body, heard = await read_body(request), request.app[SERVICE].roster.arrays.index
+    return await asyncio.to_thread(lambda: [_as_reported(tie, heard) for tie in parse_ties(body)])
 
 
 def _as_reported(tie: Tie, heard: Container[str]) -> Tie:
@@ -88,7 +189,43 @@ def _as_reported(tie: Tie, heard: Container[str]) -> Tie:
     return msgspec.structs.replace(tie, array=name) if is_eui else tie
 
 
-def _answer(request: web.Request, ties: TieSet) -> web.Response:
-    heard = request.app[SERVICE].roster.arrays.index
-    unheard = sorted({tie.array for tie in ties.ties if tie.array not in heard})
-    return reply(TiesInForce(**msgspec.structs.asdict(ties), unheard=unheard))
+async def _answer(request: web.Request, ties: FixSet[Tie]) -> web.Response:
+    service = request.app[SERVICE]
+    described = await _described(request, ties, ties.kept.version - 1 if ties.kept.version else None)
+    heard = service.roster.arrays.index
+    unheard = await asyncio.to_thread(sorted, (tie.array for tie in described.ties if tie.array not in heard))
+    last = await asyncio.to_thread(service.ties.to_undo, ties.kept, request[TOKEN].label)
+    to_undo = await _change(request, last.undo, last) if last else None
+    fields = msgspec.structs.asdict(described)
+    fields.update(unheard=list(dict.fromkeys(unheard)), to_undo=to_undo)
+    is_edit = request.method == hdrs.METH_POST
+    return reply(TiesEdited(**fields, changed=ties.changed) if is_edit else TiesInForce(**fields))
+
+
+async def _described(request: web.Request, ties: FixSet[Tie], before: int | None) -> TieSet:
+    kept, listed = ties.kept, ties.rows
+    if (array := request.query.get("array")) is not None:
+        listed = [tie for tie in listed if tie.array == array]
+    if (limit := params.count_of(request, "limit")) is not None:
+        listed = listed[max(len(listed) - limit, 0) :]
+    return TieSet(
+        version=kept.version,
+        ties=listed,
+        num_ties=len(ties.rows),
+        time=kept.time,
+        by=kept.by,
+        undo=kept.undo,
+        change=await _change(request, before, kept),
+    )
+
+
+async def _change(request: web.Request, before: int | None, kept: KeptSet[Tie]) -> TieChange:
+    added, removed = await request.app[SERVICE].ties.difference(before, kept)
+    return TieChange(
+        version=kept.version,
+        by=kept.by,
+        added=[tie.array for tie in added[:_MAX_NAMES]],
+        removed=[tie.array for tie in removed[:_MAX_NAMES]],
+        num_added=len(added),
+        num_removed=len(removed),
+    )

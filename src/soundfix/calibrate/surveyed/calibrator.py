@@ -22,6 +22,7 @@ from soundfix.calibrate.workers import Workers
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, last_numbers
+from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -67,6 +68,10 @@ class SurveyedCalibrator:
         self._calibrator.set_ties(ties)
         self._survey.set_ties(ties)
         self._due_s = -math.inf
+
+    def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
+        """Replace the test sounds."""
+        self._calibrator.set_test_sounds(sounds)
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""

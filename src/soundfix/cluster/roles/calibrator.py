@@ -19,7 +19,7 @@ from soundfix.site.withdrawals import names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
-from soundfix.store.settings import TIES_KEY
+from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
 # Far longer than a cold start of the largest site, with compiling.
 _STUCK_S = 1800.0
@@ -59,7 +59,7 @@ class CalibratorRole:
         self._crashes = Crashes()
         self._num_endings = 0
         self._yielded_s = -math.inf
-        self._ties_changed = asyncio.Event()
+        self._fixes_changed = asyncio.Event()
         replica.observers.append(self._observe)
 
     def able(self) -> bool:
@@ -107,19 +107,20 @@ class CalibratorRole:
                 return result
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(result.pause_s):
-                    await self._ties_changed.wait()
+                    await self._fixes_changed.wait()
             if names_of(self._census.withdrawals) != names:
                 return result
 
     async def _run_round(self, worker: Worker, tenure: Tenure) -> Calibrated:
         now_s = self._presence.now_s()
+        self._fixes_changed.clear()
+        # These are read before the flush, so that the archive has all the blocks that they name.
+        ties, test_sounds = (self._replica.ledger.setting(key).value for key in (TIES_KEY, TEST_SOUNDS_KEY))
         await self._replica.archiver.flush()
-        self._ties_changed.clear()
         with self._metrics.calibration.time():
-            ledger = self._replica.ledger
-            ties, since_s = ledger.setting(TIES_KEY).value, self._census.awaited_since_s(_COPY_WAIT_S)
+            since_s = self._census.awaited_since_s(_COPY_WAIT_S)
             exclude = Exclude.of(self._census.withdrawals, self._census.absent())
-            worker.send(Calibrate(now_s, ties, exclude, since_s))
+            worker.send(Calibrate(now_s, ties, exclude, since_s, test_sounds))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0
@@ -131,5 +132,5 @@ class CalibratorRole:
         return result
 
     def _observe(self, record: Record, _: Outcome) -> None:
-        if isinstance(record, Put) and record.key == TIES_KEY:
-            self._ties_changed.set()
+        if isinstance(record, Put) and record.key in (TIES_KEY, TEST_SOUNDS_KEY):
+            self._fixes_changed.set()

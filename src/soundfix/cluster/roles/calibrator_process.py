@@ -25,7 +25,7 @@ from soundfix.model.report import Roster
 from soundfix.site.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
-from soundfix.store.settings import read_ties
+from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, Register, Row
 
 _NICENESS = 15
 _PROGRESS_FILE = "calibrator.progress"
@@ -52,6 +52,7 @@ class _Work:
     """In the site's numbers. It may not have been committed yet."""
     committed: Calibration
     ties: bytes | None = None
+    test_sounds: bytes | None = None
     grew_s: float = -math.inf
 
 
@@ -141,9 +142,13 @@ class CalibratorHost:
         work = self._work
         work.committed = work.newest
         if request.ties != work.ties:
-            work.ties, ties = request.ties, read_ties(request.ties)
+            work.ties, ties = request.ties, self._rows(TIES, request.ties)
             work.shortlist.tied = [tie.array for tie in ties]
             work.calibrator.set_ties(ties)
+            self._pace.wake()
+        if request.test_sounds != work.test_sounds:
+            work.test_sounds = request.test_sounds
+            work.calibrator.set_test_sounds(self._rows(KNOWN_SOUNDS, request.test_sounds))
             self._pace.wake()
         if (read_s := self._read_news(request)) < self._pace.due_s:
             return self._pause_s
@@ -167,6 +172,9 @@ class CalibratorHost:
             self._progress.save(work)
             self._unsaved_s = 0.0
         return outcome.pause_s
+
+    def _rows(self, register: Register[Row], value: bytes | None) -> list[Row]:
+        return register.rows(self._archive.settings(), register.pieces(value))
 
     def _read_news(self, request: Calibrate) -> float:
         """Return the time up to which it has read."""

@@ -156,10 +156,13 @@ class Calibrate(_Message):
 
     now_s: float
     ties: bytes | None
+    """The setting that names the ties in force. The blocks that it names are in the archive."""
     exclude: Exclude | None = None
     """That of `Prepare`, with what has been spared since, and the arrays that are absent now."""
     awaited_since_s: float = math.inf
     """For `before_awaited`."""
+    test_sounds: bytes | None = None
+    """Like `ties`."""
 
 
 class Calibrated(_Message):

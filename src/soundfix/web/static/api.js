@@ -103,6 +103,8 @@ async function exchange(path, query, { key, timeoutMs = CALL_TIMEOUT_MS, ...opti
 export const get = (path, query) => exchange(path, query);
 export const put = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "PUT", body });
+export const post = (path, body, query = {}, options = {}) =>
+  exchange(path, query, { ...options, method: "POST", body });
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {

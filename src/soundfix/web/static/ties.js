@@ -1,84 +1,100 @@
 // The operator's list of ties, and its edits.
 //
-// Each edit is made to the service's present set, and names that set's version. One that another page has
-// overtaken is made again on the newer set, so no edit can take back another.
+// Each edit names only the ties that it adds or removes, or the change that it undoes, so none can take
+// away what another operator has entered meanwhile.
 
-import { get, nowS, put } from "./api.js";
+import { get, nowS, post, randomKey } from "./api.js";
 import { byId, coordinates, element, fill, item, moment, plural, say } from "./dom.js";
+import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
+import { KnownSounds } from "./known_sounds.js";
 
-const COLUMNS = ["array", "lat", "lon", "accuracy_m", "time", "alt_m", "heading_deg"];
-const CONFLICT = 409;
-const ATTEMPTS = 5;
-// A removed row keeps its place for this long, so that a second tap does not land on the next tie.
-const LINGER_MS = 2500;
+const LISTED = { limit: 1000 };
+const MOST_NAMES = 5;
+const UPLOAD_TIMEOUT_MS = 300000;
+const MIRRORED =
+  "Check the ties. They are the map's mirror image, so either the arrays' axes are left-handed, " +
+  "or the minus signs of a southern latitude or a western longitude were dropped.";
 
 export class Ties {
-  #set = { version: 0, ties: [], unheard: [], undo: null };
-  /** The rows as they stood before the removals that are under way, and those that are going. */
-  #held = null;
+  #set = { version: 0, ties: [], num_ties: 0, unheard: [] };
+  /** The changes that Undo takes back, the next one last. Another page's never joins them unasked. */
+  #undoable = null;
   /** The form as it was last sent, until that has been stored. */
   #adding = null;
-  #edits = Promise.resolve();
+  #removals = new Removals();
+  #edits;
+  #sounds;
   #page;
 
   /** `page` has render(). */
   constructor(page) {
-    this.#page = page;
+    [this.#page, this.#edits] = [page, new Edits(page, byId("tie-error"), "ties")];
+    this.#sounds = new KnownSounds(page);
     byId("tie-form").onsubmit = (event) => {
       event.preventDefault();
       this.#add();
     };
+    byId("tie-here").onclick = async () => {
+      try {
+        for (const [name, value] of Object.entries(await ownPosition())) byId(`tie-${name}`).value = value;
+      } catch (error) {
+        this.#edits.complain(error.message);
+      }
+    };
     byId("tie-file").onchange = ({ target }) => {
-      const [file] = target.files;
-      this.#queue(() =>
-        put("ties", file, { if_version: this.#set.version }).finally(() => (target.value = "")),
+      const [[file], query] = [target.files, { moved: byId("tie-moved").checked }];
+      this.#edits.queue(() =>
+        this.#change("ties", file, query, { timeoutMs: UPLOAD_TIMEOUT_MS }).finally(() => (target.value = "")),
       );
     };
-    byId("tie-undo").onclick = (event) => {
-      const { version, undo } = this.#set;
-      if (event.detail > 1) return;
-      this.#held = null;
-      this.#queue(() => put("ties/restore", JSON.stringify({ version: undo }), { if_version: version }));
-    };
+    byId("tie-undo").onclick = (event) => event.detail > 1 || this.#undo();
   }
 
   async refresh() {
-    const [before, set] = [this.#set, await get("ties")];
+    const before = this.#set;
+    // A site with more ties than are listed shows those of the array that is named in the form.
+    const array = before.num_ties > LISTED.limit ? byId("tie-array").value.trim() || null : null;
+    const [set] = await Promise.all([get("ties", { ...LISTED, array }), this.#sounds.refresh()]);
     // The answer may arrive after that of a later edit.
     if (this.#set === before) this.#set = set;
+    this.#undoable ??= set.to_undo ? [set.to_undo] : [];
   }
 
   /** `arrays` are the calibration's lines. */
   render(arrays) {
-    if (performance.now() > this.#held?.untilMs) this.#held = null;
-    const { ties, undo, time, by } = this.#set;
+    const { ties, num_ties, time, by } = this.#set;
     const byName = new Map(arrays.map((array) => [array.array, array]));
+    const rows = this.#removals.shown(ties);
     fill(
       byId("ties"),
-      (this.#held?.ties ?? ties).map((tie) => this.#row(tie, byName.get(tie.array))),
+      rows.map(([tie, isGoing], index) => this.#row(tie, byName.get(tie.array), index, isGoing)),
     );
-    byId("tie-change").hidden = undo === null;
+    const part = num_ties > LISTED.limit && "Only the newest ties are listed. Name an array below to see its own.";
+    say(byId("tie-note"), arrays.some((array) => array.mirrored) ? MIRRORED : part);
+    const last = this.#undoable?.at(-1);
+    byId("tie-change").hidden = !time && !last;
     byId("tie-changed").textContent =
-      plural(ties.length, "tie") + (time ? `, changed ${moment(time)}` : "") + (by ? ` by ${by}` : "");
+      plural(num_ties, "tie") + (time ? `, changed ${moment(time)}` : "") + (by ? ` by ${by}` : "");
+    say(byId("tie-undo"), last && `Undo: ${describe(last)}`);
+    this.#sounds.render();
   }
 
-  #row(tie, array) {
+  #row(tie, array, index, isGoing) {
     const judged = array?.ties?.find((each) =>
       ["lat", "lon", "accuracy_m", "time"].every((name) => (each[name] ?? null) === (tie[name] ?? null)),
     );
     // An epoch of a release up to 0.4.0 has only one cause for all of an array's ties.
     const cause = array?.ties ? judged?.rejected : array?.tie_rejected;
     let [tone, state] = judged ? ["good", "in use"] : ["calibrating", "waiting for the calibration"];
+    if (judged && movedSince(tie, array)) [tone, state] = ["silent", "in use for a place that the array has left"];
     if (cause) [tone, state] = ["bad", `set aside: ${cause}`];
     if (this.#set.unheard.includes(tie.array)) [tone, state] = ["warn", "no array of this name has reported"];
-    const remove = element("button", "quiet", "Remove");
+    const remove = element("button", "quiet", isGoing ? "Removed" : "Remove");
     // Two ties that differ only in a column that is not shown must still get rows of their own.
-    remove.value = lineOf(tie);
-    remove.onclick = () => this.#remove(remove.value);
-    if (this.#held?.going.has(remove.value))
-      [tone, remove.disabled, remove.textContent] = ["silent", true, "Removed"];
+    [remove.value, remove.disabled] = [JSON.stringify(tie), isGoing];
+    remove.onclick = () => this.#remove(index, remove.value);
     return item({
-      tone,
+      tone: isGoing ? "silent" : tone,
       title: tie.array,
       aside: remove,
       text: `${coordinates(tie)} ±${tie.accuracy_m} m · ${state}`,
@@ -86,80 +102,63 @@ export class Ties {
   }
 
   #add() {
-    const [array, lat, lon, accuracy] = ["array", "lat", "lon", "accuracy"].map(
-      (name) => byId(`tie-${name}`).value,
-    );
-    const [button, typed] = [byId("tie-add"), () => [...byId("tie-form").elements].map((each) => each.value).join()];
-    // A fix taken today belongs to the array's present placement, even if it has been moved.
-    if (this.#adding?.typed !== typed()) this.#adding = { typed: typed(), time: Math.round(nowS()) };
-    const adding = this.#adding;
-    const line = lineOf({ array, lat, lon, accuracy_m: accuracy, time: adding.time });
-    // An earlier try may have been stored, though its answer was lost.
-    const isStored = (tie) => adding.isUnsure && tie.array === array.trim() && tie.time === adding.time;
+    const fields = () => ["array", "lat", "lon", "accuracy"].map((name) => byId(`tie-${name}`).value);
+    const [[array, lat, lon, accuracy_m], button] = [fields(), byId("tie-add")];
+    // A fix taken today belongs to the array's present placement, even if it has been moved. A form that is
+    // sent again keeps its time, so that it is stored once.
+    if (this.#adding?.typed !== fields().join()) this.#adding = { typed: fields().join(), time: Math.round(nowS()) };
+    const [adding, moved] = [this.#adding, byId("tie-moved").checked];
+    const file = csvOf({ array, lat, lon, accuracy_m, time: adding.time });
     button.disabled = true;
-    this.#queue(async () => {
-      const set = await rewrite((ties) => [...ties.filter((tie) => !isStored(tie)).map(lineOf), line])
-        .catch((error) => {
-          adding.isUnsure ||= isUnsure(error);
-          throw error;
-        })
+    this.#edits.queue(async () => {
+      await this.#change("ties", file, { moved })
+        .catch(withoutLine)
         .finally(() => (button.disabled = false));
-      if (typed() === adding.typed) byId("tie-form").reset();
+      if (fields().join() === adding.typed) {
+        byId("tie-form").reset();
+        byId("tie-moved").checked = moved;
+      }
       this.#adding = null;
-      return set;
     });
   }
 
-  #remove(line) {
-    this.#held ??= { ties: this.#set.ties, going: new Set() };
-    const held = this.#held;
-    if (held.going.has(line)) return;
-    held.going.add(line);
-    held.untilMs = Infinity;
-    this.#queue(() =>
-      rewrite((ties) => ties.map(lineOf).filter((each) => each !== line))
-        .catch((error) => {
-          held.going.delete(line);
-          throw error;
-        })
-        .finally(() => (held.untilMs = performance.now() + LINGER_MS)),
+  #remove(index, text) {
+    const edit = this.#removals.begin(this.#set.ties, index, text, (tie) =>
+      this.#change("ties/remove", JSON.stringify({ ties: [tie] })),
     );
+    if (edit) this.#edits.queue(edit);
     this.#page.render();
   }
 
-  #queue(edit) {
-    this.#edits = this.#edits.then(async () => {
-      try {
-        this.#set = await edit();
-        say(byId("tie-error"), "");
-      } catch (error) {
-        const overtaken = "somebody else has just changed the ties. Look at them, and try again.";
-        const cause = error.status === CONFLICT ? overtaken : error.message;
-        const unsure = `Not sure whether that was saved, as ${cause}. Look at the ties before you try again.`;
-        say(byId("tie-error"), isUnsure(error) ? unsure : `Not saved: ${cause}`);
-        byId("tie-error").scrollIntoView({ block: "nearest" });
-      }
-      this.#page.render();
+  #undo() {
+    const last = this.#undoable.at(-1);
+    last.key ??= randomKey();
+    this.#removals.release();
+    this.#edits.queue(async () => {
+      this.#set = await post("ties/undo", JSON.stringify({ version: last.version }), LISTED, { key: last.key });
+      this.#undoable = this.#undoable.filter((each) => each !== last);
+      say(byId("tie-done"), `Undone: ${describe(last)}.`);
     });
   }
-}
 
-const isUnsure = (error) => error.status === undefined || error.status >= 500;
-
-function lineOf(tie) {
-  return COLUMNS.map((name) => `"${String(tie[name] ?? "").replaceAll('"', '""')}"`).join(",");
-}
-
-async function rewrite(change) {
-  for (let attempt = 1; ; attempt++) {
-    const { ties, version } = await get("ties");
-    const lines = change(ties);
-    try {
-      return await put("ties", [COLUMNS.join(), ...lines].join("\n"), { if_version: version, empty: true });
-    } catch (error) {
-      // The file is the page's own, so its lines mean nothing to the operator.
-      error.message = error.message.replace(/^line \d+: | on line \d+/g, "");
-      if (error.status !== CONFLICT || attempt === ATTEMPTS) throw error;
-    }
+  async #change(path, body, query = {}, options = {}) {
+    this.#set = await post(path, body, { ...LISTED, ...query }, options);
+    const { change, changed } = this.#set;
+    if (changed) (this.#undoable ??= []).push(change);
+    say(byId("tie-done"), changed ? `Saved: ${describe(change)}.` : "The ties were already so.");
   }
+}
+
+function movedSince(tie, array) {
+  return array.changes?.some(({ what, time }) => what === "moved" && time > (tie.time ?? -Infinity));
+}
+
+/** Return a change in words, such as "added a1, a2". */
+function describe(change) {
+  const names = (what) => {
+    const more = change[`num_${what}`] - MOST_NAMES;
+    return `${what} ${change[what].slice(0, MOST_NAMES).join(", ")}${more > 0 ? ` and ${more} more` : ""}`;
+  };
+  const done = ["added", "removed"].filter((what) => change[what].length);
+  return done.map(names).join("; ") || "put the ties in another order";
 }

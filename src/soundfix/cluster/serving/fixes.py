@@ -1,0 +1,216 @@
+"""Changes a site's ties or its test sounds.
+
+An edit is worked out from the set in force, and again if another change comes first. So two operators'
+edits never cross, and one takes away only what it names. A request that is repeated takes effect once.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+from typing import Generic, NamedTuple
+
+import msgspec
+
+from soundfix.cluster.errors import Conflict
+from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
+from soundfix.formats.fix_files import MAX_FIXES
+from soundfix.model.errors import InputError
+from soundfix.store.fix_sets import Difference, KeptSet, Register, Row, without
+from soundfix.store.records import PART_BYTES
+
+_encode = msgspec.msgpack.encode
+
+
+class FixSet(NamedTuple, Generic[Row]):
+    """A set, with its rows."""
+
+    kept: KeptSet[Row]
+    rows: list[Row]
+    changed: bool = False
+    """Whether the request that returns it made it."""
+
+
+class Edited(NamedTuple, Generic[Row]):
+    """What an edit makes of the set in force."""
+
+    rows: list[Row]
+    back_to: KeptSet[Row] | None = None
+    """The earlier set whose place in the order of changes it takes, as after an undo of the last change."""
+    undoes: int | None = None
+
+
+class _Plan(NamedTuple, Generic[Row]):
+    """The change of one version, and the blocks that it needs. `new` is None if nothing would change."""
+
+    version: int
+    new: KeptSet[Row] | None
+    beside: dict[str, bytes]
+    blocks: dict[str, bytes]
+
+
+class _Unplanned(Exception):
+    """The edit has not been worked out for the set that is now in force."""
+
+
+class Fixes(Generic[Row]):
+    """Every coroutine may raise `Unavailable`. Given the version `seen`, a change may raise `Conflict`.
+
+    The largest sets take a second to go through, so that is done on a thread.
+    """
+
+    def __init__(self, register: Register[Row], replica: Replica, clock: Callable[[], float]) -> None:
+        self._register: Register[Row] = register
+        self._replica, self._settings, self._clock = replica, replica.ledger.settings, clock
+
+    async def in_force(self) -> FixSet[Row]:
+        """Return the present set."""
+        await self._replica.barrier()
+        return await self.opened(self._register.in_force(self._settings))
+
+    async def history(self) -> list[KeptSet[Row]]:
+        """Return every set, newest first."""
+        await self._replica.barrier()
+        return await asyncio.to_thread(self._register.history, dict(self._settings))
+
+    async def opened(self, kept: KeptSet[Row]) -> FixSet[Row]:
+        """Return a set with its rows."""
+        return FixSet(kept, await asyncio.to_thread(self._register.rows, self._settings, kept.pieces))
+
+    async def difference(self, version: int | None, new: KeptSet[Row]) -> Difference[Row]:
+        """Return what a set changed of an earlier version."""
+        old = None if version is None else self._register.kept(self._settings, version)
+        return await asyncio.to_thread(self._register.difference, self._settings, old, new)
+
+    async def edit(
+        self,
+        edit: Callable[[list[Row]], list[Row]],
+        by: str = "",
+        seen: int | None = None,
+        caller: Caller = SERVICE_ITSELF,
+    ) -> FixSet[Row]:
+        """Put in force what `edit` makes of the present rows."""
+        return await self._change(lambda old: Edited(edit(old.rows)), by, seen, caller)
+
+    async def replace(
+        self, rows: Sequence[Row], by: str = "", seen: int | None = None, caller: Caller = SERVICE_ITSELF
+    ) -> FixSet[Row]:
+        """Put these rows in force."""
+        return await self.edit(lambda _: list(rows), by, seen, caller)
+
+    async def restore(
+        self, version: int, by: str, seen: int | None, caller: Caller, undo: bool = True
+    ) -> FixSet[Row]:
+        """Put an earlier set in force again. If it is the present set's `undo`, that may count as an undo."""
+
+        def restored(old: FixSet[Row]) -> Edited[Row]:
+            earlier = self._kept(version)
+            rows = self._register.rows(self._settings, earlier.pieces)
+            return Edited(rows, earlier if undo and version == old.kept.undo else None)
+
+        return await self._change(restored, by, seen, caller)
+
+    async def undo(self, version: int | None, by: str, caller: Caller) -> FixSet[Row]:
+        """Take back the change that made a version, by default this author's last. Later changes stay."""
+
+        def undone(old: FixSet[Row]) -> Edited[Row]:
+            change = self.to_undo(old.kept, by) if version is None else self._kept(version)
+            if change is None or change.undo is None:
+                raise InputError(f"there is no earlier set of {self._register.noun} of yours to go back to")
+            before = self._kept(change.undo)
+            if change.version == old.kept.version:
+                return Edited(self._register.rows(self._settings, before.pieces), before)
+            added, removed = self._register.difference(self._settings, before, change)
+            return Edited(without(old.rows, added) + without(removed, old.rows), undoes=change.first_version)
+
+        return await self._change(undone, by, None, caller)
+
+    def to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
+        """Return the last change that still stands, of this author or of an unknown one."""
+        undone, made = set[int](), present
+        while made.undo is not None:
+            if made.undoes is not None:
+                undone.add(made.undoes)
+            elif made.first_version not in undone and self._kept(made.first_version).by in (by, None):
+                return made
+            made = self._kept(made.undo)
+        return None
+
+    def _kept(self, version: int) -> KeptSet[Row]:
+        if (kept := self._register.kept(self._settings, version)) is None:
+            raise InputError(f"there is no set of {self._register.noun} with the version {version}")
+        return kept
+
+    async def _change(
+        self, edit: Callable[[FixSet[Row]], Edited[Row]], by: str, seen: int | None, caller: Caller
+    ) -> FixSet[Row]:
+        register, plan = self._register, None
+
+        def decide() -> Change | str:
+            version = register.version(self._settings)
+            if plan is None or plan.version != version:
+                raise _Unplanned
+            if plan.new is None:
+                return register.key
+            new = msgspec.structs.replace(plan.new, time=round(self._clock(), 3), by=by)
+            return Change(
+                register.key, _encode(new.pieces), beside=plan.beside | register.author_setting(new)
+            )
+
+        while True:
+            try:
+                receipt = await write(self._replica, caller, decide)
+                made = await self.opened(self._kept(receipt.version))
+                return made._replace(changed=plan.new is not None if plan else made.kept.by == by)
+            except _Unplanned:
+                old = register.in_force(self._settings)
+                plan = await asyncio.to_thread(self._plan, old, edit, seen)
+                await self._store(plan.blocks, caller)
+
+    def _plan(
+        self, old: KeptSet[Row], edit: Callable[[FixSet[Row]], Edited[Row]], seen: int | None
+    ) -> _Plan[Row]:
+        register = self._register
+        old_rows = register.rows(self._settings, old.pieces)
+        rows, back_to, undoes = edit(FixSet(old, old_rows))
+        if rows == old_rows and undoes is None:
+            return _Plan(old.version, None, {}, {})
+        if seen not in (None, old.version):
+            raise Conflict(
+                f"the {register.noun} have changed since version {seen}: they are at {old.version}"
+            )
+        if len(rows) > MAX_FIXES:
+            raise InputError(f"that would make more than {MAX_FIXES} {register.noun}: remove some first")
+        (pieces, blocks), beside = register.packed(rows), {}
+        if (key := register.set_key(old.version)) not in self._settings:
+            # A release up to 0.5.0 has no blocks, and its largest sets fill a record by themselves.
+            if not any(isinstance(piece, str) for piece in old.pieces):
+                old_pieces, old_blocks = register.packed(old_rows)
+                old, blocks = msgspec.structs.replace(old, pieces=old_pieces), blocks | old_blocks
+            beside[key] = _encode(old)
+        new = KeptSet(old.version + 1, pieces, undo=old.version, undoes=undoes)
+        if back_to is not None:
+            new = msgspec.structs.replace(
+                back_to, version=new.version, pieces=pieces, made_as=back_to.first_version
+            )
+        return _Plan(old.version, new, beside, blocks)
+
+    async def _store(self, blocks: dict[str, bytes], caller: Caller) -> None:
+        """Blocks that no set comes to name do no harm, so these writes need no receipt."""
+        for batch in _batches({key: block for key, block in blocks.items() if key not in self._settings}):
+
+            def decide(batch: dict[str, bytes] = batch) -> Change | str:
+                missing = {key: block for key, block in batch.items() if key not in self._settings}
+                return Change(*missing.popitem(), beside=missing) if missing else next(iter(batch))
+
+            await write(self._replica, Caller(caller.secret), decide)
+
+
+def _batches(blocks: dict[str, bytes]) -> Iterator[dict[str, bytes]]:
+    batch, size = {}, 0
+    for key, block in blocks.items():
+        batch[key], size = block, size + len(key) + len(block)
+        if size >= PART_BYTES:
+            yield batch
+            batch, size = {}, 0
+    if batch:
+        yield batch

@@ -1,0 +1,202 @@
+"""Files of satellite fixes: CSV as people and spreadsheets save it, or GPX as phones do.
+
+A file is taken whole or refused whole, with the place of the fault and its cause.
+"""
+
+import contextlib
+import csv
+import io
+import itertools
+import json
+import math
+import re
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
+
+from soundfix.formats.degrees import is_angle, parse_place
+from soundfix.formats.times import parse_time
+from soundfix.formats.waypoints import read_waypoints
+from soundfix.model.errors import InputError
+from soundfix.model.fix_error import USUAL_ACCURACY_M
+
+if TYPE_CHECKING:
+    from _csv import Reader
+
+MAX_FIXES = 600_000
+"""In one file, and in one site. The largest site has 260,000 arrays, each of which may be tied twice."""
+MAX_FILE_BYTES = 64 << 20
+
+_SYNONYMS = {
+    "latitude": "lat",
+    "longitude": "lon",
+    "lng": "lon",
+    "long": "lon",
+    "accuracy": "accuracy_m",
+    "acc": "accuracy_m",
+    "acc_m": "accuracy_m",
+    "horizontal_accuracy": "accuracy_m",
+    "horizontal_accuracy_m": "accuracy_m",
+    "altitude_m": "alt_m",
+    "ns": "lat_ref",
+    "n_s": "lat_ref",
+    "latitude_ref": "lat_ref",
+    "ew": "lon_ref",
+    "e_w": "lon_ref",
+    "longitude_ref": "lon_ref",
+}
+_DELIMITERS = ",;\t|"
+_MAX_TITLE_LINES = 20
+_MAX_ACCURACY_M = 10_000.0
+_ALTITUDES_M = (-1000.0, 9000.0)
+
+_Row = TypeVar("_Row")
+
+
+class Columns(NamedTuple):
+    """What one kind of file holds."""
+
+    noun: str
+    """One of its rows, in messages."""
+    required: Sequence[str]
+    optional: Sequence[str]
+
+
+class Fix(NamedTuple):
+    """What every kind of row has. `accuracy_m` is the 68% radius."""
+
+    lat: float
+    lon: float
+    accuracy_m: float
+    time: float | None
+    alt_m: float | None
+
+
+def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]], _Row]) -> dict[str, _Row]:
+    """Return what `make` gives for each row and its cells, by the row's place, such as "line 3"."""
+    try:
+        text = data.decode(json.detect_encoding(data))  # by its byte-order mark; UTF-8 without one
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"the {kind.noun}s are not UTF-8 text (byte {error.start}): save them as CSV UTF-8"
+        ) from None
+    is_xml = text.lstrip().startswith("<")
+    rows: dict[str, _Row] = {}
+    for place, cells in read_waypoints(text) if is_xml else _rows(text, kind):
+        try:
+            if len(rows) == MAX_FIXES:
+                raise InputError(f"more than {MAX_FIXES} {kind.noun}s")
+            if empty := [name for name in kind.required if not cells.get(name)]:
+                raise InputError(f"`{'name' if is_xml and empty[0] == 'array' else empty[0]}` is empty")
+            rows[place] = make(_fix(cells), cells)
+        except InputError as error:
+            raise InputError(f"{place}: {error}") from None
+    return rows
+
+
+def optional_number(cells: dict[str, str], name: str, unit: str, limits: tuple[float, float]) -> float | None:
+    """Return a cell's number, which its unit may follow, or None if the cell is empty."""
+    if not cells.get(name):
+        return None
+    if not limits[0] <= (number := _number(name, cells[name].removesuffix(unit))) <= limits[1]:
+        raise InputError(f"`{name}` is {number:g}, but must be between {limits[0]:g} and {limits[1]:g}")
+    return number
+
+
+def _rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
+    """Yield each row that is not blank, with its line and its cells by column."""
+    lines = io.StringIO(text, newline="").readlines()
+    header_end, delimiter, columns = _find_header(lines, kind)
+    reader, line = _reader(lines[header_end:], delimiter), header_end + 1
+    try:
+        for row in reader:
+            cells, end = [cell.strip() for cell in row], header_end + reader.line_num
+            # Two ditto marks are valid CSV: one cell, which holds the rows between them.
+            if any(_has_digits(held.split(delimiter), columns) for held in lines[line:end]):
+                raise csv.Error("a quoted cell holds the next row")
+            if any(cells[len(columns) :]):
+                raise InputError(
+                    f"line {line}: more cells than the header has. With decimal commas, separate cells by ;"
+                )
+            if any(cells):
+                yield f"line {line}", dict(zip(columns, cells, strict=False))
+            line = end + 1
+    except csv.Error as error:
+        raise InputError(f'line {line}: {error}. Does this line have a stray " in it?') from None
+
+
+def _reader(lines: list[str], delimiter: str) -> "Reader":
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+
+
+def _find_header(lines: list[str], kind: Columns) -> tuple[int, str, list[str]]:
+    """Return the number of the header's last line, its delimiter and its columns. Titles may be above it."""
+    missing = list(kind.required)
+    for above, delimiter in itertools.product(range(min(len(lines), _MAX_TITLE_LINES)), _DELIMITERS):
+        reader = _reader(lines[above : above + _MAX_TITLE_LINES], delimiter)
+        with contextlib.suppress(csv.Error):
+            columns = [_column(cell) for cell in next(reader)]
+            missing = min(missing, [name for name in kind.required if name not in columns], key=len)
+        if not missing:
+            _check_header(columns, kind, above + 1)
+            if rows := [
+                n for n, line in enumerate(lines[:above], 1) if _is_row(line.split(delimiter), columns)
+            ]:
+                raise InputError(f"line {rows[0]}: a {kind.noun} is above the header, which must come first")
+            return above + reader.line_num, delimiter, columns
+    raise InputError(
+        f"the header must have {','.join(kind.required)}, but {', '.join(missing)} cannot be found"
+    )
+
+
+def _check_header(columns: list[str], kind: Columns, line: int) -> None:
+    known = (*kind.required, *kind.optional)
+    if twice := [name for name in known if columns.count(name) > 1]:
+        raise InputError(f"line {line}: the header has `{twice[0]}` twice")
+    # A column that was passed over would leave every fix with the usual accuracy.
+    alike = [name for name in columns if name not in known and re.search("ac+ura|precision", name)]
+    if alike and "accuracy_m" not in columns:
+        raise InputError(
+            f"line {line}: if `{alike[0]}` is the fix's accuracy, give it in metres as `accuracy_m`"
+        )
+
+
+def _has_digits(row: list[str], columns: list[str]) -> bool:
+    cells = dict(zip(columns, row, strict=False))
+    return all(re.search(r"\d", cells.get(name, "")) for name in ("lat", "lon"))
+
+
+def _is_row(row: list[str], columns: list[str]) -> bool:
+    """Unlike a title, which may have a date or a number in it, a row has two bare angles."""
+    cells = dict(zip(columns, row, strict=False))
+    return all(is_angle(cells.get(name, "").replace('"', "")) for name in ("lat", "lon"))
+
+
+def _column(heading: str) -> str:
+    name = "_".join(re.findall(r"[a-z]+", heading.lower()))
+    return _SYNONYMS.get(name, name)
+
+
+def _fix(cells: dict[str, str]) -> Fix:
+    grouping = "." if "," in cells["lat"] else ","
+    for name in ("accuracy_m", "alt_m"):
+        if grouping in (cell := cells.get(name, "")) and re.fullmatch(r"\D*[1-9]\d?[.,]\d{3}\D*", cell):
+            raise InputError(f"`{name}` is {cell!r}: write it without a mark between the thousands")
+    lat, lon = parse_place(*(cells[name] + cells.get(f"{name}_ref", "") for name in ("lat", "lon")))
+    stated = cells.get("accuracy_m", "").removeprefix("±").removesuffix("m")
+    accuracy_m = _number("accuracy_m", stated) if stated else USUAL_ACCURACY_M
+    if not 0 < accuracy_m <= _MAX_ACCURACY_M:
+        raise InputError(
+            f"`accuracy_m` is {accuracy_m:g}, but must be above 0 and at most {_MAX_ACCURACY_M:g}"
+        )
+    time_s = parse_time(cells["time"].replace(",", ".")) if cells.get("time") else None
+    return Fix(lat, lon, accuracy_m, time_s, optional_number(cells, "alt_m", "m", _ALTITUDES_M))
+
+
+def _number(name: str, text: str) -> float:
+    try:
+        number = float(text.replace(",", ".").replace("\N{MINUS SIGN}", "-"))
+    except ValueError:
+        number = math.nan
+    if not math.isfinite(number):
+        raise InputError(f"`{name}` is {text[:40]!r}, which is not a decimal number")
+    return number

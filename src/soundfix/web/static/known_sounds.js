@@ -1,0 +1,85 @@
+// The operator's list of test sounds, and the form that a crew enters one by.
+
+import { get, nowS, post } from "./api.js";
+import { byId, coordinates, element, fill, item, moment } from "./dom.js";
+import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
+
+const MOST_LISTED = 100;
+
+export class KnownSounds {
+  /** The newest first. */
+  #sounds = [];
+  #removals = new Removals();
+  #edits;
+  #page;
+
+  /** `page` has render(). */
+  constructor(page) {
+    [this.#page, this.#edits] = [page, new Edits(page, byId("sound-error"), "test sounds")];
+    byId("sound-form").onsubmit = (event) => {
+      event.preventDefault();
+      this.#add();
+    };
+    byId("sound-here").onclick = async ({ target }) => {
+      // The phone may take half a minute to find itself, so the time is that of the tap.
+      const timeS = nowS();
+      target.disabled = true;
+      try {
+        for (const [name, value] of Object.entries(await ownPosition())) byId(`sound-${name}`).value = value;
+        showTime(timeS);
+        this.#add();
+      } catch (error) {
+        showTime(timeS);
+        this.#edits.complain(error.message);
+      }
+      target.disabled = false;
+    };
+  }
+
+  async refresh() {
+    const [before, answer] = [this.#sounds, await get("test-sounds")];
+    // The answer may arrive after that of a later edit.
+    if (this.#sounds === before) this.#take(answer);
+  }
+
+  render() {
+    const rows = this.#removals.shown(this.#sounds).map(([sound, isGoing], index) => {
+      const remove = element("button", "quiet", isGoing ? "Removed" : "Remove");
+      remove.disabled = isGoing;
+      remove.onclick = () => this.#remove(index, JSON.stringify(sound));
+      const text = `${coordinates(sound)} ±${sound.accuracy_m} m`;
+      return item({ tone: isGoing ? "silent" : "good", title: moment(sound.time), aside: remove, text });
+    });
+    fill(byId("sounds"), rows);
+  }
+
+  #take({ test_sounds }) {
+    this.#sounds = test_sounds.slice(-MOST_LISTED).reverse();
+  }
+
+  /** The form keeps its time until the sound is stored, so one that is sent again is the same sound. */
+  #add() {
+    if (!byId("sound-time").value) showTime(nowS());
+    const typed = () => ["lat", "lon", "accuracy", "time"].map((name) => byId(`sound-${name}`).value);
+    const [lat, lon, accuracy_m, local] = typed();
+    const [sent, file] = [typed().join(), csvOf({ lat, lon, accuracy_m, time: new Date(local) / 1000 })];
+    this.#edits.queue(async () => {
+      this.#take(await post("test-sounds", file).catch(withoutLine));
+      if (typed().join() === sent) byId("sound-form").reset();
+    });
+  }
+
+  #remove(index, text) {
+    const edit = this.#removals.begin(this.#sounds, index, text, async (sound) =>
+      this.#take(await post("test-sounds/remove", JSON.stringify({ test_sounds: [sound] }))),
+    );
+    if (edit) this.#edits.queue(edit);
+    this.#page.render();
+  }
+}
+
+/** The field has no zone, and shows the phone's own. */
+function showTime(timeS) {
+  const localS = Math.round(timeS) - 60 * new Date(timeS * 1000).getTimezoneOffset();
+  byId("sound-time").valueAsNumber = localS * 1000;
+}
