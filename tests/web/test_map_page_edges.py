@@ -42,10 +42,10 @@ def test_a_note_typed_after_a_verdict_is_kept_whatever_a_second_ranger_taps(node
     wait_for(lambda: notes(node, line) == ["two men"])
     assert incident(node, line)["mark"]["verdict"] == "confirmed"
     second.click("#verdicts [value=seen]")
-    expect(second.locator("#facts")).to_contain_text("Seen")
+    expect(second.locator("#marks")).to_contain_text("Seen")
+    assert incident(node, line)["mark"]["verdict"] == "confirmed"
     assert [each["verdict"] for each in incident(node, line)["marks"]] == ["confirmed", "seen", "seen"]
     second.reload()
-    rows(second).click()
     expect(second.locator("#marks")).to_contain_text("two men")
 
 
@@ -142,7 +142,7 @@ def test_after_tying_the_page_moves_to_the_earth_with_its_earlier_incidents(node
     node.publish(shot(node, untied))
     page = visit(node.url)
     rows(page).click()
-    expect(page.locator("#notice")).to_contain_text("not tied")
+    expect(page.locator("#notice")).to_contain_text("Up is not north")
     adopt(node, right)
     expect(page.locator("#coordinates")).to_have_value("{:.5f}, {:.5f}".format(*right.degrees(400 + 600j)))
     expect(page.locator("#facts")).to_contain_text("first given as x ")

@@ -117,6 +117,7 @@ def test_an_earlier_mark_that_the_page_hears_of_late_does_not_override_its_own(n
     page.route(polls, lambda route: route.abort())
     mark(node, line, "false", token="admin")
     page.click("#verdicts [value=confirmed]")
+    page.click("#unsent button:text('Send')")
     expect(page.locator("#facts")).to_contain_text("Confirmed")
     page.click("#back")
     page.unroute(polls)
@@ -364,7 +365,6 @@ def test_a_discarded_verdict_whose_first_try_lands_late_overrules_nobody(node, v
     until(page, lambda: tries)
     mark(node, line, "confirmed", token="admin")
     page.click("#unsent button:text('Discard')")
-    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
     path = f"/v1/incidents/{line.incident}/mark"
     late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
     assert (late.status, words(node, line)) == (409, [("confirmed", "")])
@@ -378,7 +378,6 @@ def test_a_late_try_does_not_overrule_a_verdict_from_before_the_tap_that_the_pag
     mark(node, line, "confirmed", token="admin")
     page.click("#verdicts [value=false]")
     until(page, lambda: tries)
-    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
     path = f"/v1/incidents/{line.incident}/mark"
     late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
     assert (late.status, words(node, line)) == (409, [("confirmed", "")])
@@ -421,7 +420,6 @@ def test_a_ranger_s_own_seen_does_not_show_that_he_knew_of_the_verdict_before_it
     page.route(MARK, lambda route: (tries.append(route.request), route.abort()))
     page.click("#verdicts [value=false]")
     until(page, lambda: tries)
-    wait_for(lambda: node.service.now_s() > float(tries[0].headers["marked-at"]) + 3)
     path = f"/v1/incidents/{line.incident}/mark"
     late = node.ask("PUT", path, tries[0].post_data, token=None, headers=tries[0].headers)
     assert (late.status, words(node, line)) == (409, [("confirmed", ""), ("seen", "")])

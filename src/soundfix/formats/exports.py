@@ -77,10 +77,6 @@ def flatten(record: msgspec.Struct, columns: Sequence[str]) -> Row:
     """Return a location or an incident as a row of these columns."""
     values = msgspec.to_builtins(record)
     values, marks = values.get("ellipse", {}) | values, values.get("marks", ())
-    verdicts = [_word(mark) for mark in marks if _word(mark) != "note"]
-    # More sounds do not undo a ranger's having seen or confirmed an incident, but they may be true ones.
-    last = verdicts[-1] if verdicts and verdicts[-1] != "false" else None
-    values["verdict"] = values.get("mark", {}).get("verdict", last)
     values["note"] = next((mark["note"] for mark in reversed(marks) if mark["note"]), None)
     values["marks"] = " | ".join(map(_mark_text, marks)) or None
     return {column: values.get(column, False if column == "delayed" else None) for column in columns}

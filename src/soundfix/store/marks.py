@@ -33,6 +33,13 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
     time: float
     cursor: str | None = None
     """The incident's, as the ranger saw it. The mark covers the sounds that were on the feed by then."""
+    keeps_verdict: bool = False
+    """Whether it is a `seen` that leaves a `confirmed` or a `false` in force. Any other takes that back."""
+
+    @property
+    def decides(self) -> bool:
+        """Whether it gives a verdict, or takes one back."""
+        return not (self.is_note or self.keeps_verdict)
 
     @property
     def is_note(self) -> bool:
@@ -97,10 +104,29 @@ def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
 
 
 def standing_mark(marks: Sequence[Mark], incident: StoredIncident) -> Mark | None:
-    """Return the newest of the incident's own verdicts that covers all of its sounds.
+    """Return the newest of the incident's own verdicts that covers all of its sounds, or else such a `seen`.
 
     One with no cursor also covers sounds that were located late, so it stands only until another is made.
     """
     own = [mark for mark in marks if mark.incident == incident.incident and not mark.is_note]
-    current = [mark for mark in own if mark.cursor is not None or mark is own[-1]]
-    return next((mark for mark in reversed(current) if mark.covers(incident)), None)
+    deciding = [mark for mark in own if mark.decides]
+    current = [mark for mark in own if mark.cursor is not None or mark is deciding[-1]]
+    covering = [mark for mark in current if mark.covers(incident)]
+    return _newest_verdict(covering) or next(reversed(covering), None)
+
+
+def verdict_of(marks: Sequence[Mark], incident: StoredIncident) -> Verdict | None:
+    """Sum an incident's marks up in a word.
+
+    More sounds do not undo a ranger's having seen or confirmed it, but they may be true ones after false.
+    """
+    standing, words = standing_mark(marks, incident), [mark for mark in marks if not mark.is_note]
+    newest = (standing and _newest_verdict([standing])) or _newest_verdict(words)
+    if newest and (newest.verdict == "confirmed" or newest is standing):
+        return newest.verdict
+    return "seen" if standing or (words and words[-1].verdict == "seen") else None
+
+
+def _newest_verdict(marks: Sequence[Mark]) -> Mark | None:
+    newest = next((mark for mark in reversed(marks) if mark.decides), None)
+    return newest if newest and newest.verdict != "seen" else None

@@ -84,6 +84,7 @@ def create_app(
     add_siblings(app, node_urls, [call.path for call in CALLS])
     app.router.add_get("/openapi.json", _get_openapi)
     app.router.add_get("/", _get_page)
+    app.router.add_get("/offline.js", _get_service_worker)
     app.router.add_static("/static", _STATIC)
     app.cleanup_ctx.append(feed.run_hub)
     app.cleanup_ctx.append(condition.keep_sampling)
@@ -115,6 +116,11 @@ async def _get_openapi(request: web.Request) -> web.Response:
 
 async def _get_page(request: web.Request) -> web.FileResponse:
     return web.FileResponse(_STATIC / "index.html")
+
+
+async def _get_service_worker(request: web.Request) -> web.FileResponse:
+    """A service worker acts only for pages at or below its own folder."""
+    return web.FileResponse(_STATIC / "offline.js")
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -57,6 +57,7 @@ async def end_streams(app: web.Application) -> None:
     query={
         "after": "Resume after this cursor; 0 is the start. The header Last-Event-ID overrides it.",
         **params.FILTER,
+        "marks": "With `true`, an empty event named `marks` says that `/v1/marks` may have new ones.",
         "keepalive": f"Seconds of silence before a comment is sent: {MIN_KEEPALIVE_S} to 60; 1 by default.",
     },
 )
@@ -74,7 +75,10 @@ async def feed(request: web.Request) -> web.StreamResponse:
         raise Unavailable("this node is not ready")
     check_token(request)
     stream = Stream(request.transport, bearer(request), request[TOKEN].role, wanted, framing)
-    stream.cursor = cursor
+    stream.cursor, stream.wants_marks = (
+        cursor,
+        params.choice_of(request, "marks", ("false", "true")) == "true",
+    )
     response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
     response.force_close()
     hub.streams.add(stream)

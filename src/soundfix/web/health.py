@@ -29,6 +29,8 @@ class Status(msgspec.Struct):
     node: str
     role: Role
     """That of the caller's token."""
+    label: str
+    """That of the caller's token, which signs its marks."""
     now: float
     epoch: int
     cursor: str
@@ -95,6 +97,7 @@ async def get_status(request: web.Request) -> web.Response:
     status = Status(
         node=service.name,
         role=request[TOKEN].role,
+        label=request[TOKEN].label,
         now=service.now_s(),
         epoch=epoch.number,
         cursor=str(service.cursor),

@@ -2,7 +2,8 @@
 
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -14,7 +15,7 @@ from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, F
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
-from soundfix.store.marks import Mark, Verdict, standing_mark
+from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
 from soundfix.store.queries import Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
@@ -29,13 +30,19 @@ _HISTORY = {
     **params.PAGING,
     "format": "`json` (the default) for one page; `geojson`, `gpx` or `csv` for a file of every page.",
 }
+_VERDICTS = ("confirmed", "false", "seen", "none")
+_BY_VERDICT = {
+    "verdict": f"Only these, separated by commas: {', '.join(_VERDICTS)}. Pages may then be short."
+}
 
 
 class MarkedIncident(StoredIncident, frozen=True, omit_defaults=True, kw_only=True):
     """An incident, with the rangers' words on it."""
 
     mark: Mark | None = None
-    """The newest of `marks` that covers all its sounds."""
+    """The newest verdict among `marks` that covers all its sounds, or else the newest such `seen`."""
+    verdict: Verdict | None = None
+    """Its marks in a word. Unlike `mark`, a `confirmed` or a `seen` outlasts further sounds."""
     marks: list[Mark]
     """All of them, oldest first. One that names another incident was made before its sound moved to this."""
 
@@ -73,6 +80,8 @@ class NewMark(msgspec.Struct, forbid_unknown_fields=True):
     note: Annotated[str, msgspec.Meta(max_length=500)] = ""
     cursor: Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")] | None = None
     """The incident's `cursor` as the ranger saw it, if that may be behind. Later sounds are not covered."""
+    take_back: bool = False
+    """With `seen`: it ends the `confirmed` or `false` that is in force."""
 
 
 class Restated(msgspec.Struct):
@@ -111,14 +120,14 @@ async def get_incident(request: web.Request) -> web.Response:
     return reply((await _marked(request.app[SERVICE], [await _incident(request)]))[0])
 
 
-@calls.add("GET /v1/incidents", "viewer", gives=Incidents, query=_HISTORY)
+@calls.add("GET /v1/incidents", "viewer", gives=Incidents, query=_HISTORY | _BY_VERDICT)
 async def get_incidents(request: web.Request) -> web.StreamResponse:
     """List the incidents that have a matching event."""
+    verdicts = params.choices_of(request, "verdict", _VERDICTS)
     if _is_export(request):
-        return await _export(request, "incidents", INCIDENT_COLUMNS, _incident_rows)
-    service = request.app[SERVICE]
-    page = await service.incidents(params.history_query(request))
-    return reply(Incidents(await _marked(service, page.items), page.next))
+        return await _export(request, "incidents", INCIDENT_COLUMNS, partial(_incident_rows, verdicts))
+    page = await _incidents(verdicts, request.app[SERVICE], params.history_query(request))
+    return reply(Incidents(page.items, page.next))
 
 
 @calls.add("PUT /v1/incidents/{id}/mark", "viewer", takes=NewMark, gives=Mark)
@@ -127,7 +136,10 @@ async def put_mark(request: web.Request) -> web.Response:
     service, wish = request.app[SERVICE], await read_json(request, NewMark)
     incident, by = await _incident(request), request[TOKEN].label
     cursor = min(int(incident.cursor), int(wish.cursor or incident.cursor))
-    mark = Mark(incident.incident, wish.verdict, wish.note, by, round(service.now_s(), 3), str(cursor))
+    if wish.take_back and wish.verdict != "seen":
+        raise InputError("`take_back` goes only with `seen`: another verdict replaces the last by itself")
+    time_s, keeps_verdict = round(service.now_s(), 3), wish.verdict == "seen" and not wish.take_back
+    mark = Mark(incident.incident, wish.verdict, wish.note, by, time_s, str(cursor), keeps_verdict)
     return reply(await service.marks.add(mark, request[CALLER], _choice_of(request)))
 
 
@@ -158,7 +170,7 @@ def _choice_of(request: web.Request) -> Choice | None:
     with contextlib.suppress(ValueError):
         made_s, shown_s, *own_s = map(float, [made, *request.headers.get("Marks-Known", made).split()])
         if all(0 <= each <= MAX_TIME_S for each in (made_s, shown_s, *own_s)):
-            return Choice(made_s, shown_s, own_s)
+            return Choice(shown_s, own_s)
     raise InputError("`Marked-At` and `Marks-Known` take times in seconds since 1970")
 
 
@@ -172,9 +184,20 @@ async def _incident(request: web.Request) -> StoredIncident:
 async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list[MarkedIncident]:
     marks = await service.marks.of(incidents)
     return [
-        MarkedIncident(**msgspec.structs.asdict(incident), mark=standing_mark(own, incident), marks=own)
+        MarkedIncident(
+            **msgspec.structs.asdict(incident),
+            mark=standing_mark(own, incident),
+            verdict=verdict_of(own, incident),
+            marks=own,
+        )
         for incident, own in zip(incidents, marks, strict=True)
     ]
+
+
+async def _incidents(verdicts: Collection[str], service: Service, query: Query) -> Page[MarkedIncident]:
+    page = await service.incidents(query)
+    marked = await _marked(service, page.items)
+    return Page([each for each in marked if (each.verdict or "none") in verdicts], page.next)
 
 
 _Rows = Callable[[Service, Query], Awaitable[Page[Row]]]
@@ -185,10 +208,9 @@ async def _event_rows(service: Service, query: Query) -> Page[Row]:
     return Page([flatten(line.location, EVENT_COLUMNS) for line in page.items], page.next)
 
 
-async def _incident_rows(service: Service, query: Query) -> Page[Row]:
-    page = await service.incidents(query)
-    incidents = await _marked(service, page.items)
-    return Page([flatten(incident, INCIDENT_COLUMNS) for incident in incidents], page.next)
+async def _incident_rows(verdicts: Collection[str], service: Service, query: Query) -> Page[Row]:
+    page = await _incidents(verdicts, service, query)
+    return Page([flatten(incident, INCIDENT_COLUMNS) for incident in page.items], page.next)
 
 
 def _is_export(request: web.Request) -> bool:

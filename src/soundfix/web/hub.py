@@ -62,6 +62,7 @@ class Stream:
         """As it last heard of them."""
         self.region_bytes = 0
         """Their changes since it last took a batch. Past a limit, only the sum is sent, with the next."""
+        self.wants_marks = False
         self.wrote_s = 0.0
         self.ended = False
         self.left = asyncio.Event()
@@ -111,6 +112,7 @@ class Hub:
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
         self._num_token_changes = 0
+        self._marks_revision = service.marks.revision
         self.regions(service.regions)
 
     def lines(self, lines: Sequence[Line]) -> None:
@@ -167,11 +169,18 @@ class Hub:
         while True:
             await asyncio.sleep(_TICK_S)
             now_s, cursor = self._loop.time(), self._service.cursor
+            self._tell_of_marks(cursor, now_s)
             for stream in [each for each in self.streams if now_s - each.wrote_s >= each.framing.keepalive_s]:
                 if stream.transport.is_closing():
                     self._end([stream])
                 elif stream in self._live.get(stream.wanted, ()):
                     self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
+
+    def _tell_of_marks(self, cursor: int, now_s: float) -> None:
+        if self._marks_revision != self._service.marks.revision:
+            self._marks_revision = self._service.marks.revision
+            for stream in [each for peers in self._live.values() for each in peers if each.wants_marks]:
+                self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""

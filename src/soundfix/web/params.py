@@ -61,6 +61,14 @@ def choice_of(request: web.Request, name: str, choices: tuple[str, ...]) -> str:
     return text
 
 
+def choices_of(request: web.Request, name: str, choices: tuple[str, ...]) -> frozenset[str]:
+    """Return the choices that are given, with commas between or repeated. By default it is all of them."""
+    given = frozenset(word.strip() for text in request.query.getall(name, ()) for word in text.split(","))
+    if unknown := given - {*choices, ""}:
+        raise InputError(f"`{name}` takes {', '.join(choices)}, and not {min(unknown)!r}")
+    return given - {""} or frozenset(choices)
+
+
 def feed_filter(request: web.Request) -> FeedFilter:
     """Return the filter given by `kind`, `bbox` and `frame`."""
     kinds = _kinds_of(request, "kind")

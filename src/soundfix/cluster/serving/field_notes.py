@@ -28,15 +28,14 @@ from soundfix.store.marks import (
 from soundfix.store.queries import StoredIncident
 from soundfix.store.succession import heirs_of
 
-_PROMPT_MARK_S = 3.0
+_MARK_STEP_S = 0.001  # A mark's time is given to this.
 
 _encode = msgspec.msgpack.encode
 
 
 class Choice(NamedTuple):
-    """When a ranger chose a verdict that may be held up on its way, and what he knew."""
+    """What a ranger knew when he chose a verdict."""
 
-    made_s: float
     shown_s: float
     """The time of the newest mark that he had been shown."""
     own_s: Sequence[float]
@@ -44,8 +43,9 @@ class Choice(NamedTuple):
 
     def rival(self, marks: Sequence[Mark]) -> Mark | None:
         """Return the last verdict of others, unless he knew of it."""
-        verdicts = [mark for mark in marks if mark.verdict != "seen" and mark.time not in self.own_s]
-        return verdicts[-1] if verdicts and verdicts[-1].time > self.shown_s else None
+        verdicts = [mark for mark in marks if mark.decides and mark.time not in self.own_s]
+        last = verdicts[-1] if verdicts else None
+        return last if last and last.verdict != "seen" and last.time > self.shown_s else None
 
 
 class Marks:
@@ -67,6 +67,11 @@ class Marks:
             marks.append(list(heapq.merge(*own, key=lambda mark: mark.time)))
         return marks
 
+    @property
+    def revision(self) -> int:
+        """A number that changes with every mark, and with little else, since each is a new setting."""
+        return len(self._settings)
+
     async def since(self, since_s: float) -> list[Mark]:
         """Return the marks made from a time on."""
         await self._replica.barrier()
@@ -75,21 +80,27 @@ class Marks:
     async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF, choice: Choice | None = None) -> Mark:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
-        A `choice` that was held up raises `Conflict` if it would overrule a verdict that it did not know of.
+        A note that comes under a new idempotency key is no repeat, as it was typed again.
+        A `choice` raises `Conflict` if it would overrule a verdict that it did not know of.
         """
 
         def decide() -> Change | str:
             marks = keyed_marks(self._settings, mark.incident)
             for key, last in marks[-1:]:
-                if msgspec.structs.replace(last, time=mark.time) == mark:
+                if msgspec.structs.replace(last, time=mark.time) == mark and not (
+                    mark.note and caller.request
+                ):
                     return key
-            if choice and self._presence.now_s() > choice.made_s + _PROMPT_MARK_S:
+            if choice and mark.decides:
                 rival = choice.rival([each for _, each in marks])
                 if rival and rival.verdict != mark.verdict:
                     raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
-            return Change(next_mark_key(self._settings, mark.incident), _encode(mark))
+            # Times rise in the order of storing, so that one of them can say how much a ranger was shown.
+            time_s = max([mark.time, *(round(last.time + _MARK_STEP_S, 3) for _, last in marks[-1:])])
+            timed = msgspec.structs.replace(mark, time=time_s)
+            return Change(next_mark_key(self._settings, mark.incident), _encode(timed))
 
         receipt = await write(self._replica, caller, decide)
         return decode_mark(self._settings[receipt.key].value or b"")

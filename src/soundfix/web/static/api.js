@@ -1,47 +1,22 @@
 // Calls to the node that served the page, and to the site's next node whenever one fails. The token travels
 // only in a header, which is why the feed is read with fetch: EventSource cannot send one.
 
-const TOKEN_KEY = "soundfix-token";
-const SIGN_IN_KEY = "soundfix-sign-in";
+import { session } from "./session.js";
+
 const KEEPALIVE_S = 1;
 // A phone's link may stall briefly, so several keep-alives must be missed before the feed counts as lost.
 const SILENCE_MS = 4000;
 const BEHIND_S = 5;
 const RETRY_MS = 1000;
 const CALL_TIMEOUT_MS = 60000;
+/** For a small answer that is asked for again and again, where a request that hangs would hold up the next. */
+export const BRIEF = { timeoutMs: SILENCE_MS };
 
 export class Refusal extends Error {
   constructor(status, cause) {
     super(cause);
     this.status = status;
   }
-}
-
-export const hasToken = () => localStorage.getItem(TOKEN_KEY) !== null;
-/** Changes whenever the token does, and gives nothing of it away. */
-export const signInId = () => localStorage.getItem(SIGN_IN_KEY);
-// crypto.randomUUID needs HTTPS.
-export const randomKey = () => crypto.getRandomValues(new Uint32Array(6)).join("-");
-
-export function forgetToken() {
-  localStorage.removeItem(TOKEN_KEY);
-  localStorage.setItem(SIGN_IN_KEY, randomKey());
-}
-
-/** Keep a token, without the quotes and unseen characters that come with pasting.
- *
- * It replaces another only once the node has accepted it. Return whether it is kept.
- */
-export async function keepToken(pasted) {
-  const token = pasted.replace(/[^!-~]|["'`]/g, "");
-  if (token === localStorage.getItem(TOKEN_KEY)) return true;
-  if (hasToken()) {
-    const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(SILENCE_MS) };
-    if (!(await fetch("v1/nodes", options).catch(() => null))?.ok) return false;
-  }
-  forgetToken();
-  localStorage.setItem(TOKEN_KEY, token);
-  return true;
 }
 
 let clockOffsetS = 0;
@@ -64,7 +39,7 @@ function leave(base) {
 
 async function ask(path, options, connection) {
   const base = bases[0];
-  const headers = { ...options.headers, Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
+  const headers = { ...options.headers, Authorization: `Bearer ${session.token}` };
   waiting.add(connection);
   const response = await fetch(base + path, { ...options, headers, signal: connection.signal })
     .finally(() => waiting.delete(connection))
@@ -100,7 +75,7 @@ async function exchange(path, query, { key, timeoutMs = CALL_TIMEOUT_MS, ...opti
   }
 }
 
-export const get = (path, query) => exchange(path, query);
+export const get = (path, query, options) => exchange(path, query, options);
 export const put = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "PUT", body });
 export const post = (path, body, query = {}, options = {}) =>
@@ -108,7 +83,8 @@ export const post = (path, body, query = {}, options = {}) =>
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {
-  const answer = await get("status");
+  const answer = await get("status", {}, BRIEF);
+  session.label = answer.label;
   clockOffsetS = answer.now - Date.now() / 1000;
   if (bases.length === 1 && answer.urls.includes(location.origin))
     bases.push(...answer.urls.filter((url) => url !== location.origin).map((url) => `${url}/`));
@@ -126,7 +102,7 @@ export class Feed {
   #stopped = false;
   #connection = null;
 
-  /** The listener has connected(), location(line), region(state) and gone(), for a cursor that has expired. */
+  /** The listener has connected(), location(line), region(state), marks(), and gone() for an expired cursor. */
   constructor(after, kind, listener) {
     this.after = after;
     this.#run(kind, listener);
@@ -149,7 +125,7 @@ export class Feed {
       let heardMs = performance.now();
       const watchdog = setInterval(() => performance.now() - heardMs > SILENCE_MS && connection.abort(), 250);
       try {
-        const query = { after: this.after, kind, keepalive: KEEPALIVE_S };
+        const query = { after: this.after, kind, marks: true, keepalive: KEEPALIVE_S };
         const response = await call("feed", query, {}, connection);
         failures = 0;
         listener.connected();
@@ -175,6 +151,8 @@ export class Feed {
       if (Number(this.after) >= this.end) this.heardS = nowS();
     } else if (head === "event: region") {
       listener.region(JSON.parse(data));
+    } else if (head === "event: marks") {
+      listener.marks();
     } else if (head.startsWith("id: ")) {
       this.after = head.slice("id: ".length);
       const line = JSON.parse(data);

@@ -7,11 +7,13 @@ import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
 import { Ranger } from "./ranger.js";
 import { warningsOf } from "./regions.js";
+import { beginSession, causeOfSignOut, keepToken, recall, remember, session, signOut } from "./session.js";
 import { unsentMarks } from "./unsent.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
 const RENDER_MS = 500;
 const POLL_MS = 5000;
+const MARKS_PAUSE_MS = 500;
 const OPERATOR_POLL_MS = 2000;
 const FAILURE_S = 8;
 const FIRST_CONNECTION_S = 4;
@@ -36,21 +38,57 @@ class Page {
   #hurry = () => {};
   #failure = { text: "", untilS: 0 };
 
-  constructor(firstTab) {
-    byId("tab-incidents").onclick = () => this.#openTab("incidents");
+  /** What this tab last showed, until history has been loaded. */
+  #kept = recall("view");
+  #keptS = null;
+  #marksDue = () => {};
+
+  /** An incident that `isLinked` is brought into view. Otherwise the map stays as it was left. */
+  constructor(firstTab, incident, isLinked) {
+    byId("tab-incidents").onclick = () => this.openTab("incidents");
     byId("tab-operator").onclick = () => {
-      this.#openTab("operator");
+      this.openTab("operator");
       this.report(this.#operator.refresh(this.#status));
     };
     byId("space").onchange = ({ target }) => this.#showSite(target.value);
     byId("fit").onclick = () => this.#showSite(null);
     byId("sign-out").onclick = async () => {
       await Promise.race([this.#ranger.marking.saveNote(), api.sleep(SIGN_OUT_MS)]);
-      api.forgetToken();
-      location.reload();
+      signOut();
     };
+    byId("banners").onclick = ({ target }) => target.matches("p.banner") && target.classList.toggle("open");
+    document.addEventListener("visibilitychange", () => document.hidden && this.#keepView());
+    addEventListener("pagehide", () => this.#keepView());
+    if (this.#kept?.map) this.#chosenSpace = this.#map.restore(this.#kept.map);
+    if (incident) this.#ranger[isLinked ? "open" : "select"](incident);
     setInterval(() => this.render(), RENDER_MS);
-    this.#poll(firstTab);
+    this.#poll(firstTab ?? (incident ? null : this.#kept?.tab));
+    this.#followMarks();
+  }
+
+  #keepView() {
+    const shown = this.#feed
+      ? { store: this.#ranger.save(), regions: [...this.#regions], heardS: this.#feed.heardS }
+      : this.#kept?.shown;
+    remember("view", { map: this.#map.save(), tab: byId("operator").hidden ? "incidents" : "operator", shown });
+  }
+
+  /** Put back what this tab showed before it was reloaded, since nothing newer can be had. */
+  #showKept() {
+    if (this.#feed || !this.#kept?.shown || this.#keptS !== null) return;
+    const { store, regions, heardS } = this.#kept.shown;
+    this.#ranger.restore(store);
+    [this.#regions, this.#keptS] = [new Map(regions), heardS];
+  }
+
+  /** The feed says when there are new marks. They are also polled, apart from any call that may be slow. */
+  async #followMarks() {
+    while (true) {
+      const due = new Promise((resolve) => (this.#marksDue = resolve));
+      const failed = this.#feed && (await this.#ranger.refreshMarks().catch(() => true));
+      await api.sleep(MARKS_PAUSE_MS);
+      if (!failed) await Promise.race([due, api.sleep(POLL_MS)]);
+    }
   }
 
   /** Fetch the history again, and follow the feed from just before it was fetched, so nothing falls between. */
@@ -82,6 +120,7 @@ class Page {
       incidents: ranger.shown,
       selected: ranger.selected,
       live: ranger.live,
+      own: ranger.position.fix,
       arrays: operating ? operator.placed : [],
       coverage: operating && byId("coverage").checked ? operator.coverage : null,
       overlay: operating ? operator.overlay : null,
@@ -93,7 +132,7 @@ class Page {
   }
 
   async #poll(firstTab) {
-    while (api.hasToken()) {
+    while (true) {
       try {
         const first = this.#status === null;
         this.#status = await api.status().catch((error) => {
@@ -109,7 +148,8 @@ class Page {
         await this.#ranger.refresh();
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
-        if (error.status === 403) signIn("That is a device token, which may only send reports.");
+        if (error.status === 403) signOut("That is a device token, which may only send reports.");
+        this.#showKept();
         // Any other failure is tried again, and the banner tells whether the feed is live meanwhile.
       }
       const pauseMs = byId("operator").hidden && !this.#loadDue ? POLL_MS : OPERATOR_POLL_MS;
@@ -128,7 +168,7 @@ class Page {
 
   #welcome(firstTab) {
     byId("tabs").hidden = this.#status.role !== "admin";
-    if (firstTab === "operator" && this.#status.role === "admin") this.#openTab(firstTab);
+    if (firstTab === "operator" && this.#status.role === "admin") this.openTab(firstTab);
     this.report(api.get("basemap").then((features) => this.#map.setBasemap(features)));
   }
 
@@ -142,7 +182,8 @@ class Page {
     [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
     this.#feed?.stop();
     this.#feed = new api.Feed(cursor, this.#ranger.kinds.kind, {
-      connected: () => this.#regions.clear(),
+      connected: () => (this.#regions.clear(), this.#marksDue()),
+      marks: () => this.#marksDue(),
       location: (line) => this.#ranger.take(line),
       region: (state) =>
         state.arrays || state.state !== "healthy"
@@ -153,7 +194,7 @@ class Page {
     this.render();
   }
 
-  #openTab(name) {
+  openTab(name) {
     for (const tab of ["incidents", "operator"]) {
       byId(tab).hidden = tab !== name;
       byId(`tab-${tab}`).ariaPressed = tab === name;
@@ -163,8 +204,8 @@ class Page {
 
   #tapped(thing) {
     if (thing.array !== undefined) return this.#operator.choose(thing);
-    this.#openTab("incidents");
-    this.#ranger.select(thing.id);
+    this.openTab("incidents");
+    this.#ranger[thing.isOutOfView ? "open" : "select"](thing.id);
   }
 
   #showSite(space) {
@@ -211,14 +252,16 @@ class Page {
 
   #renderBanners(regions) {
     const feed = this.#feed;
-    const quietS = feed ? api.nowS() - feed.heardS : Date.now() / 1000 - this.#openedS;
-    const lost = !feed?.live && (feed?.wasLive || quietS > FIRST_CONNECTION_S);
+    const heardS = feed?.heardS ?? this.#keptS;
+    const quietS = heardS ? api.nowS() - heardS : Date.now() / 1000 - this.#openedS;
+    const lost = !feed?.live && (feed?.wasLive || (!feed && heardS) || quietS > FIRST_CONNECTION_S);
     const [text, tone] = feed?.live ? ["Live", "good"] : lost ? ["Not live", "bad"] : ["Connecting", ""];
     Object.assign(byId("link"), { textContent: text, className: `pill ${tone}` });
-    document.body.classList.toggle("lost", lost);
-    const age = feed ? `What you see is ${duration(quietS)} old.` : "Nothing has been loaded.";
-    const cause = api.isUnavailable ? " The site has no majority of its nodes, or is starting." : "";
-    say(byId("lost"), lost && (feed?.isConnected ? `The page is catching up. ${age}` : `The feed is lost.${cause} ${age} Trying again…`));
+    document.body.classList.toggle("lost", Boolean(lost));
+    const age = heardS ? `What you see is ${duration(quietS)} old.` : "Nothing has been loaded.";
+    const cause = api.isUnavailable ? " The service is starting, or has no majority of its machines running." : "";
+    const trouble = feed?.isConnected ? " The page is catching up." : ` New sounds cannot reach you.${cause} Trying again…`;
+    say(byId("lost"), lost && age + trouble);
     const degraded = regions.filter((region) => region.state === "degraded");
     say(byId("degraded"), warningsOf(degraded).join(" "));
     say(byId("notice"), api.nowS() < this.#failure.untilS ? this.#failure.text : this.#notice());
@@ -229,9 +272,9 @@ class Page {
     const { calibrated, calibrating } = this.#status.arrays;
     if (calibrated + calibrating === 0 && this.#status.epoch === 0) return "No array has reported yet.";
     if (calibrating > calibrated)
-      return `Calibrating from the forest's own sounds: ${calibrated} of ${calibrated + calibrating} arrays so far.`;
+      return `Still learning where the microphones are, so sounds may come late: ${calibrated} of ${calibrated + calibrating} so far.`;
     const untied = this.#map.space !== null && this.#map.space !== EARTH;
-    return untied ? `Frame ${this.#map.space} is not tied to the Earth, so up is not north.` : "";
+    return untied ? `Up is not north: map ${this.#map.space} has no GPS fixes yet.` : "";
   }
 
   #renderLegend(operating) {
@@ -241,6 +284,7 @@ class Page {
       ["delayed", "Delayed"],
     ];
     if (byId("other").checked) entries.push(["other", "Other sound"]);
+    if (this.#ranger.position.fix) entries.push(["own", "You"]);
     if (operating) {
       entries.push(
         ...["calibrated", "calibrating", "suspect", "silent"].map((state) => [state, capital(state)]),
@@ -255,26 +299,49 @@ class Page {
   }
 }
 
-function signIn(cause) {
-  api.forgetToken();
+function askForToken() {
   const { length } = unsentMarks();
   const unsent = length ? `Not saved: ${plural(length, "mark")}, which you can send after signing in.` : "";
-  say(byId("sign-in-error"), `${cause} ${unsent}`.trim());
-  if (!byId("sign-in").open) byId("sign-in").showModal();
+  say(byId("sign-in-error"), `${causeOfSignOut()} ${unsent}`.trim());
+  // A second Escape closes a dialog whatever its page says, and there is nothing behind this one.
+  byId("sign-in").oncancel = (event) => event.preventDefault();
+  byId("sign-in").onclose = () => byId("sign-in").showModal();
+  byId("sign-in").showModal();
 }
 
-byId("sign-in").oncancel = (event) => event.preventDefault();
+/** Browsers have service workers only on HTTPS and on the machine itself. */
+async function prepareForNoNetwork() {
+  if (!isSecureContext) return;
+  await navigator.serviceWorker.register("offline.js");
+  const files = performance.getEntriesByType("resource").map(({ name }) => name);
+  (await navigator.serviceWorker.ready).active.postMessage([location.href.split("#")[0], ...new Set(files)]);
+}
+
 byId("sign-in-form").onsubmit = async (event) => {
   event.preventDefault();
-  await api.keepToken(byId("token").value);
+  await keepToken(byId("token").value);
   location.reload();
 };
-addEventListener("unauthorised", () => signIn("That token is unknown or has been revoked."));
-addEventListener("hashchange", () => location.reload());
+addEventListener("unauthorised", () => signOut("That token is unknown or has been revoked."));
+// A link that is followed while the page is open has no state, unlike the page's own steps.
+addEventListener("hashchange", () => location.hash && history.state === null && location.reload());
 
 // A link may carry the token after its #, which browsers never send. It is taken out of the address at once.
 const link = new URLSearchParams(location.hash.slice(1));
-history.replaceState(null, "", location.pathname);
-const isRefused = link.has("token") && !(await api.keepToken(link.get("token")));
-const page = api.hasToken() ? new Page(link.get("view")) : signIn("");
-if (isRefused) page.report(Promise.reject(new Error("the link's token is unknown, so yours is kept.")));
+const isReturn = history.state !== null;
+if (!isReturn) history.replaceState({}, "", location.pathname);
+const isRefused = link.has("token") && !(await keepToken(link.get("token")));
+beginSession();
+// The incident that a link names is opened once the ranger has signed in.
+const incident = link.get("incident")?.match(/^\w+$/)?.[0] ?? history.state.wanted ?? null;
+if (session.token === null) {
+  history.replaceState({ wanted: incident, ...history.state }, "");
+  askForToken();
+} else {
+  const isLinked = !history.state.incident;
+  if (isLinked) history.replaceState({}, "");
+  const page = new Page(link.get("view"), incident, isLinked);
+  if (isRefused) page.report(Promise.reject(new Error("the link's token is unknown, so yours is kept.")));
+  // The page works without it, as where a certificate is not trusted.
+  prepareForNoNetwork().catch(() => {});
+}

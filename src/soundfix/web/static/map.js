@@ -13,6 +13,8 @@ export const METRES_PER_DEGREE = 111319.49;
 const TAP_PX = 22;
 const PULSE_S = 3;
 const MAX_PULSES = 20;
+const MAX_POINTERS = 10;
+const POINTER_PX = 18;
 const FADE_S = 300;
 const NAMES_M_PER_PX = 1.5;
 
@@ -38,6 +40,7 @@ export class SiteMap {
     coverage: null,
     overlay: null,
     live: true,
+    own: null,
   };
   /** Whether the user has moved the map, after which it is no longer fitted to the site for them. */
   moved = false;
@@ -93,6 +96,19 @@ export class SiteMap {
     else this.#basemap.remove();
   }
 
+  /** Return the view as plain data, if the user has chosen it. */
+  save() {
+    return this.moved ? { space: this.space, centre: this.#map.getCenter(), zoom: this.#map.getZoom() } : null;
+  }
+
+  /** Go back to a saved view, and return its space. */
+  restore({ space, centre, zoom }) {
+    this.setSpace(space);
+    this.moved = true;
+    this.#map.setView(centre, zoom, { animate: false });
+    return space;
+  }
+
   fit(bounds) {
     const fitted = `${bounds.toBBoxString()} ${this.#map.getSize()}`;
     if (fitted !== this.#fitted) this.#map.fitBounds(bounds, { animate: false, maxZoom: 17 });
@@ -141,7 +157,9 @@ export class SiteMap {
     this.#paintRegions();
     this.#paintOverlay();
     this.#paintArrays();
+    this.#paintOwnPosition();
     this.#paintIncidents();
+    this.#paintPointers();
   }
 
   #pixel([lat, lon]) {
@@ -256,6 +274,41 @@ export class SiteMap {
       this.#targets.push({ x, y, thing: incident });
     }
     this.#pulsed = pulsed;
+  }
+
+  #paintOwnPosition() {
+    const { own } = this.scene;
+    if (!own || this.space !== EARTH) return;
+    const [x, y] = this.#pixel([own.lat, own.lon]);
+    for (const [tone, alpha, radiusPx] of [
+      ["own", 0.15, own.accuracyM * this.#view.pxPerM],
+      ["text", 1, 7],
+      ["own", 1, 5],
+    ]) {
+      this.#begin(tone, alpha).arc(x, y, radiusPx, 0, 2 * Math.PI);
+      this.#pen.fill();
+    }
+  }
+
+  /** An arrowhead at the map's edge points to each fresh incident that is out of view. */
+  #paintPointers() {
+    const { size } = this.#view;
+    const fresh = this.scene.incidents.filter(
+      ({ place, lastS }) => spaceOf(place) === this.space && nowS() - lastS < FADE_S,
+    );
+    for (const incident of fresh.slice(0, MAX_POINTERS)) {
+      const [x, y] = this.#pixel(latLonOf(incident.place));
+      if (this.#onScreen(x, y, 0)) continue;
+      const [right, down] = [x - size.x / 2, y - size.y / 2];
+      const share = Math.min((size.x / 2 - 4) / Math.abs(right), (size.y / 2 - 4) / Math.abs(down));
+      const [tipX, tipY, angle] = [size.x / 2 + share * right, size.y / 2 + share * down, Math.atan2(down, right)];
+      const pen = this.#begin(toneOf(incident.kind), 1);
+      pen.moveTo(tipX, tipY);
+      for (const side of [angle - 0.45, angle + 0.45])
+        pen.lineTo(tipX - POINTER_PX * Math.cos(side), tipY - POINTER_PX * Math.sin(side));
+      pen.fill();
+      this.#targets.push({ x: tipX, y: tipY, thing: { id: incident.id, isOutOfView: true } });
+    }
   }
 
   /** A ring that the style sheet animates, so that the canvas need not be painted again for each step. */

@@ -1,6 +1,6 @@
 // Marking the incident on show. Every mark is added to the earlier ones, and a typed note is never dropped.
 
-import { byId, capital, element, fill, item, moment } from "./dom.js";
+import { byId, capital, element, fill, item, moment, say } from "./dom.js";
 import { isNote, NOTE } from "./store.js";
 import { discard, Sender, unsentMarks } from "./unsent.js";
 
@@ -10,7 +10,7 @@ const PATIENCE_MS = 3000;
 // A verdict with this cursor covers no sound. With none it would cover all that come before it is stored.
 const NOTHING_SHOWN = "1";
 
-const titleOf = (mark) => (isNote(mark) ? "Note" : capital(mark.verdict));
+const titleOf = (mark) => (isNote(mark) ? "Note" : mark.take_back ? "Taking back" : capital(mark.verdict));
 
 export class Marking {
   #id = null;
@@ -30,6 +30,7 @@ export class Marking {
     });
     const verdicts = byId("verdicts");
     for (const button of verdicts.children) button.onclick = () => this.#add(button.value);
+    byId("take-back").onclick = () => this.#add("seen", { take_back: true });
     byId("note-form").onsubmit = (event) => {
       event.preventDefault();
       this.saveNote();
@@ -58,6 +59,8 @@ export class Marking {
     const [incident, standing] = [store.incidents.get(this.#id), store.standingMark(this.#id)];
     [this.#cursor, this.#verdicts] = [incident?.cursor ?? this.#cursor, store.verdictsOf(this.#id)];
     for (const button of byId("verdicts").children) button.ariaPressed = button.value === standing?.verdict;
+    const isDecided = standing !== undefined && standing.verdict !== "seen";
+    say(byId("take-back"), isDecided && `Take back ${capital(standing.verdict)}`);
     const tagOf = (mark) =>
       mark.incident !== this.#id
         ? `made on ${mark.incident}`
@@ -88,14 +91,17 @@ export class Marking {
     if (!held && !cause) return element("li", "banner", `Saving: ${what}`);
     if (!held) return element("li", "banner bad", `Not saved yet, as ${cause}: ${what}. Trying again…`);
     const button = (text, act) => Object.assign(element("button", "", text), { value: unsent.key, onclick: act });
-    const choices = [button("Send", () => this.#sender.release(unsent)), button("Discard", () => discard(unsent))];
-    return element("li", "banner bad", `Not saved, as ${held}: ${what}. `, ...choices);
+    const choices = [
+      button("Discard it", () => discard(unsent)),
+      button("Send it anyway", () => this.#sender.release(unsent)),
+    ];
+    return element("li", "banner bad", `Not saved, as ${held}: ${what}. `, element("div", "choices", ...choices));
   }
 
   /** With no verdict it is only a note, which leaves the verdict as it is. */
-  #add(verdict) {
+  #add(verdict, more = {}) {
     const incident = this.#ranger.store.incidents.get(this.#id);
-    const wish = { ...(verdict ? { verdict, cursor: this.#cursor } : NOTE), note: byId("note").value.trim() };
+    const wish = { ...(verdict ? { verdict, cursor: this.#cursor, ...more } : NOTE), note: byId("note").value.trim() };
     const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
     this.#sender.add(this.#id, about, wish, this.#verdicts);
     byId("note").value = "";

@@ -1,32 +1,26 @@
 // The ranger's panel: filters, the list of incidents, one incident's details, and exports.
 
-import { call, get, nowS } from "./api.js";
-import {
-  byId,
-  capital,
-  coordinates,
-  duration,
-  element,
-  fill,
-  item,
-  metres,
-  moment,
-  plural,
-  say,
-  toneOf,
-} from "./dom.js";
+import { Alarm } from "./alarm.js";
+import { BRIEF, call, get, nowS } from "./api.js";
+import { byId, capital, coordinates, duration, element, fill, metres, moment, say, toneOf } from "./dom.js";
+import { countOf, IncidentList } from "./list.js";
 import { Marking } from "./marking.js";
+import { OwnPosition } from "./position.js";
+import { recall, remember } from "./session.js";
 import { Store } from "./store.js";
 
 const ALERT_KINDS = ["gunshot", "chainsaw"];
 const PAGE = 200;
 const ROWS = 50;
-const MAX_UNLOCATED_ROWS = 10;
+const FILTERS = ["span", "since", "until", "gunshot", "chainsaw", "other", "show-false"];
 // With more summaries in doubt than this, it is quicker to load them all again.
 const MAX_REFRESHES = 20;
 const [DUSK_HOUR, DAWN_HOUR] = [18, 6];
 // A mark can be committed a little after its own time, so each poll reaches back this far.
 const MARKS_OVERLAP_S = 60;
+// A sound that is older than this when it is located, as after an outage, is listed without an alarm.
+const NEWS_S = 3600;
+const SUMMARY = { timeoutMs: 15000 };
 
 export class Ranger {
   store = new Store();
@@ -36,21 +30,54 @@ export class Ranger {
   #span = chosenSpan() ?? { lastS: 0 };
   #next = null;
   #rows = ROWS;
-  #listed = [];
+  #list;
+  #alarm;
+  #isAwaitedWanted = false;
+  #isFilterNew = false;
+  /** An incident that was opened by its id, until the service has said what it is. */
+  #awaited = null;
   #marksSinceS = 0;
   /** For each older page that is on its way, the lines that have come since it was asked for. */
   #overtaking = new Set();
   marking;
+  position;
   #page;
 
-  /** `page` has goTo(place), reload(), render() and report(promise), which shows a failure. */
+  /** `page` has goTo(place), openTab(name), reload(), render() and report(promise), which shows a failure. */
   constructor(page) {
     [this.#page, this.marking] = [page, new Marking(this, page)];
-    for (const id of ["span", "since", "until", "filters"]) byId(id).onchange = () => page.reload();
+    this.position = new OwnPosition(page);
+    this.#list = new IncidentList(
+      (id) => this.open(id),
+      () => page.render(),
+    );
+    this.#alarm = new Alarm((id) => this.open(id));
+    for (const [id, state] of Object.entries(recall("filters") ?? {})) Object.assign(byId(id), state);
+    this.#span = chosenSpan() ?? this.#span;
+    byId("custom").hidden = byId("span").value !== "custom";
+    for (const id of ["span", "since", "until", "filters"]) byId(id).onchange = () => this.#filter();
+    addEventListener("popstate", ({ state }) => this.#show(state?.incident ?? null));
     byId("export").onchange = () => page.report(this.#export());
     byId("more").onclick = () => page.report(this.#more());
     byId("back").onclick = () => this.select(null);
     byId("copy").onclick = copyCoordinates;
+  }
+
+  #filter() {
+    const stateOf = ({ id, value, checked }) => [id, { value, checked }];
+    remember("filters", Object.fromEntries(FILTERS.map(byId).map(stateOf)));
+    byId("custom").hidden = byId("span").value !== "custom";
+    this.#isFilterNew = true;
+    this.#page.reload();
+  }
+
+  /** Keep what is on show, for a page that opens with no network. */
+  save() {
+    return this.store.save(this.shown.filter(({ id }, index) => index < PAGE || id === this.selected));
+  }
+
+  restore(saved) {
+    this.store.restore(saved);
   }
 
   get live() {
@@ -66,7 +93,6 @@ export class Ranger {
 
   /** Fetch the history that the filters ask for. Call the result to put it on show. */
   async load() {
-    byId("custom").hidden = byId("span").value !== "custom";
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
     const query = { ...timesOf(span), ...this.kinds, order: "newest", limit: PAGE };
     const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
@@ -74,20 +100,46 @@ export class Ranger {
     for (const line of events) if (line.status === "delayed") store.addLine(line);
     return () => {
       store.carryOver(this.selected, this.store);
-      [this.#span, this.store, this.#rows, this.#listed, this.#marksSinceS] = [span, store, ROWS, [], askedS];
+      if (this.#isFilterNew) this.#list.release();
+      // What came while the page was cut off is news too.
+      else if (this.#marksSinceS) for (const each of store.incidents.values()) this.#tellIfNew(each);
+      [this.#span, this.store, this.#rows, this.#marksSinceS] = [span, store, ROWS, askedS];
+      this.#isFilterNew = false;
       this.#next = page.next && { ...query, page: page.next };
     };
   }
 
-  take(line) {
-    if (!this.live && !(this.#span.since <= line.time && line.time < this.#span.until)) return;
-    this.store.addLine(line);
-    for (const lines of this.#overtaking) lines.push(line);
+  #tellIfNew({ id, kind, lastS }) {
+    if (!this.store.incidents.has(id) && lastS > this.#marksSinceS - MARKS_OVERLAP_S)
+      this.#alarm.ring({ status: "located", incident: id, kind, time: lastS });
   }
 
-  /** Fetch other rangers' marks, and the summaries that are in doubt or on show. */
-  async refresh() {
+  take(line) {
+    const { store } = this;
+    const isHidden = () => store.standingMark(line.incident)?.verdict === "false";
+    const isKnown = line.status === "located" ? store.incidents.has(line.incident) : store.unlocated.has(line.event);
+    const wasListed = isKnown && !isHidden();
+    const { since = -Infinity, until = Infinity } = this.#span;
+    // A retraction need not have a time.
+    if (line.time < since || line.time >= until) return;
+    store.addLine(line);
+    for (const lines of this.#overtaking) lines.push(line);
+    const isWanted = line.status !== "retracted" && byId(toneOf(line.kind)).checked;
+    if (isWanted && !wasListed && !isHidden() && nowS() - line.time < NEWS_S) this.#alarm.ring(line);
+  }
+
+  /** Fetch other rangers' marks. */
+  async refreshMarks() {
     const [{ store }, askedS] = [this, nowS()];
+    const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S }, BRIEF);
+    for (const mark of marks) store.addMark(mark);
+    if (store === this.store) this.#marksSinceS = Math.max(this.#marksSinceS, askedS);
+    this.#page.render();
+  }
+
+  /** Fetch the summaries that are in doubt or on show. */
+  async refresh() {
+    const { store } = this;
     if (store.stale.size > MAX_REFRESHES) return this.#page.reload();
     if (this.selected) store.stale.add(this.selected);
     for (const id of [...store.stale]) {
@@ -95,7 +147,7 @@ export class Ranger {
       store.stale.delete(id);
       store.asking = id;
       try {
-        store.addSummary(await get(`incidents/${id}`), true);
+        store.addSummary(await get(`incidents/${id}`, {}, SUMMARY), true);
       } catch (error) {
         if (error.status === 404) store.dropSummary(id);
         else {
@@ -103,15 +155,37 @@ export class Ranger {
           throw error;
         }
       }
+      if (id === this.#awaited && store === this.store) this.#arrive(id);
     }
     store.asking = null;
-    const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S });
-    for (const mark of marks) store.addMark(mark);
-    this.#marksSinceS = askedS;
   }
 
+  /** Show an incident, or with null the list, and bring it into view on the map. */
+  open(id) {
+    this.#page.openTab("incidents");
+    this.select(id);
+    if (this.store.incidents.has(id)) this.#arrive(id);
+    else this.#isAwaitedWanted = true;
+  }
+
+  #arrive(id) {
+    const incident = this.store.incidents.get(id);
+    if (incident && (this.#awaited === null || this.#isAwaitedWanted)) this.#page.goTo(incident.place);
+    [this.#awaited, this.#isAwaitedWanted] = [null, false];
+  }
+
+  /** An incident is one step from the list in the browser's history, so that Back returns to the list. */
   select(id) {
-    [this.selected, this.#listed] = [id, []];
+    const isOnIncident = Boolean(history.state?.incident);
+    if (id !== null) history[isOnIncident ? "replaceState" : "pushState"]({ incident: id }, "", `#incident=${id}`);
+    else if (isOnIncident && this.selected !== null) history.back();
+    this.#show(id);
+  }
+
+  #show(id) {
+    if (id === this.selected) return this.#list.release();
+    [this.selected, this.#awaited] = [id, this.store.incidents.has(id) ? null : id];
+    this.#list.release();
     this.marking.select(id);
     byId("incidents").scrollTop = 0;
     this.#page.render();
@@ -134,42 +208,19 @@ export class Ranger {
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
     else this.#renderDetail();
+    this.#alarm.render(this.store, this.selected, (place) => this.position.wayTo(place));
   }
 
   #renderList() {
-    const [list, { shown, store }] = [byId("list"), this];
-    // Rows keep their places while the user is reaching for one, or has scrolled down to read.
-    const held = matchMedia("(hover: hover)").matches && list.matches(":hover");
-    if (!this.#listed.length || !(held || byId("incidents").scrollTop > list.offsetTop)) {
-      this.#listed = shown.slice(0, this.#rows).map(({ id }) => id);
-    }
+    const { shown, store } = this;
     const unlocated = [...store.unlocated.values()].filter((line) => byId(toneOf(line.kind)).checked);
-    const newestUnlocated = unlocated.sort((a, b) => b.time - a.time).slice(0, MAX_UNLOCATED_ROWS);
-    const incidents = this.#listed.map((id) => store.incidents.get(id)).filter(Boolean);
-    fill(list, [...newestUnlocated.map(unlocatedRow), ...incidents.map((incident) => this.#row(incident))]);
+    this.#list.render(store, shown.slice(0, this.#rows), unlocated, this.live);
     const { since, until } = this.#span;
     byId("count").textContent =
       (this.#next || store.trimmed ? "The newest " : "") +
-      plural(shown.length, "incident") +
-      (unlocated.length ? `, and ${plural(unlocated.length, "sound")} not located yet` : "") +
-      (this.live ? "" : ` from ${moment(since)} to ${moment(until)}`);
+      countOf(shown, unlocated) +
+      (this.live ? "" : ` from ${moment(since)}${until === undefined ? " on" : ` to ${moment(until)}`}`);
     byId("more").hidden = !this.#next && shown.length <= this.#rows;
-  }
-
-  #row(incident) {
-    const { id, kind, place, count } = incident;
-    const [standing, last] = [this.store.standingMark(id), this.store.verdictsOf(id).at(-1)];
-    return item({
-      tone: toneOf(kind),
-      title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
-      tags: [incident.delayed && "delayed", standing?.verdict ?? (last && `new since ${last.verdict}`)],
-      aside: this.live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
-      text: `${coordinates(place)} · within ${metres(place.ellipse.semi_major_m)}`,
-      onClick: () => {
-        this.#page.goTo(place);
-        this.select(id);
-      },
-    });
   }
 
   #renderDetail() {
@@ -177,11 +228,18 @@ export class Ranger {
       this.store.incidents.get(this.selected),
       this.store.standingMark(this.selected),
     ];
+    const isAwaited = !incident && this.#awaited !== null;
     byId("detail").className = incident ? toneOf(incident.kind) : "silent";
-    byId("detail-title").textContent = incident ? capital(incident.kind) : "Withdrawn";
+    byId("detail-title").textContent = incident ? capital(incident.kind) : isAwaited ? "Loading…" : "Withdrawn";
     byId("detail-when").textContent = incident
       ? `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`
-      : "Its sounds have been retracted, or now belong to another incident.";
+      : isAwaited
+        ? ""
+        : "Its sounds have been retracted, or now belong to another incident.";
+    const { lat, lon, ellipse } = incident?.place ?? {};
+    const href = `geo:${lat},${lon};u=${Math.ceil(ellipse?.semi_major_m)}?q=${lat},${lon}`;
+    Object.assign(byId("navigate"), lat === undefined ? { hidden: true } : { hidden: false, href });
+    say(byId("way"), incident && this.position.wayTo(incident.place));
     const text = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== text) byId("coordinates").value = text;
     this.marking.render();
@@ -203,14 +261,15 @@ export class Ranger {
       for (const line of lines) store.addLine(line);
       if (store === this.store) this.#next = page.next && { ...query, page: page.next };
     }
-    this.#listed = [];
+    this.#list.release();
     this.#page.render();
   }
 
   async #export() {
     const format = byId("export").value;
     byId("export").value = "";
-    const response = await call("incidents", { ...timesOf(chosenSpan()), ...this.kinds, format });
+    const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
+    const response = await call("incidents", { ...timesOf(this.#span), ...this.kinds, verdict, format });
     const link = element("a", "");
     Object.assign(link, {
       href: URL.createObjectURL(await response.blob()),
@@ -221,7 +280,10 @@ export class Ranger {
   }
 }
 
-/** Either {lastS}, a window that moves with the clock, or {since, until}, or null if those are backward. */
+/** Either {lastS}, a window that moves with the clock, or {since, until}, or null if those are backward.
+ *
+ * With no `until` it goes on taking new sounds.
+ */
 function chosenSpan() {
   const choice = byId("span").value;
   if (choice !== "night" && choice !== "custom") return { lastS: Number(choice) };
@@ -231,19 +293,11 @@ function chosenSpan() {
   const dawn = new Date(nowS() * 1000).setHours(DAWN_HOUR, 0, 0, 0);
   if (choice === "night") return { since: dusk / 1000, until: dawn / 1000 };
   const chosen = (id, otherwise) => (byId(id).value ? new Date(byId(id).value) / 1000 : otherwise);
-  const [since, until] = [chosen("since", dusk / 1000), chosen("until", nowS())];
-  return since < until ? { since, until } : null;
+  const [since, until] = [chosen("since", dusk / 1000), chosen("until", undefined)];
+  return since < (until ?? nowS()) ? { since, until } : null;
 }
 
 const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - span.lastS });
-
-function unlocatedRow(line) {
-  const [aside, text] = [
-    `${duration(nowS() - line.time)} ago`,
-    `Heard in region ${line.region}, not located yet`,
-  ];
-  return item({ tone: toneOf(line.kind), title: capital(line.kind), tags: ["delayed"], aside, text });
-}
 
 function facts({ id, place, count, firstS, lastS, delayed, summary }, mark) {
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;

@@ -10,6 +10,8 @@ const APART_M = 150;
 /** A mark that covers no sound is only a note. */
 export const NOTE = { verdict: "seen", cursor: "0" };
 export const isNote = (mark) => mark.cursor === NOTE.cursor;
+/** Whether a mark gives a verdict or takes one back, which an ordinary Seen does not. */
+export const decides = (mark) => !isNote(mark) && !mark.keeps_verdict;
 
 /** An event's id is the cursor of its first line. */
 const idNumber = (id) => parseInt(id.slice(1), 36);
@@ -74,15 +76,21 @@ export class Store {
     return this.#marks.get(id) ?? [];
   }
 
-  /** Those of its marks that are verdicts, and were made on the incident itself. */
+  /** Those of its marks that are more than notes, and were made on the incident itself. */
   verdictsOf(id) {
     return this.marksOf(id).filter((mark) => mark.incident === id && !isNote(mark));
   }
 
-  /** The newest verdict that covers all of an incident's sounds. One with no cursor stands only until the next. */
+  /** The newest verdict that covers all of an incident's sounds, or else the newest such Seen.
+   *
+   * One with no cursor stands only until the next.
+   */
   standingMark(id) {
-    const marks = this.verdictsOf(id).filter((mark, _, all) => mark.cursor !== undefined || mark === all.at(-1));
-    return marks.findLast((mark) => this.incidents.get(id)?.isCoveredBy(mark));
+    const marks = this.verdictsOf(id)
+      .filter((mark, _, all) => mark.cursor !== undefined || mark === all.findLast(decides))
+      .filter((mark) => this.incidents.get(id)?.isCoveredBy(mark));
+    const verdict = marks.findLast(decides);
+    return verdict && verdict.verdict !== "seen" ? verdict : marks.at(-1);
   }
 
   addMark(mark, id = mark.incident) {
@@ -107,6 +115,22 @@ export class Store {
     this.stale.add(id);
   }
 
+  /** Return these incidents, and the sounds with no position, as plain data for `restore`. */
+  save(incidents) {
+    const save = ({ id, summary, events }) => ({ summary, lines: [...events.values()], marks: this.marksOf(id), id });
+    return { incidents: incidents.map(save), unlocated: [...this.unlocated.values()] };
+  }
+
+  restore({ incidents, unlocated }) {
+    for (const { id, summary, lines, marks } of incidents) {
+      const incident = Object.assign(this.#incident(id), { summary });
+      for (const line of lines) incident.events.set(line.event, line);
+      this.#marks.set(id, marks);
+      this.#settle(incident);
+    }
+    for (const line of unlocated) this.unlocated.set(line.event, line);
+  }
+
   /** One that `isFresh` was asked for after the last, so it is newer even if its newest event has left. */
   addSummary(summary, isFresh = false) {
     const incident = this.#incident(summary.incident);
@@ -114,7 +138,7 @@ export class Store {
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
     for (const mark of known) this.addMark(mark, incident.id);
-    const leftNoEvents = summary.status === "retracted";
+    const leftNoEvents = summary.status !== "located";
     if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
     for (const line of [...incident.events.values()].filter((each) => each.carried)) {

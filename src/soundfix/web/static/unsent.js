@@ -1,37 +1,46 @@
 // Marks that the service has not confirmed. Each is in the browser's storage before it is sent, so it outlives
 // a lost link, the page and a signing out. Each has a key, so sending it again adds nothing.
 
-import { get, nowS, put, randomKey, signInId, sleep } from "./api.js";
-import { isNote } from "./store.js";
+import { BRIEF, get, nowS, put, sleep } from "./api.js";
+import { randomKey, session } from "./session.js";
+import { decides, NOTE } from "./store.js";
 
 const PREFIX = "soundfix-mark/";
 const TIMEOUT_MS = 10000;
 const RETRY_MS = 2000;
+const CONFLICT = 409;
 // Any other refusal is of the mark itself, and would be the same again.
 const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
 
 const nameOf = (mark) => `${mark.time} ${mark.by}`;
+const whose = ({ by }) => (by ? `, that of ${by}` : "");
 
 /** Oldest first. One that is `held` has the reason why it waits for the ranger's word. */
 export function unsentMarks() {
   return Object.keys(localStorage)
     .filter((name) => name.startsWith(PREFIX))
     .map((name) => JSON.parse(localStorage.getItem(name)))
-    .map((each) => (each.signIn === signInId() ? each : { ...each, held: "it was made with another token" }))
+    .map((each) => (each.signIn === session.id ? each : { ...each, held: `it was made with another token${whose(each)}` }))
     .sort((a, b) => a.number - b.number);
 }
 
 const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringify(unsent));
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
+/** Hold a verdict that would overrule another's. Its note goes on alone, as that overrules nobody. */
+function holdVerdict(unsent, held) {
+  const { note } = unsent.wish;
+  if (note) keep({ ...unsent, key: randomKey(), wish: { ...NOTE, note }, shown: undefined });
+  keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held });
+}
+
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
 async function overtaking({ incident, wish, shown, own = [], madeMs }) {
   if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
-  const { marks = [] } = await get(`incidents/${incident}`);
-  // Seen gives no verdict on the sound, so it does not take back the one before it. Nor does a mark of his own.
-  const isVerdict = (each) => each.incident === incident && each.verdict !== "seen";
-  const mark = marks.findLast((each) => isVerdict(each) && !own.includes(each.time));
-  return mark && mark.verdict !== wish.verdict && !shown.includes(nameOf(mark)) && mark;
+  const { marks = [] } = await get(`incidents/${incident}`, {}, BRIEF);
+  // A later mark of his own does not take back a verdict that he never saw.
+  const mark = marks.findLast((each) => each.incident === incident && decides(each) && !own.includes(each.time));
+  return mark && ![wish.verdict, "seen"].includes(mark.verdict) && !shown.includes(nameOf(mark)) && mark;
 }
 
 export class Sender {
@@ -51,16 +60,24 @@ export class Sender {
   add(incident, about, wish, verdicts) {
     const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
     const isOwn = (mark) => this.#saved.has(nameOf(mark));
-    const shown = isNote(wish) ? undefined : verdicts.filter((mark) => !isOwn(mark)).map(nameOf);
+    const shown = wish.verdict === "seen" && !wish.take_back ? undefined : verdicts.filter((mark) => !isOwn(mark)).map(nameOf);
     const own = verdicts.filter(isOwn).map((mark) => mark.time);
     const made = { madeMs: Date.now(), madeS: nowS() };
-    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, signIn: signInId() });
+    const signed = { signIn: session.id, by: session.label };
+    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, ...signed });
     this.send();
   }
 
-  /** Send a mark with the present token, whatever others have said. An earlier try may have landed before them. */
+  /** Send a held mark with the present token. An earlier try may have landed before them. */
   release(unsent) {
-    keep({ ...unsent, key: randomKey(), held: undefined, shown: undefined, signIn: signInId() });
+    const { wish, by, signIn, shown } = unsent;
+    const isOthers = signIn !== session.id && by !== session.label;
+    // The site signs a mark with the token that sends it, so a note must itself say who wrote it.
+    const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
+    const signed = { signIn: session.id, by: session.label };
+    // Leave to send another token's verdict is no leave to overrule one that its maker never saw.
+    const known = signIn === session.id ? undefined : shown;
+    keep({ ...unsent, key: randomKey(), wish: { ...wish, note }, held: undefined, shown: known, ...signed });
     discard(unsent);
     this.send();
   }
@@ -81,7 +98,7 @@ export class Sender {
       try {
         const rival = await overtaking(unsent);
         if (rival) {
-          keep({ ...unsent, held: `${rival.by} has marked it ${rival.verdict} meanwhile` });
+          holdVerdict(unsent, `${rival.by} has marked it ${rival.verdict} meanwhile`);
           continue;
         }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
@@ -95,7 +112,8 @@ export class Sender {
         if (PASSING(error.status)) {
           this.failure = error.message;
           await sleep(RETRY_MS);
-        } else keep({ ...unsent, held: error.message });
+        } else if (error.status === CONFLICT) holdVerdict(unsent, error.message);
+        else keep({ ...unsent, held: error.message });
       }
     }
   }

@@ -1,0 +1,78 @@
+// The list of incidents. A row that the ranger may be about to tap never moves: new ones wait behind a button,
+// and one that ends leaves a gap. A finger gives no warning of its coming, so on a touch screen that is always so.
+
+import { nowS } from "./api.js";
+import { byId, capital, coordinates, duration, fill, item, metres, moment, plural, toneOf } from "./dom.js";
+
+const MAX_UNLOCATED_ROWS = 10;
+// A mouse that has moved this recently may be on its way to a row.
+const REACH_MS = 2000;
+
+export class IncidentList {
+  /** The ids on show, of incidents and of events that are not located yet. */
+  #listed = [];
+  #movedMs = -Infinity;
+  #onTap;
+
+  /** `onTap` is given an incident. `onChange` draws the page again. */
+  constructor(onTap, onChange) {
+    this.#onTap = onTap;
+    addEventListener("pointermove", () => (this.#movedMs = performance.now()), { passive: true });
+    document.addEventListener("visibilitychange", () => this.release());
+    byId("newer").onclick = () => {
+      this.release();
+      byId("incidents").scrollTop = 0;
+      onChange();
+    };
+  }
+
+  /** Let the rows take their right places when they are next drawn. */
+  release() {
+    this.#listed = [];
+  }
+
+  /** `incidents` are newest first, and `live` says whether times are given as ages. */
+  render(store, incidents, unlocated, live) {
+    const newestUnlocated = unlocated.toSorted((a, b) => b.time - a.time).slice(0, MAX_UNLOCATED_ROWS);
+    const wanted = [...newestUnlocated.map((line) => line.event), ...incidents.map(({ id }) => id)];
+    const rowOf = (id) => {
+      const [line, incident] = [store.unlocated.get(id), store.incidents.get(id)];
+      if (incident) return this.#row(store, incident, live);
+      return line ? unlocatedRow(line) : item({ tone: "silent", title: "No longer listed" });
+    };
+    if (!this.#isHeld() || !this.#listed.some((id) => wanted.includes(id))) this.#listed = wanted;
+    const numNew = wanted.filter((id) => !this.#listed.includes(id)).length;
+    Object.assign(byId("newer"), { hidden: !numNew, textContent: `Show ${numNew} new` });
+    const rows = this.#listed.map(rowOf);
+    rows.forEach((row, index) => (row.dataset.id = this.#listed[index]));
+    fill(byId("list"), rows);
+  }
+
+  #isHeld() {
+    const list = byId("list");
+    if (matchMedia("(any-pointer: coarse)").matches || list.matches(":hover")) return true;
+    return performance.now() - this.#movedMs < REACH_MS || byId("incidents").scrollTop > list.offsetTop;
+  }
+
+  #row(store, incident, live) {
+    const { id, kind, place, count } = incident;
+    const [standing, last] = [store.standingMark(id), store.verdictsOf(id).at(-1)];
+    return item({
+      tone: toneOf(kind),
+      title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
+      tags: [incident.delayed && "delayed", standing?.verdict ?? (last && `new since ${last.verdict}`)],
+      aside: live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
+      text: `${coordinates(place)} · within ${metres(place.ellipse.semi_major_m)}`,
+      onClick: () => this.#onTap(id),
+    });
+  }
+}
+
+function unlocatedRow(line) {
+  const [aside, text] = [`${duration(nowS() - line.time)} ago`, `Heard in region ${line.region}, not located yet`];
+  return item({ tone: toneOf(line.kind), title: capital(line.kind), tags: ["delayed"], aside, text });
+}
+
+export const countOf = (incidents, unlocated) =>
+  plural(incidents.length, "incident") +
+  (unlocated.length ? `, and ${plural(unlocated.length, "sound")} not located yet` : "");

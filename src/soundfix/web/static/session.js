@@ -1,0 +1,68 @@
+// Who is signed in. The token is shared by the browser's tabs, but each page keeps the one that it began with,
+// and begins again when that changes. So nothing that was fetched or typed under one token passes to the next.
+
+const TOKEN_KEY = "soundfix-token";
+const SIGN_IN_KEY = "soundfix-sign-in";
+const CAUSE_KEY = "soundfix-sign-in-cause";
+const CHECK_TIMEOUT_MS = 4000;
+
+// crypto.randomUUID needs HTTPS.
+export const randomKey = () => crypto.getRandomValues(new Uint32Array(6)).join("-");
+
+/** This page's token, or null; an id that changes whenever the token does; and the token's label, once known. */
+export const session = { token: null, id: null, label: null };
+
+/** Take up the token that the browser holds, and start afresh whenever any tab changes it. */
+export function beginSession() {
+  Object.assign(session, { token: localStorage.getItem(TOKEN_KEY), id: localStorage.getItem(SIGN_IN_KEY) });
+  // A tab that was frozen, or kept for the Back button, gets no storage events.
+  for (const event of ["storage", "pageshow", "visibilitychange"])
+    addEventListener(event, () => localStorage.getItem(SIGN_IN_KEY) !== session.id && restart());
+}
+
+function restart() {
+  document.body.hidden = true;
+  location.reload();
+}
+
+/** Sign out of every tab. The cause is shown where the next token is asked for. */
+export function signOut(cause = "") {
+  // An answer to the old token may come after another tab has signed in with a new one.
+  if (localStorage.getItem(SIGN_IN_KEY) === session.id) {
+    localStorage.removeItem(TOKEN_KEY);
+    localStorage.setItem(CAUSE_KEY, cause);
+    localStorage.setItem(SIGN_IN_KEY, randomKey());
+  }
+  restart();
+}
+
+export const causeOfSignOut = () => localStorage.getItem(CAUSE_KEY) ?? "";
+
+/** Keep a token, without the quotes and unseen characters that come with pasting.
+ *
+ * It replaces another only once the node has accepted it. Return whether it is kept.
+ */
+export async function keepToken(pasted) {
+  const [token, present] = [pasted.replace(/[^!-~]|["'`]/g, ""), localStorage.getItem(TOKEN_KEY)];
+  if (token === present) return true;
+  if (present !== null) {
+    const headers = { Authorization: `Bearer ${token}` };
+    const options = { headers, signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) };
+    if (!(await fetch("v1/nodes", options).catch(() => null))?.ok) return false;
+  }
+  localStorage.removeItem(CAUSE_KEY);
+  localStorage.setItem(TOKEN_KEY, token);
+  localStorage.setItem(SIGN_IN_KEY, randomKey());
+  return true;
+}
+
+/** Keep something for this tab's next page, if that has the same token. */
+export function remember(name, value) {
+  sessionStorage.setItem(`soundfix-${name}`, JSON.stringify({ signIn: session.id, value }));
+}
+
+export function recall(name) {
+  const kept = JSON.parse(sessionStorage.getItem(`soundfix-${name}`));
+  if (kept && kept.signIn === session.id) return kept.value;
+  sessionStorage.removeItem(`soundfix-${name}`);
+}
