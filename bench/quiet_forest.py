@@ -91,6 +91,8 @@ def run_world(generator: str, seed: int, parent: Path, args: argparse.Namespace,
     world, result = load_world(folder), folder / "result"
     given = ["--workers=1", *shlex.split(args.replay.format(world=folder))]
     given += ["--ties", folder / "ties.csv"] if world.ties else []
+    if world.ties and (noted := folder / "test_sounds.csv").exists():
+        given += ["--test-sounds", noted]
     cost = timed_replay(folder / "reports.jsonl", result, *given)
     if cost is None:
         raise SystemExit(f"the replay of seed {seed} of the {generator} generator failed")

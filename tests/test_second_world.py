@@ -17,7 +17,7 @@ from bench.second_world.rifles import Bullets
 from bench.second_world.scenarios import EFFECTS, SCENARIOS
 from bench.second_world.world import generate
 
-KIND_FORESTS = [name for name, scenario in SCENARIOS.items() if not scenario.effects and not scenario.mixed]
+KIND_FORESTS = [name for name, each in SCENARIOS.items() if not (each.effects or each.mixed or each.quiet)]
 
 
 def xyz(line):
@@ -147,6 +147,23 @@ def test_every_scenario_points_at_its_sounds(tmp_path, seed, name):
     received_s = [report["received"] for report in folder.reports]
     assert received_s == sorted(received_s)
     assert max(abs(report["time"] - origin["time"]) for report, origin in folder.heard) < 3.1
+
+
+def test_a_quiet_forest_has_a_few_shots_a_day_and_a_crew_at_work(tmp_path):
+    folder = Folder(tmp_path, "forest", 2, arrays=40, test_sounds_per_km2=3)
+    kinds = Counter(event["kind"] for event in folder.events)
+    assert (kinds.keys(), kinds["horn"]) == ({"gunshot", "horn"}, 9)
+    assert 1 < kinds["gunshot"] / 7 < 10
+    assert 2 < np.median(folder.direction_errors_deg()) < 6
+    assert len({change["array"] for change in folder.changes if change["change"] == "reboot"}) == 40
+    assert len((tmp_path / "ties.csv").read_text().splitlines()) == 1 + 36
+    noted = list(csv.DictReader((tmp_path / "test_sounds.csv").read_text().splitlines()))
+    horns_s = [event["time"] for event in folder.events if event["kind"] == "horn"]
+    assert [float(row["time"]) for row in noted] == pytest.approx(horns_s, abs=2)
+    delays_s = defaultdict(list)
+    for report, origin in folder.heard:
+        delays_s[report["array"]].append(report["received"] - origin["time"])
+    assert np.ptp([min(own) for own in delays_s.values()]) > 0.04
 
 
 def test_churn_does_what_its_truth_lists(tmp_path):

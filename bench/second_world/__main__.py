@@ -20,10 +20,20 @@ def main() -> None:
     parser.add_argument("--duration", type=float, help="seconds of sound")
     parser.add_argument("--arrays", type=int, help="area and event rate scale with it")
     parser.add_argument("--with", dest="effects", nargs="+", default=[], choices=EFFECTS, help="add effects")
+    parser.add_argument(
+        "--fixes", dest="fix_share", type=float, help="share of arrays with a biased phone fix"
+    )
+    parser.add_argument("--test-sounds", dest="test_sounds_per_km2", type=float, help="a km², after the drop")
+    parser.add_argument("--battery-days", type=float, help="between rounds of battery changes; 0 for none")
+    parser.add_argument("--reboot-days", type=float, help="between one array's crashes, on average")
     parser.add_argument("--out", type=Path, required=True)
     args = parser.parse_args()
     scenario = SCENARIOS[args.scenario]
     scenario = replace(scenario, effects=scenario.effects | set(args.effects))
+    given = {
+        name: vars(args)[name] for name in ("fix_share", "test_sounds_per_km2", "battery_days", "reboot_days")
+    }
+    scenario = replace(scenario, **{name: value for name, value in given.items() if value is not None})
     if args.arrays is not None:
         scenario = replace(scenario, arrays=args.arrays)
     if args.duration is not None:

@@ -63,7 +63,7 @@ def detect(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Arrivals:
     for change in fleet.changes:
         if change.what == "reboot":
             # A reboot's time is when the array is up again.
-            down = time_s > change.time_s - rng.uniform(*REBOOT_DEAF_S)
+            down = time_s > change.time_s - (change.off_s or rng.uniform(*REBOOT_DEAF_S))
             awake &= ~((array == change.array) & down & (time_s < change.time_s))
     order = np.lexsort((time_s, array))
     arrivals = arrivals.take(order[awake[order]])

@@ -28,6 +28,7 @@ class Change:
     time_s: float
     until_s: float | None = None
     step_s: float | None = None
+    off_s: float | None = None  # before a reboot, if it is planned
 
 
 @dataclass(frozen=True)
@@ -99,14 +100,15 @@ def _rollout(scenario: Scenario, xy_m: Floats, rng: Generator) -> tuple[list[Int
     from_s = np.zeros(len(xy_m))
     for half in (west, east[::-1]):
         for day, batch in enumerate(np.array_split(half, ROLLOUT_DAYS)):
-            walk = _nearest_first(batch, xy_m)
+            walk = nearest_first(batch, xy_m)
             shift_s = rng.uniform(0.2, 0.3) * day_s
             from_s[walk] = day * day_s + np.linspace(0, shift_s, len(walk))
             walks.append(walk)
     return walks, from_s
 
 
-def _nearest_first(arrays: Ints, xy_m: Floats) -> Ints:
+def nearest_first(arrays: Ints, xy_m: Floats) -> Ints:
+    """A walk from the first of these rows of `xy_m`, always to the nearest that is left."""
     route, left = [arrays[0]], list(arrays[1:])
     while left:
         route.append(left.pop(int(np.linalg.norm(xy_m[left] - xy_m[route[-1]], axis=1).argmin())))

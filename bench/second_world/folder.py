@@ -10,6 +10,7 @@ from pyproj import Proj
 
 from .acoustics import DIRECT, HEARTBEAT, PATHS
 from .events import BANG, OPTIONAL_KINDS, SORTS
+from .quiet import Fixes
 from .sounds import KINDS
 from .world import World
 
@@ -26,7 +27,13 @@ def write_world(world: World, folder: Path) -> None:
     _write_lines(truth / "events.jsonl", _events(world))
     _write_lines(truth / "arrays.jsonl", _placements(world))
     _write_lines(truth / "changes.jsonl", _changes(world))
-    (folder / "ties.csv").write_text("".join(_ties(world)))
+    names = [world.fleet.names[array] for array in world.ties.array]
+    (folder / "ties.csv").write_text(_fixes(world, world.ties, "array", names))
+    if (noted_s := world.test_sounds.time_s) is not None and len(noted_s):
+        times = [f"{world.start_unix_s + time_s:.0f},2" for time_s in noted_s]
+        (folder / "test_sounds.csv").write_text(
+            _fixes(world, world.test_sounds, "time,time_accuracy_s", times)
+        )
     summary: Line = {
         "format": 1,
         "scenario": world.scenario.name,
@@ -173,11 +180,11 @@ def _changes(world: World) -> Iterator[Line]:
         yield line if change.step_s is None else line | {"step_s": change.step_s}
 
 
-def _ties(world: World) -> Iterator[str]:
+def _fixes(world: World, fixes: Fixes, heading: str, labels: list[str]) -> str:
     lat_0, lon_0 = world.origin_deg
     projection = Proj(proj="aeqd", lat_0=lat_0, lon_0=lon_0, ellps="WGS84")
-    ties = world.ties
-    yield "array,lat,lon,accuracy_m\n"
-    for array, (x_m, y_m), accuracy_m in zip(ties.array, ties.xy_m, ties.accuracy_m, strict=True):
+    rows = [f"{heading},lat,lon,accuracy_m\n"]
+    for label, (x_m, y_m), accuracy_m in zip(labels, fixes.xy_m, fixes.accuracy_m, strict=True):
         lon, lat = projection(x_m, y_m, inverse=True)
-        yield f"{world.fleet.names[array]},{lat:.6f},{lon:.6f},{accuracy_m:g}\n"
+        rows.append(f"{label},{lat:.6f},{lon:.6f},{accuracy_m:g}\n")
+    return "".join(rows)

@@ -147,6 +147,12 @@ class Air:
         self._veer = Field(rng, 6 * 3600)
         self._gusts = [Field(rng, 1200, 1200, 25) for _ in range(2)]
         self._front_s = 0.6 * scenario.duration_s
+        self._days = [Field(rng, 1.5 * DAY_S) for _ in range(2)] if scenario.quiet else []
+        self._season_c, self._season_rad = rng.uniform([2, 0], [10, 2 * np.pi]) if scenario.quiet else (0, 0)
+
+    def _weather(self, which: int, time_s: Floats) -> Floats:
+        """How far a day is from the usual: in warmth, or in wind. Only a world that lasts has any."""
+        return self._days[which](time_s[:, None]) if self._days else np.zeros(len(time_s))
 
     def _behind_front(self, xy_m: Floats, time_s: Floats) -> Floats:
         if not self._storm:
@@ -161,6 +167,8 @@ class Air:
         return np.asarray(
             self._mean_c
             + 4 * np.sin(2 * np.pi * time_s / DAY_S + self._day_phase)
+            + 2.5 * self._weather(0, time_s)
+            + self._season_c * np.sin(2 * np.pi * time_s / (365 * DAY_S) + self._season_rad)
             + 0.25 * self._patches(np.column_stack([xy_m, time_s]))
             - LAPSE_C_PER_M * xyz_m[:, 2]
             - FRONT_DROP_C * self._behind_front(xy_m, time_s)
@@ -177,4 +185,5 @@ class Air:
         where = np.column_stack([xyz_m[:, :2], time_s])
         gust = np.column_stack([field(where) for field in self._gusts])
         gustiness = 0.3 if self._storm else 0.12
-        return np.asarray(self._wind_mps * (1 + 0.4 * behind[:, None]) * (toward + gustiness * gust))
+        mean_mps = self._wind_mps * np.exp(0.5 * self._weather(1, time_s))[:, None]
+        return np.asarray(mean_mps * (1 + 0.4 * behind[:, None]) * (toward + gustiness * gust))

@@ -60,6 +60,12 @@ class Scenario:
     slow_radio: bool = False
     rollout: bool = False
     silence_s: float = 0.0
+    fix_share: float | None = None  # of the arrays, fixed by one crew's phone; None gives 8 honest ties
+    quiet: bool = False  # only shots and strays; the next four fields need this
+    drop_share: float = 0.0  # of the run
+    test_sounds_per_km2: float = 0.0
+    battery_days: float = 0.0
+    reboot_days: float | None = None
     effects: frozenset[str] = frozenset()
     mixed: bool = False
 
@@ -93,6 +99,12 @@ class Scenario:
         return replace(self, effects=effects, mixed=False, thermometer_share=float(share))
 
 
+def _quiet(name: str, arrays: int, days: float, drop_days: float, battery_days: float) -> Scenario:
+    shots_per_array_s, drop_share = 6 / 60 / DAY_S, drop_days / days
+    scenario = Scenario(name, arrays, days * DAY_S, shots_per_array_s, camp_share=0.3, fix_share=0.9)
+    return replace(scenario, quiet=True, drop_share=drop_share, battery_days=battery_days)
+
+
 SCENARIOS = {
     scenario.name: scenario
     for scenario in (
@@ -103,6 +115,9 @@ SCENARIOS = {
         Scenario("weather", 300, 1200, false_share=(0.25, 0.4), storm=True, two_parts=True),
         Scenario("quiet", 60, 3 * 3600, 0.2 / 60, slow_radio=True, silence_s=DAY_S),
         Scenario("rollout", 120, 3 * DAY_S, 0.02 / 120, rollout=True),
+        _quiet("forest", 60, days=7, drop_days=0.3, battery_days=5),
+        _quiet("drop", 150, days=21, drop_days=12, battery_days=17),
+        _quiet("year", 60, days=365, drop_days=2, battery_days=75),
         *(Scenario(name, 150, _SLOW_STARTS_S.get(name, 720), effects=frozenset({name})) for name in EFFECTS),
         Scenario("mixed", 150, 1080, mixed=True),
     )
@@ -145,6 +160,8 @@ class Character:
             level, extras, beats = (rng.random(3) < [0.6, 0.5, 0.35]).tolist()
             heartbeat_s = beat_s if beats or scenario.slow_radio else None
             character = replace(character, sends_level=level, sends_extras=extras, heartbeat_s=heartbeat_s)
+        if scenario.quiet:
+            character = replace(character, heartbeat_s=60.0 * rng.choice([3, 5, 10, 15]))
         if scenario.has("islands"):
             character = replace(
                 character,

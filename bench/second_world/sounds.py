@@ -1,7 +1,7 @@
 """What makes a noise, where and when. Sounds are in time order; a sound's id is its row."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
@@ -46,6 +46,7 @@ _HABITS = (
     _Habit(CHAINSAW, 0.23, (15, 60), (2.0, 8.0), 0.4, 1.5),
     _Habit(OTHER, 0.40, (1, 1), (0, 0), 0.0, 18.0),
 )
+_QUIET_HABITS = (replace(_HABITS[0], share=0.6), replace(_HABITS[1], share=0.4))
 
 
 class _Haunts:
@@ -82,8 +83,8 @@ def _traffic(scenario: Scenario, rng: Generator) -> Traffic | None:
 def make_sounds(scenario: Scenario, ground: Ground, fleet: Fleet, rng: Generator) -> Sounds:
     """All the ordinary sounds of a world."""
     traffic = _traffic(scenario, rng)
-    haunts = _Haunts(scenario, ground, rng)
-    parts = [_bouts(habit, scenario, ground, haunts, traffic, rng) for habit in _HABITS]
+    haunts, habits = _Haunts(scenario, ground, rng), _QUIET_HABITS if scenario.quiet else _HABITS
+    parts = [_bouts(habit, scenario, ground, haunts, traffic, rng) for habit in habits]
     parts += [_horn(leg, ground, fleet, rng) for walk in fleet.walks for leg in pairwise(walk)]
     if scenario.silence_s:
         middle_m = np.median(fleet.xyz_m[:, :2], axis=0) + rng.normal(0, 150, (1, 2))

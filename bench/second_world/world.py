@@ -1,32 +1,23 @@
 """Puts a whole world together in memory."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from zlib import crc32
 
 import numpy as np
 
-from . import birds, device, engines, faults, rifles, thunder
+from . import birds, device, engines, faults, quiet, rifles, thunder
 from .acoustics import Arrivals, Forest
 from .events import Events, Heard, Spell, in_time_order
 from .fleet import Fleet, deploy
 from .landscape import Air, Ground
+from .quiet import RADIUS_68_SIGMAS, Fixes
 from .radio import Deliveries, deliver
 from .rain import Rain
 from .scenarios import Character, Floats, Ints, Scenario
-from .sounds import make_sounds
+from .sounds import Sounds, make_sounds
 
 TIES = 8
-RADIUS_68_SIGMAS = 1.51  # of a round Gaussian in the plane
 THRESHOLD_DB = 42.0  # the level at which an array starts to hear
-
-
-@dataclass(frozen=True)
-class Ties:
-    """Phone fixes of some arrays' first placements."""
-
-    array: Ints
-    xy_m: Floats
-    accuracy_m: Floats
 
 
 @dataclass(frozen=True)
@@ -50,7 +41,8 @@ class World:
     duration_s: Floats
     temperature_c: Floats  # NaN without a thermometer
     deliveries: Deliveries
-    ties: Ties
+    ties: Fixes
+    test_sounds: Fixes
     strangers: list[faults.Stranger]
 
 
@@ -60,12 +52,16 @@ def generate(scenario: Scenario, seed: int) -> World:
     rng = np.random.default_rng([seed, crc32(scenario.name.encode())])
     character = Character.draw(scenario, seed, rng)
     ground, air = Ground(scenario, rng), Air(scenario, rng)
-    fleet = faults.with_clock_steps(deploy(scenario, ground, rng), scenario, seed)
+    fleet = deploy(scenario, ground, rng)
+    if scenario.quiet:
+        fleet = quiet.dropped(fleet, scenario, scenario.stream(seed, "drop"))
+    fleet = faults.with_clock_steps(fleet, scenario, seed)
     fleet = faults.with_namesakes(fleet, scenario, seed)
     hardware = faults.Hardware.draw(scenario, seed)
     rain = Rain(scenario, ground, scenario.stream(seed, "rain"))
     forest = Forest(scenario, character, ground, air, fleet, rng, rain.masking_db)
-    events, arrivals, spells = _soundscape(forest, rain, seed)
+    horns = quiet.horn_walk(scenario, ground, fleet, scenario.stream(seed, "horn"))
+    events, arrivals, spells = _soundscape(forest, rain, horns, seed)
     if character.heartbeat_s is not None:
         beats = device.heartbeats(fleet, character.heartbeat_s, scenario.end_s, rng)
         arrivals = Arrivals.join(arrivals, beats)
@@ -74,7 +70,8 @@ def generate(scenario: Scenario, seed: int) -> World:
     at_m = fleet.xyz_m[heard.placement]
     over_quiet_db = heard.margin_db + rain.masking_db(at_m, heard.time_s)
     gain_db = rng.normal(0, 3, scenario.arrays)
-    return World(
+    phone = quiet.Phone(scenario.stream(seed, "phone"))
+    world = World(
         scenario=scenario,
         seed=seed,
         character=character,
@@ -96,19 +93,30 @@ def generate(scenario: Scenario, seed: int) -> World:
         + rng.normal(0, 0.15, count),
         deliveries=deliver(heard, fleet, rng, slow=scenario.slow_radio),
         ties=_ties(fleet, rng),
+        test_sounds=phone.fix_sounds(horns),
         strangers=faults.strangers(scenario, fleet, seed),
     )
+    if scenario.fix_share is not None:
+        world = replace(world, ties=phone.fix_arrays(scenario, fleet))
+    if not scenario.quiet:
+        return world
+    stamps = quiet.with_watch_crystals(world.stamps, heard, fleet, air, scenario.stream(seed, "crystals"))
+    deliveries = quiet.deliver_far(heard, fleet, ground, scenario.stream(seed, "radio"))
+    return replace(world, stamps=stamps, deliveries=deliveries)
 
 
-def _soundscape(forest: Forest, rain: Rain, seed: int) -> tuple[Events, Arrivals, list[Spell]]:
+def _soundscape(forest: Forest, rain: Rain, horns: Sounds, seed: int) -> tuple[Events, Arrivals, list[Spell]]:
     """Everything that sounds, everything that reaches an array, and the spells of rain or birdsong."""
     scenario = forest.scenario
     sounds = make_sounds(scenario, forest.ground, forest.fleet, forest.rng)
+    sounds = Sounds.join(sounds, horns)
     if scenario.has("rifles"):
         ordinary = rifles.with_rifles(forest, sounds, scenario.stream(seed, "rifles"))
     else:
         ordinary = Heard(Events.bangs(sounds), forest.bangs(sounds))
     false = forest.false(len(ordinary.arrivals.event))
+    if scenario.quiet:
+        false = Arrivals.join(false, quiet.creaks(forest, scenario.stream(seed, "creaks")))
     spells, others = rain.spells, []
     if scenario.has("dawn", "chorus"):
         spell, songs = birds.chorus(forest, scenario.stream(seed, "birds"))
@@ -132,8 +140,8 @@ def _thermometer_errors_c(scenario: Scenario, rng: np.random.Generator) -> Float
     return np.where(rng.permutation(count) < scenario.thermometer_share * count, error_c, np.nan)
 
 
-def _ties(fleet: Fleet, rng: np.random.Generator) -> Ties:
+def _ties(fleet: Fleet, rng: np.random.Generator) -> Fixes:
     array = rng.choice(len(fleet.names), TIES, replace=False)
     accuracy_m = rng.integers(4, 13, TIES).astype(float)
     error_m = rng.normal(size=(TIES, 2)) * accuracy_m[:, None] / RADIUS_68_SIGMAS
-    return Ties(array, fleet.xyz_m[array, :2] + error_m, accuracy_m)
+    return Fixes(array, fleet.xyz_m[array, :2] + error_m, accuracy_m)
