@@ -3,7 +3,8 @@
 // Each edit names only the ties that it adds or removes, or the change that it undoes, so none can take
 // away what another operator has entered meanwhile.
 
-import { get, nowS, post, randomKey } from "./api.js";
+import { get, nowS, post } from "./api.js";
+import { randomKey } from "./session.js";
 import { byId, coordinates, element, fill, item, moment, plural, say } from "./dom.js";
 import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
 import { KnownSounds } from "./known_sounds.js";
