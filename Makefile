@@ -1,27 +1,20 @@
 PYTHON ?= python3
 BIN := .venv/bin
-SOURCES := $(shell find src -name '*.py')
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: bench demo install lint test lock
 
-demo: install
+demo: .venv/installed
 	$(BIN)/soundfix demo
 
-install: .venv/compiled
+install: .venv/installed
+	$(BIN)/python -m compileall -q src
+	$(BIN)/soundfix compile
 
 .venv/installed: pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
-	touch $@
-
-# A small replay compiles whatever has changed, so that nothing is left to compile while a site is running.
-.venv/compiled: .venv/installed $(SOURCES)
-	@echo "Compiling; this takes about two minutes."
-	$(BIN)/python -m compileall -q src
-	$(BIN)/soundfix simulate grove --duration 200 --out .venv/sample
-	$(BIN)/soundfix replay .venv/sample/reports.jsonl --out .venv/sample/result
 	touch $@
 
 lint: .venv/installed

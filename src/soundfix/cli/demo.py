@@ -17,9 +17,11 @@ from typing import Any
 import click
 import msgspec
 
+from soundfix.cli.compile import sample_replaying
 from soundfix.cli.demo_truth import truth_overlay
 from soundfix.cli.logs import log_to_stderr
 from soundfix.client import Client, Unreachable
+from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.launcher import Plan, site_running
 from soundfix.cluster.tasks import run_until_signalled, running
 from soundfix.simulator.folder import ties_csv
@@ -74,8 +76,11 @@ def demo(
     chosen = SCENARIOS[scenario]
     forest = replace(chosen, num_arrays=num_arrays or chosen.num_arrays, duration_s=duration_s)
     log_to_stderr("demo")
-    click.echo("Starting the service. The first start compiles its solvers, which can take a minute or two.")
-    with tempfile.TemporaryDirectory(prefix="soundfix-demo-") as folder:
+    is_first_start = compile_locator(click.echo)
+    click.echo("Starting the service.")
+    # The calibrator's code is compiled on another core while the arrays hear their first sounds.
+    compiling = sample_replaying() if is_first_start else contextlib.nullcontext()
+    with compiling, tempfile.TemporaryDirectory(prefix="soundfix-demo-") as folder:
         run_until_signalled(_run(Plan(Path(folder), nodes, None, host, port), forest, seed, ties))
 
 

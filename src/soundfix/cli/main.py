@@ -11,6 +11,7 @@ from soundfix.store.versions import NewerFormat
 COMMANDS = {
     "demo": ("demo", "Start the service and a simulated forest, and print the map's address."),
     "up": ("up", "Run a site on this machine."),
+    "compile": ("compile", "Compile the numerical code now, so that no start waits for it."),
     "init": ("init", "Make the settings and certificates of a site on several machines."),
     "node": ("node", "Run one node of a site."),
     "recover": ("recover", "Go on when a node will never return."),

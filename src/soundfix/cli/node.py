@@ -1,5 +1,6 @@
 """`soundfix node`: one node of a site."""
 
+import logging
 import os
 import resource
 import socket
@@ -9,6 +10,7 @@ import click
 from msgspec.structs import replace
 
 from soundfix.cli.logs import log_to_stderr
+from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.carried import check_added
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.node import run_node
@@ -48,6 +50,7 @@ def node(
         log=replace(settings.log, etcd=etcd or settings.log.etcd),
     )
     log_to_stderr(name)
+    compile_locator(logging.getLogger(__name__).info)
     # Array positions are sensitive, and so is every file that a node writes.
     os.umask(0o077)
     # Each feed client holds a socket, and the usual soft limit is 1,024.

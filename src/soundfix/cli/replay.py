@@ -17,6 +17,7 @@ from rich.console import Console
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
 from soundfix.cli.result_folder import ResultFolder
+from soundfix.cluster.compiling import compile_locator
 from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
@@ -94,6 +95,7 @@ def replay(
         with bars.open(reports, "rb", description="Reading") as lines:
             rest = write_recording(utf8_lines(lines), file)
         _show_rejections(rest, reports)
+        compile_locator(bars.console.print)
         spool = Spool(Path(file.name), rest)
         recording = spool.recording
         if is_worth_sharing(recording) if workers is None else workers > 1:

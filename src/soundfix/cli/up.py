@@ -1,11 +1,13 @@
 """`soundfix up`: a whole site on this machine."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 import click
 
 from soundfix.cli.logs import log_to_stderr
+from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.cluster.launcher import Plan, site_running
 from soundfix.cluster.tasks import run_until_signalled
@@ -44,4 +46,5 @@ def up(site_dir: Path, nodes: int | None, replicas: int | None, host: str | None
             await asyncio.Event().wait()
 
     log_to_stderr("up")
+    compile_locator(logging.getLogger(__name__).info)
     run_until_signalled(run())

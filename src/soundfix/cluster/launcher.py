@@ -45,7 +45,6 @@ _STOP_GRACE_S = 8.0
 _POLL_S = 0.05
 # Longer than a usual start.
 _PATIENCE_S = 10.0
-_WARM_UP = "from soundfix.site.warm import warm_up; warm_up()"
 
 _logger = logging.getLogger(__name__)
 
@@ -79,8 +78,6 @@ async def site_running(plan: Plan) -> AsyncIterator[ClusterFile]:
             _claim_private_ports(settings, ports)
         async with contextlib.AsyncExitStack() as stack:
             async with running(_explain_delay()):
-                if not settings.embedded:
-                    await _compile_once()
                 host = plan.host or settings.http.listen
                 cluster.nodes = _entries(plan, site_dir, settings, host, ports, cluster.nodes)
                 processes = await stack.enter_async_context(_processes(cluster.nodes, host))
@@ -162,16 +159,7 @@ def _port_of(entry: NodeEntry) -> int:
 
 async def _explain_delay() -> None:
     await asyncio.sleep(_PATIENCE_S)
-    _logger.info("still starting: the first start after installing compiles code, for a minute or so")
-
-
-async def _compile_once() -> None:
-    """Fills the cache of compiled code, which the nodes would otherwise all compile at the same time."""
-    child = children.spawn([sys.executable, "-P", "-c", _WARM_UP], start_new_session=True)
-    try:
-        await children.until_exit(child)
-    finally:
-        await children.stop(child, 0)
+    _logger.info("still starting")
 
 
 @contextlib.asynccontextmanager

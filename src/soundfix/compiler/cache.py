@@ -39,6 +39,22 @@ def cache_folders() -> list[Path]:
     return [Path(__file__).parents[1] / "__pycache__" / "compiled", Path(home) / "soundfix"]
 
 
+def can_keep_code() -> bool:
+    """Return whether this user can write to any of the folders."""
+    for folder in cache_folders():
+        with contextlib.suppress(OSError):
+            folder.mkdir(parents=True, exist_ok=True)
+            tempfile.TemporaryFile(dir=folder).close()
+            return True
+    return False
+
+
+def is_cached(dispatcher: Any) -> bool:
+    """Return whether the function's present code has been compiled, for any types of argument."""
+    prefix = dispatcher._cache.prefix(dispatcher.targetctx.codegen())
+    return any(any(folder.glob(f"{prefix}-*")) for folder in cache_folders() if os.access(folder, os.R_OK))
+
+
 class DigestCache(caching.NullCache):  # type: ignore[misc]
     """The cache of one function, in the form that a Numba dispatcher asks for."""
 
@@ -60,20 +76,25 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
         if result.library.has_dynamic_globals:
             return
         name, data = self._file_name(signature, result.codegen), serialize.dumps(result._reduce())
+        prefix = self.prefix(result.codegen)
         for folder in cache_folders():
             # A user with no home, as the service's is, may have nowhere to write. Each run then compiles.
             with contextlib.suppress(OSError):
                 _write_whole(folder / name, data)
                 for path in folder.glob(f"{self._name}-*"):
-                    if path.stat().st_mtime < time.time() - _KEEP_S and not path.name.startswith(name[:-21]):
+                    if path.stat().st_mtime < time.time() - _KEEP_S and not path.name.startswith(prefix):
                         path.unlink()
                 return
 
-    def _file_name(self, signature: Any, codegen: Any) -> str:
-        arguments, _ = numba.core.sigutils.normalize_signature(signature)
+    def prefix(self, codegen: Any) -> str:
+        """Return how the names begin of the files that hold the function's present code."""
         target = (sys.version_info[:2], numba.__version__, np.__version__, codegen.magic_tuple())
         code = _digest(repr(target), repr(self._options), *describe(self._function, set()))
-        return f"{self._name}-{code}-{_digest(*map(_describe_type, arguments))}.nbc"
+        return f"{self._name}-{code}"
+
+    def _file_name(self, signature: Any, codegen: Any) -> str:
+        arguments, _ = numba.core.sigutils.normalize_signature(signature)
+        return f"{self.prefix(codegen)}-{_digest(*map(_describe_type, arguments))}.nbc"
 
 
 def describe(value: object, seen: set[object]) -> Iterator[str]:
@@ -86,8 +107,10 @@ def describe(value: object, seen: set[object]) -> Iterator[str]:
             cells = [cell.cell_contents for cell in value.__closure__ or ()]
             yield from describe((value.__defaults__, cells, getattr(value, "jit_options", None)), seen)
             yield from _describe_code(value.__code__, value, seen)
+            if "lower_builtin" in value.__globals__:
+                # Such a module gives the compiler code of its own for the function.
+                yield inspect.getsource(sys.modules[value.__module__])
     elif isinstance(value, numba.core.extending._Intrinsic):
-        # An intrinsic rests on the types and lowerings that its module registers.
         yield inspect.getsource(sys.modules[value._defn.__module__])
     elif isinstance(value, np.ndarray):
         yield f"{value.dtype} {value.shape} {hashlib.sha256(value.tobytes()).hexdigest()}"

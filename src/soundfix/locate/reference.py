@@ -10,7 +10,14 @@ from typing import Any
 from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AttributeTemplate
-from numba.extending import infer_getattr, intrinsic, lower_getattr_generic, models, register_model
+from numba.extending import (
+    infer_getattr,
+    lower_builtin,
+    lower_getattr_generic,
+    models,
+    register_model,
+    type_callable,
+)
 
 
 class _Reference(types.Type):  # type: ignore[misc]
@@ -42,11 +49,16 @@ def _load(context: Any, builder: Any, reference: _Reference, pointer: Any, name:
     return value
 
 
-@intrinsic  # type: ignore[untyped-decorator]
-def by_reference(_: Any, target: Any) -> Any:
+def by_reference(target: Any) -> Any:
     """In compiled code, return a stand-in for a named tuple, with the same attributes."""
+    return target
 
-    def lower(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        return cgutils.alloca_once_value(builder, values[0])
 
-    return _Reference(target)(target), lower
+@type_callable(by_reference)  # type: ignore[untyped-decorator]
+def _type_reference(_: Any) -> Any:
+    return lambda target: _Reference(target)
+
+
+@lower_builtin(by_reference, types.Any)  # type: ignore[untyped-decorator]
+def _make_reference(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    return cgutils.alloca_once_value(builder, values[0])

@@ -2,14 +2,20 @@
 
 import numpy as np
 
-from soundfix.locate.batch import associate
+from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
-from soundfix.locate.runs.again import fit_again
+from soundfix.locate.runs import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
 from soundfix.site.epoch import Epoch
 from soundfix.site.reachability import Reachability
+
+ENTRY_POINTS = {
+    entry.__name__: entry
+    for entry in (stream.advance, sweep.sweep, again._fit, batch._describe, stream.read_again)
+}
+"""The locator's compiled functions, with the slowest to compile first."""
 
 
 def warm_up() -> None:
@@ -27,8 +33,8 @@ def warm_up() -> None:
     locator = Locator(calibration)
     locator.recalibrate(calibration)
     locator.step(reports, 0.0)
-    associate(reports, calibration).proposals()
+    batch.associate(reports, calibration).proposals()
     # Only a sound's report makes a sweep due.
     reports["kind"], reports["reliability"], reports["doa"] = OTHER_KIND, 1.0, (1.0, 0.0, 0.0)
     locator.step(reports, Locator.HORIZON_S)
-    fit_again(reports, calibration, Sort.LASTING)
+    again.fit_again(reports, calibration, Sort.LASTING)

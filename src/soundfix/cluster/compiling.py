@@ -1,0 +1,64 @@
+"""Compiles the locator ahead of its use, with each of its entry points on a core of its own.
+
+An entry point's argument types are known only from a call. Each helper therefore calls `warm_up`,
+and runs all entry points but its own as plain Python.
+"""
+
+import gc
+import os
+import time
+from collections.abc import Callable
+from multiprocessing.connection import Connection, wait
+from typing import Any
+
+import numpy as np
+
+from soundfix.cluster.helpers import Helper
+from soundfix.compiler.cache import can_keep_code, is_cached
+from soundfix.site.warm import ENTRY_POINTS, warm_up
+
+_TELL_EVERY_S = 10.0
+_POLL_S = 0.5
+
+
+def compile_locator(tell: Callable[[str], None]) -> bool:
+    """Fill the cache with whatever it lacks, and tell of the progress. Return whether there was any work."""
+    waiting = [name for name, entry in ENTRY_POINTS.items() if not is_cached(entry)]
+    if not waiting:
+        return False
+    num_cores = len(os.sched_getaffinity(0))
+    if not can_keep_code():
+        tell("No folder can keep compiled code, so each start compiles for minutes. Set NUMBA_CACHE_DIR.")
+        return False
+    tell(f"Compiling the locator, once. That takes about {'a minute' if num_cores > 2 else 'three minutes'}.")
+    began_s = told_s = time.monotonic()
+    total, running = len(waiting), list[Helper]()
+    try:
+        while waiting or running:
+            while waiting and len(running) < num_cores:
+                running.append(Helper(_compile, waiting.pop(0)))
+            # A helper that has failed leaves its work to the first real call, which will show the cause.
+            ended = wait([helper.process.sentinel for helper in running], _POLL_S)
+            for helper in [each for each in running if each.process.sentinel in ended]:
+                running.remove(helper)
+                helper.close()
+            if ended or time.monotonic() > told_s + _TELL_EVERY_S:
+                told_s, done = time.monotonic(), total - len(waiting) - len(running)
+                tell(f"{told_s - began_s:4.0f} s: {done} of {total} parts compiled")
+    finally:
+        for helper in running:
+            helper.close()
+    return True
+
+
+def _compile(_: Connection, name: str) -> None:
+    gc.disable()  # The compiler makes millions of objects, and this process ends with it.
+    for other in ENTRY_POINTS.keys() - {name}:
+        _run_as_python(ENTRY_POINTS[other])
+    with np.errstate(all="ignore"):
+        warm_up()
+    os._exit(0)
+
+
+def _run_as_python(dispatcher: Any) -> None:
+    dispatcher._compile_for_args = lambda *_, **__: dispatcher.py_func
