@@ -9,5 +9,7 @@
 - **A wrong guess.** An index up to 10,000 past the log's end was first let pass, since etcd may apply an entry just before it
   logs it. But such an entry was committed without that member, so a majority of the others have all that it has, and it can
   safely count as lost. That costs a wait for the operator if another disk is lost in the same power cut.
-- **Left.** An index that lies before the part of the log that is read passes, and so does one that moves to an equal value.
+- **Second fix.** An index that lay before the part of the log that is read passed, and so did one that moved to an equal value. Now
+  the log must have every entry after the index, and the database's last 64 values must fit the log there and nowhere else. A
+  database that cannot be read counts as lost too.
 - **Test.** `tests/cluster/test_etcd_damage.py`.

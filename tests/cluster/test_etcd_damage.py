@@ -1,13 +1,16 @@
 """A replica whose etcd database has a wrong count does not resume from it after a power cut."""
 
+import asyncio
 import re
 
 import pytest
 
+from soundfix.cluster.quorum import etcd_wal
 from soundfix.cluster.quorum.etcd_db import read_database
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.etcd_remains import read_remains
-from tests.cluster.logs import assert_kept, write
+from soundfix.store.etcd_log import ORIGIN_REVISION
+from tests.cluster.logs import append_all, assert_kept, write
 
 
 async def damage(cluster, change):
@@ -60,7 +63,7 @@ def test_a_log_in_which_members_have_announced_themselves_since_its_last_record_
             await cluster.start(*cluster.names)
             await cluster.voting(*cluster.names)
         await cluster.kill(*cluster.names)
-        assert [read_remains(cluster.folder(name), 0) for name in cluster.names] == [[]] * 3
+        assert [read_remains(cluster.folder(name), 0).entries for name in cluster.names] == [[]] * 3
 
     check(test)
 
@@ -82,5 +85,34 @@ def test_an_index_that_is_a_little_too_high_is_noticed(check):
     async def test(cluster):
         await damage(cluster, index_by(1024))
         assert (await EtcdMember(cluster.settings, cluster.settings.node("n1")).read()).end is None
+
+    check(test)
+
+
+def test_an_index_from_before_the_part_of_the_log_that_is_read_is_noticed(check, monkeypatch):
+    async def test(cluster):
+        await damage(cluster, lambda index, _: index_by(1 - index)(index, 0))
+        monkeypatch.setattr(etcd_wal, "_CHECKED_RECORDS", 50)
+        assert (await EtcdMember(cluster.settings, cluster.settings.node("n1")).read()).end is None
+
+    check(test)
+
+
+def test_an_index_that_has_moved_to_another_copy_of_the_last_entry_is_noticed(check):
+    def member(cluster):
+        return EtcdMember(cluster.settings, cluster.settings.node("n1"))
+
+    async def test(cluster):
+        [log], path = await cluster.voting("n1"), cluster.folder("n1") / "etcd/member/snap/db"
+        for record in (b"once", b"twice", b"twice"):
+            (last,) = await append_all(log, [record])
+        while read_database(path, 0)[1] < last + ORIGIN_REVISION:
+            await asyncio.sleep(0.05)
+        await cluster.kill(*cluster.names)
+        end = (await member(cluster).read()).end
+        *_, earlier, _ = etcd_wal.read_puts(path.parents[1] / "wal", end.index_)
+        index = read_database(path, 0)[0]
+        path.write_bytes(path.read_bytes().replace(*index_by(earlier - index)(index, 0)))
+        assert (await member(cluster).read()).end is None
 
     check(test)

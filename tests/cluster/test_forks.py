@@ -7,15 +7,18 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
+from soundfix.cluster import recovery
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify
+from soundfix.cluster.files.log_end import LogEnd, load_log_end
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE
 from soundfix.cluster.quorum import etcd_remains
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
-from tests.cluster.folders import add_reports, invoke, put_token, reports_for, set_tokens, writing
+from soundfix.store.records import encode_entry, encode_record
+from tests.cluster.folders import add_reports, history_of, invoke, put_token, reports_for, set_tokens, writing
 from tests.cluster.logs import DEADLINE_S, read, until_waiting, write
 from tests.cluster.sites import eventually
 from tests.cluster.test_members import with_new_ports
@@ -34,17 +37,13 @@ def add_worker(cluster, ports, archived):
 
 
 @pytest.mark.parametrize("past_the_log", [0, 1])
-def test_the_waiting_replicas_name_a_worker_if_it_has_more_than_their_best_log(
-    check, ports, past_the_log, monkeypatch
-):
-    monkeypatch.setattr(etcd_remains, "_requests_only", bytes)  # These entries hold no records.
-
+def test_the_waiting_replicas_name_a_worker_if_it_has_more_than_their_best_log(check, ports, past_the_log):
     async def test(cluster):
         await write(cluster, "n1", b"before")
         await cluster.kill(*cluster.names)
         for name in ("n2", "n3"):
             shutil.rmtree(cluster.folder(name))
-        logged = max(dict(etcd_remains.read_remains(cluster.folder("n1"), 0)))
+        logged = etcd_remains.read_remains(cluster.folder("n1"), 0).position
         async with add_worker(cluster, ports, logged + past_the_log):
             await cluster.start("n1", archived=1)
             await cluster.start("n2", "n3")
@@ -115,6 +114,51 @@ def test_a_copy_does_not_replace_an_archive_that_has_records_which_it_lacks(tmp_
         with pytest.raises(InputError, match="gone on without"):
             folder.take_copy(other / ARCHIVE_FILE)
         assert read_state(folder.archive) == before
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_copy_does_not_replace_the_end_of_a_log_that_it_lacks(tmp_path, is_shared):
+    add_reports(away := tmp_path / "away", 3)
+    shutil.copytree(away, other := tmp_path / "other")
+    with writing(away) as store:
+        record = store.record_of([report("own")])
+        LogEnd([(store.state.position + 1, encode_entry([encode_record(record)]))]).save(away)
+    with writing(other) as store:
+        store.apply(record if is_shared else reports_for(store, 1))
+        store.apply(reports_for(store, 5))
+    (folder := NodeFolder(away)).inspect_archive()
+    with contextlib.nullcontext() if is_shared else pytest.raises(InputError, match="gone on without"):
+        folder.take_copy(other / ARCHIVE_FILE)
+    assert history_of(away).state.next_report_id == (9 if is_shared else 4)
+    assert (load_log_end(away) is None) == is_shared
+
+
+def test_a_returning_node_keeps_what_only_its_log_had(check):
+    """The site goes on from old disks, and trims its log before the node with the only newer one returns."""
+
+    async def test(cluster):
+        archived = max(await write(cluster, "n1", b"shared"))
+        await cluster.kill(*cluster.names)
+        copies = [
+            shutil.copytree(cluster.folder(name), cluster.folder(name).with_suffix(".old")) for name in others
+        ]
+        await cluster.start(*cluster.names)
+        only_here = await write(cluster, "n1", b"lost")
+        await write(cluster, "n1", b"shows those to be committed")
+        await cluster.kill(*cluster.names)
+        for name, copy in zip(others, copies, strict=True):
+            shutil.rmtree(cluster.folder(name))
+            copy.rename(cluster.folder(name))
+        await cluster.start(*others)
+        await recovery.go_on_without(cluster.settings, ["n1"])
+        [log] = await cluster.voting("n2")
+        await log.trim(max(await write(cluster, "n2", b"instead", 200)))
+        await cluster.start("n1", archived=archived)
+        await cluster.voting("n1")
+        assert only_here.items() <= set(load_log_end(cluster.folder("n1")).committed)
+
+    others = ["n2", "n3"]
+    check(test)
 
 
 def test_a_node_does_not_rejoin_with_records_that_the_site_has_gone_on_without(site, tmp_path):

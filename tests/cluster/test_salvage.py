@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import re
 import shutil
 import sqlite3
 from unittest import mock
@@ -19,7 +20,7 @@ from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
 from soundfix.store.senders import Sender
-from tests.cluster.folders import leave_in_log, refusal, reports_for, soundfix, writing
+from tests.cluster.folders import history_of, leave_in_log, put_token, refusal, reports_for, soundfix, writing
 from tests.cluster.simulation import Cluster
 from tests.cluster.test_copies import at_level, bring, withdraw
 from tests.cluster.test_service import stored_reports
@@ -45,6 +46,8 @@ def old(tmp_path):
         for epoch in range(1, 7):
             store.calibrate(numbered(epoch), None if epoch in (1, 4) else numbered(epoch - 1))
         store.publish(epoch=6)
+        for secret, role in (("gateway", "device"), ("revoked", None)):
+            store.apply(put_token(store, secret, role))
     leave_in_log(tmp_path / "old" / "n1", lambda store: reports_for(store, 3))
     return tmp_path / "old"
 
@@ -150,25 +153,38 @@ def test_the_epochs_that_do_not_rest_on_a_damaged_one_are_kept(old, damaged, lef
 
 def test_a_page_of_zeros_costs_only_what_was_on_it(old, tmp_path):
     path = old / "n1" / ARCHIVE_FILE
-    sound, num_refused = path.read_bytes(), 0
+    sound, settings = path.read_bytes(), history_of(old / "n1").settings
     for start in range(PAGE_BYTES, len(sound), PAGE_BYTES):
         shutil.copytree(old, site := tmp_path / str(start) / "old")
         (site / "n1" / ARCHIVE_FILE).write_bytes(
             sound[:start] + bytes(PAGE_BYTES) + sound[start + PAGE_BYTES :]
         )
-        try:
-            _, archive = salvaged(site)
-        except AssertionError as refused:
-            assert "name another node" in str(refused)
-            num_refused += 1
-            continue
-        with archive as archive:
+        with salvaged(site)[1] as archive:
             state = archive.state()
             seqs = archive.reports_by_id(0, state.next_report_id)["seq"]
             assert all(seq in (number, -1) for number, seq in enumerate(seqs)) and len(seqs) == 9003
             assert [seqs.min() < 0, state.num_lines < 700, not archive.epoch(6)].count(True) <= 1
-    # One page each of the state, the roster, the settings and the marks, and the indexes of two of them.
-    assert num_refused == 6
+            assert archive.roster().arrays.names == ["a1"] and archive.settings() == settings
+
+
+@pytest.mark.parametrize("copy", [0, 1])
+@pytest.mark.parametrize("table", ["state", "names", "settings"])
+def test_a_changed_byte_in_either_copy_of_what_cannot_be_done_without_costs_nothing(old, table, copy):
+    path, before = old / "n1" / ARCHIVE_FILE, history_of(old / "n1")
+    with contextlib.closing(Archive(path)) as archive:
+        (block,) = archive.select(f"SELECT block FROM {table}")[-1]
+    data = bytearray(path.read_bytes())
+    data[[each.end() for each in re.finditer(re.escape(block), data)][copy] - 1] ^= 1
+    path.write_bytes(data)
+    said, opened = salvaged(old)
+    with opened as archive:
+        assert "lost 0 of those reports, 0 more lines" in said and archive.state().next_report_id == 9003
+        assert archive.settings() == before.settings and archive.roster().arrays.names == ["a1"]
+
+
+def test_damage_to_both_copies_of_a_setting_is_refused(old, tmp_path):
+    spoil(old, "settings", "true")
+    assert "settings cannot be read" in refusal("backup", tmp_path / "backup", "--dir", old, "--incomplete")
 
 
 def test_the_data_folder_of_a_replica_does_not_pass_for_a_whole_site(old, tmp_path):

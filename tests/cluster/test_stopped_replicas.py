@@ -47,9 +47,11 @@ def killed(tmp_path_factory):
 
 def test_the_acknowledged_end_of_a_killed_replicas_log_is_read_at_its_positions(killed):
     _, settings, acknowledged = killed
-    logs = [dict(read_remains(node.dir, 0)) for node in settings.nodes]
+    logs = [dict(read_remains(node.dir, 0).entries) for node in settings.nodes]
     assert sum(acknowledged.items() <= log.items() for log in logs) >= 2
-    assert min(position for node in settings.nodes for position, _ in read_remains(node.dir, 100)) == 101
+    assert (
+        min(position for node in settings.nodes for position, _ in read_remains(node.dir, 100).entries) == 101
+    )
 
 
 def test_a_backup_of_a_killed_site_has_all_that_it_acknowledged(killed, tmp_path):
@@ -71,7 +73,7 @@ def test_the_logs_of_former_replicas_do_not_show_that_a_backup_is_whole(killed, 
 
 def test_a_recovery_takes_in_what_the_archive_lacks_of_the_log(killed, tmp_path):
     _, settings, acknowledged = killed
-    best = max(settings.nodes, key=lambda node: len(read_remains(node.dir, 0)))
+    best = max(settings.nodes, key=lambda node: len(read_remains(node.dir, 0).entries))
     shutil.copytree(best.dir, tmp_path / best.name)
     moved = [replace(node, dir=tmp_path / node.name) for node in settings.nodes]
     assert begin_from_archive(replace(settings, nodes=moved), best.name) >= max(acknowledged)

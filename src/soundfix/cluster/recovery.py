@@ -38,7 +38,8 @@ async def go_on_without(settings: Settings, lost: Sequence[str]) -> list[str]:
 
 async def remove_replica(settings: Settings, name: str) -> None:
     url = raft_url(settings.node(name))
-    async with connect(settings, any_identity(settings)) as members:
+    identity = any_identity(settings)
+    async with connect(settings, identity) as members, contextlib.aclosing(Peers(identity)) as peers:
         others = [member for other, member in members.items() if other != name]
         live = await _await_majority(others, settings.log.election_timeout_s)
         try:
@@ -48,7 +49,7 @@ async def remove_replica(settings: Settings, name: str) -> None:
             await live.dismiss(url)
             for place in places:
                 if place.url == url:
-                    await live.remove(place)
+                    await peers.etcd.remove(live, place)
         except rpc.AioRpcError as error:
             raise InputError(f"etcd refused: {error.details()}") from error
 

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from soundfix.cluster.files.log_end import load_log_end
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
@@ -21,10 +22,11 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive, may_pass
-from soundfix.store.archive_files import ledger_after, read_state
+from soundfix.store.archive import may_pass
+from soundfix.store.archive_files import ledger_after
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Entry, Trimmed
+from soundfix.store.salvage import DamagedArchive
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import Setting, State
 
@@ -102,7 +104,7 @@ def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:
     """Raises one of UNREADABLE."""
     # A backup's folder is no node's, and may hold anything.
     begun_s = load_origin(path.parent).begun_s if path.name == ARCHIVE_FILE else 0.0
-    with contextlib.closing(Archive(path)) as archive:
+    with contextlib.closing(DamagedArchive(path)) as archive:
         if rest:
             ledger = ledger_after(archive, rest)
             return History(path, ledger.state, ledger.settings, rest, begun_s)
@@ -117,10 +119,12 @@ def voters_among(folders: Sequence[Path], folder: Path) -> list[Path]:
 
 def rest_of_log(folder: Path, voters: Sequence[Path]) -> list[Entry]:
     """Return what a folder's archive lacks: a node's last records are only in the log. Raises UNREADABLE."""
-    position = read_state(folder / ARCHIVE_FILE).position
+    with contextlib.closing(DamagedArchive(folder / ARCHIVE_FILE)) as archive:
+        position = archive.state().position
     if (folder / EMBEDDED_LOG_FILE).exists():
         return asyncio.run(_read_embedded_log(folder / EMBEDDED_LOG_FILE, position))
-    return read_remains(voters[0], position) if voters else []
+    end = read_remains(voters[0], position) if voters else load_log_end(folder)
+    return [entry for entry in end.entries if entry[0] > position] if end else []
 
 
 async def _read_embedded_log(path: Path, after: int) -> list[Entry]:
@@ -144,7 +148,9 @@ def read_survivors(folders: Sequence[Path]) -> list[History]:
     for folder in folders:
         try:
             found.append(read_history(path := folder / ARCHIVE_FILE))
-            found[-1] = read_history(path, rest_of_log(folder, voters_among([folder], folder)))
+            # A node that has kept the end of its log has since been given another, which may have forked.
+            voters = [] if load_log_end(folder) else voters_among([folder], folder)
+            found[-1] = read_history(path, rest_of_log(folder, voters))
         except UNREADABLE as error:
             if isinstance(error, sqlite3.Error) and may_pass(error) and path.exists():
                 raise OSError(

@@ -27,7 +27,7 @@ from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
-from soundfix.store.mirrors import by_key, check_mirror, has_mirrors, mirrored
+from soundfix.store.mirrors import ESSENTIALS, by_key, check_mirror, has_mirrors, mirrored
 from soundfix.store.records import Entry
 from soundfix.store.state import STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
@@ -154,7 +154,7 @@ class Archive:
 
     def state(self) -> State:
         """Return the ledger's state."""
-        rows = self.select("SELECT block FROM state")
+        rows = self.essential("state")
         if len(rows) != 1:
             raise ArchiveDamaged("the state is missing")
         return unseal(rows[0][0], State)
@@ -171,12 +171,17 @@ class Archive:
         return {setting.key: setting for setting in self._unseal_all("settings", Setting)}
 
     def _unseal_all(self, table: str, kind: type[_Value]) -> list[_Value]:
-        return [unseal(block, kind) for (block,) in self.select(f"SELECT block FROM {table} ORDER BY rowid")]
+        return [unseal(block, kind) for (block,) in self.essential(table)]
+
+    def essential(self, table: str) -> list[Any]:
+        """Return the rows of one of the `ESSENTIALS`."""
+        if table == "marks":
+            check_mirror(self.select, table)
+        return self.select(f"SELECT {ESSENTIALS[table]} FROM {table} NOT INDEXED ORDER BY rowid")
 
     def marks(self) -> tuple[int, Table | None]:
         """Return a report id, and each array's `STORED_MARK` from the reports below it."""
-        check_mirror(self.select, "marks")
-        for stop_id, block in self.select("SELECT stop_id, block FROM marks"):
+        for stop_id, block in self.essential("marks"):
             return stop_id, recast(unpack_table(block), STORED_MARK)
         return 0, None
 

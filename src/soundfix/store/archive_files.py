@@ -206,21 +206,28 @@ def import_archive(copy_path: Path, path: Path, make_way: Callable[[], None] = l
     return position
 
 
-def has_all_of(path: Path, earlier_path: Path) -> bool:
+def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = ()) -> bool:
     """Return whether an archive has the last report and line of another, and its settings or later ones.
 
-    It has, if it is a later state of the same log. The ledger's own settings differ between releases.
+    It has, if it is a later state of the same log. `rest` is the end of the other's log.
     """
     with contextlib.closing(Archive(path)) as later, contextlib.closing(Archive(earlier_path)) as earlier:
-        then, now, settings = earlier.state(), later.state(), later.settings()
+        now, settings = later.state(), later.settings()
+        # A copy may be taken before the site's archives have all of that end, which the log then still has.
+        ledger = ledger_after(earlier, [entry for entry in rest if entry[0] <= now.position])
+        then = ledger.state
         if then.next_report_id > now.next_report_id or then.cursor_base not in (0, now.cursor_base):
             return False
         last = max(then.next_report_id - 1, 0), then.next_report_id
-        own, other = (each.reports_by_id(*last)[["boot", "seq", "received_s"]] for each in (earlier, later))
-        lines = [[line.json for line in each.lines_before(then.cursor + 1)[-1:]] for each in (earlier, later)]
-        return (own.tolist(), lines[0]) == (other.tolist(), lines[1]) and all(
+        own, other = ledger.reports.by_id(*last), later.reports_by_id(*last)
+        own_lines, other_lines = (each.lines_before(then.cursor + 1) for each in (earlier, later))
+        own_lines += [line.entry for line in ledger.take_changes().lines]
+        lines = [[line.json for line in each[-1:]] for each in (own_lines, other_lines)]
+        identity = ["boot", "seq", "received_s"]
+        return (own[identity].tolist(), lines[0]) == (other[identity].tolist(), lines[1]) and all(
             settings.get(key) == setting or settings.get(key, Setting(key)).version > setting.version
-            for key, setting in earlier.settings().items()
+            for key, setting in ledger.settings.items()
+            # The ledger's own settings differ between releases.
             if not key.startswith((SENDER_PREFIX, RETURN_PREFIX, REGAINED_PREFIX))
         )
 

@@ -1,7 +1,7 @@
 """A second copy of each column of the archive that no block's checksum covers.
 
-Each copy is an SQLite index, so `integrity_check` compares it with its table. Releases up to 0.4.0 keep it
-up to date without knowing of it, as they would not a checksum. Their archives gain it before a node serves.
+Each copy is an SQLite index, so `integrity_check` compares it with its table. The archive of an earlier
+release gains it before a node serves. The few tables that a site cannot do without are copied whole.
 
 A search cannot see that damage has hidden a row from it. So a statement that names its index is run
 on that index's copy too, and the two answers must agree.
@@ -31,6 +31,8 @@ _EVENT_COLUMNS = {
     "events_by_time": "time_us, id, revisions, retracted, kind, incident, frame, region, x, y, lat, lon",
     "events_by_incident": "incident, time_us, id, revisions, retracted, kind",
 }
+ESSENTIALS = {"state": "block", "names": "block", "settings": "block", "marks": "stop_id, block"}
+"""The tables that are kept twice, each with the columns that its index `TABLE_twin` holds."""
 _NAMED_INDEX = re.compile(
     r"INDEXED BY (?:(events_by_\w+)|sqlite_autoindex_(\w+)_1)|(events)( AS \w+)? NOT INDEXED"
 )
@@ -62,6 +64,8 @@ def add_mirrors(db: sqlite3.Connection) -> None:
     """Make those that are missing."""
     for table, columns in _COLUMNS.items():
         db.execute(f"CREATE INDEX IF NOT EXISTS {table}_mirror ON {table} ({columns})")
+    for table, columns in ESSENTIALS.items():
+        db.execute(f"CREATE INDEX IF NOT EXISTS {table}_twin ON {table} ({columns})")
     for index, columns in _EVENT_COLUMNS.items():
         db.execute(f"CREATE INDEX IF NOT EXISTS {index}_mirror ON events ({columns})")
 

@@ -8,7 +8,8 @@ lost, and nothing takes its place that could be a wrong answer:
 - Lines leave a hole in the feed. An event whose newest is lost leaves history: it may be retracted.
 - An epoch takes with it those that are stored as differences from it.
 
-The state, the roster, the settings and the marks cannot be done without, so damage to them is raised.
+The state, the roster, the settings and the marks cannot be done without. Each is kept twice, and
+damage to both copies is raised.
 """
 
 import contextlib
@@ -33,6 +34,7 @@ from soundfix.store.copies import COPY, succeeding
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.ledger import is_guarded
 from soundfix.store.log import Entry as LogEntry
+from soundfix.store.mirrors import ESSENTIALS
 from soundfix.store.records import Entry, decode_outline
 from soundfix.store.state import Changes, Committed, State
 
@@ -47,12 +49,37 @@ class Lost:
     blocks_of_copies: int = 0
 
 
+class DamagedArchive(Archive):
+    """Reads each table that is kept twice from whichever copy is sound."""
+
+    def essential(self, table: str) -> list[Any]:
+        """Return the rows of a table that is kept twice. A copy that has lost some gives way to the other."""
+        if self.select("SELECT 1 FROM sqlite_master WHERE name = ?", f"{table}_twin"):
+            ways = ["NOT INDEXED", f"INDEXED BY {table}_twin"]
+        else:  # The archive of an earlier release has one copy.
+            ways = ["NOT INDEXED"] * (self.select(f"PRAGMA integrity_check({table})") == [("ok",)])
+        copies = []
+        for way in ways:
+            with contextlib.suppress(ArchiveDamaged):
+                rows = self.select(f"SELECT {ESSENTIALS[table]} FROM {table} {way} ORDER BY rowid")
+                for *_, block in rows:
+                    verify(block)
+                copies.append(rows)
+        if not copies:
+            raise ArchiveDamaged(f"its {table} cannot be read")
+        copies.sort(key=len)
+        shortest, longest = copies[0], copies[-1]
+        if list(filter(set(shortest).__contains__, longest)) != shortest:
+            raise ArchiveDamaged(f"the two copies of its {table} differ")
+        return longest
+
+
 def salvage_archive(path: Path, copy_path: Path, rest: Sequence[LogEntry] = ()) -> Lost:
     """Write the copy, with the `rest` of the log taken in. The node may be running."""
     lost = Lost()
     create_archive(copy_path)
     with (
-        contextlib.closing(Archive(path)) as source,
+        contextlib.closing(DamagedArchive(path)) as source,
         source.snapshot(),
         contextlib.closing(ArchiveWriter(copy_path)) as writer,
         contextlib.closing(connect(copy_path)) as db,
@@ -71,13 +98,9 @@ def salvage_archive(path: Path, copy_path: Path, rest: Sequence[LogEntry] = ()) 
 
 
 def _copy_essentials(source: Archive, writer: ArchiveWriter, db: sqlite3.Connection) -> State:
-    for table in ("state", "names", "settings", "marks"):
-        if source.select(f"PRAGMA integrity_check({table})") != [("ok",)]:
-            raise ArchiveDamaged(f"its {table} cannot be read")
     state, roster = source.state(), source.roster()
     writer.write(Changes(state, roster.arrays.names, roster.kinds.names, settings=source.settings()))
-    source.marks()
-    db.executemany("INSERT INTO marks VALUES (?, ?)", source.select("SELECT stop_id, block FROM marks"))
+    db.executemany("INSERT INTO marks VALUES (?, ?)", source.essential("marks"))
     return state
 
 

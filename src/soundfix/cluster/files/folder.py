@@ -13,10 +13,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from soundfix.cluster.files.log_end import LogEnd, load_log_end
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
     ETCD_FOLDER,
+    LOG_END_FILE,
     SITE_FILE,
     UNTRIED_FILE,
     Origin,
@@ -34,6 +36,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.archive_files import OldBlockDamaged, has_all_of, import_archive, read_state, take_over
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import sync_path
+from soundfix.store.state import fingerprint
 
 _SCRATCH_FOLDER = "scratch"
 _LOCK_TRIES, _LOCK_RETRY_S = 10, 0.1  # longer than a reader's lock is exclusive
@@ -92,6 +95,8 @@ class NodeFolder:
         """Whether the damage that the last inspection found can make no answer wrong."""
         self.damage: str | None = None
         """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
+        self.log_end = load_log_end(path) or LogEnd()
+        """What it had past its archive, until the site's history is seen to have that too."""
         self._archived = archived
         self._unread = False
         self._site = 0
@@ -201,7 +206,7 @@ class NodeFolder:
         def make_way() -> None:
             if self.archived:
                 try:
-                    if not has_all_of(copy, self.archive):
+                    if not has_all_of(copy, self.archive, self.log_end.committed):
                         raise self.forked()
                 except ArchiveDamaged as error:
                     self.damage = str(error)
@@ -210,6 +215,27 @@ class NodeFolder:
                 set_aside(self.path, ARCHIVE_FILE)
 
         self.note_refill(import_archive(copy, self.archive, make_way))
+        self.forget_log_end()
+
+    def last_entry(self) -> tuple[int, int] | None:
+        """Returns the `fingerprint` of the last entry that it knows to be committed, if any. It blocks."""
+        if self.log_end.committed:
+            return fingerprint(*self.log_end.committed[-1])
+        if self.archived <= self.origin.base:
+            return None
+        state = read_state(self.archive)
+        return state.last_entry if state.last_entry[0] == state.position else None
+
+    def keep_log_end(self) -> None:
+        """Makes `log_end` outlast the etcd folder. It blocks."""
+        if self.log_end.position and not self._has(LOG_END_FILE):
+            self.log_end.save(self.path)
+
+    def forget_log_end(self) -> None:
+        """The site's history has it."""
+        self.log_end = LogEnd()
+        if self._has(LOG_END_FILE):  # A read-only disk refuses even to delete what it lacks.
+            (self.path / LOG_END_FILE).unlink()
 
     def forked(self) -> InputError:
         """Returns the refusal for an archive that is no part of the site's present history."""
@@ -246,7 +272,7 @@ class NodeFolder:
             _logger.info("taking up the log that begins after position %d", origin.base)
             self.note_refill(0)
             adopt_origin(self.path, origin)
-            self.origin, self._earlier = origin, origins_set_aside(self.path)
+            self.origin, self._earlier, self.log_end = origin, origins_set_aside(self.path), LogEnd()
         if for_good:
             self.forget_untried()
         self._origin_is_fixed |= for_good

@@ -24,6 +24,7 @@ from soundfix.store.disk import replacing, sync_path
 ARCHIVE_FILE = "archive.sqlite"
 ETCD_FOLDER = "etcd"
 EMBEDDED_LOG_FILE = "log.sqlite"
+LOG_END_FILE = "log-end"
 _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"
 SITE_FILE = "site-id"
@@ -200,7 +201,7 @@ def finish_adoption(node_dir: Path) -> None:
     if (incoming / _ORIGIN_FILE).exists():
         if (outgoing := incoming / _OUTGOING_FOLDER).exists():
             marks = (UNTRIED_FILE, SITE_FILE, _RESUMED_FILE, _ORIGIN_FILE)
-            _move(node_dir, (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, *marks), outgoing)
+            _move(node_dir, (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, LOG_END_FILE, *marks), outgoing)
             if any(outgoing.iterdir()):
                 outgoing.rename(_next_aside(node_dir, _REPLACED))
                 sync_path(node_dir / _ASIDE_FOLDER)

@@ -29,7 +29,7 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive, export_archive, read_state
+from soundfix.store.archive_files import check_archive, export_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
@@ -295,6 +295,10 @@ class Replicated:
         if self._voter is not None:
             self._voter.go_on_without(names)
 
+    async def read_log_end(self) -> None:
+        if self._voter is not None:
+            await self._voter.read_log_end()
+
     async def keep_member(self) -> None:
         if self._voter is not None:
             await self._voter.run()
@@ -322,17 +326,18 @@ class Replicated:
             await log.close()
 
     async def _check_last_entry(self, log: Log) -> None:
-        """Replicas that went on from old disks have given the archive's last positions to other records."""
+        """Replicas that went on from old disks have given this node's last positions to other records.
+
+        If the log has moved on from there, the copy that the node must take is checked instead.
+        """
         folder = self._folder
-        if folder.archived <= folder.origin.base:
-            return
         with contextlib.suppress(ArchiveDamaged, sqlite3.Error, Trimmed):
-            state = await asyncio.to_thread(read_state, folder.archive)
-            if state.last_entry[0] == state.position > folder.origin.base:
-                async with contextlib.aclosing(log.follow(state.position - 1)) as batches:
+            if last := await asyncio.to_thread(folder.last_entry):
+                async with contextlib.aclosing(log.follow(last[0] - 1)) as batches:
                     entry, *_ = await anext(batches)
-                if fingerprint(*entry) != state.last_entry:
+                if fingerprint(*entry) != last:
                     raise folder.forked()
+            folder.forget_log_end()
 
     async def _is_among_copies(self) -> bool:
         """Whether what this node acknowledges could outlive its disk: the log is no use without its base.
@@ -403,6 +408,7 @@ async def _replicated(
     identity = identity_of(settings.keys, node.name)
     async with contextlib.aclosing(Peers(identity)) as peers, connect(settings, identity) as members:
         backing = Replicated(settings, node, folder, members, peers, histories)
+        await backing.read_log_end()
         async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
             yield backing
 

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -20,6 +20,7 @@ from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.placing import Burden
+from soundfix.cluster.quorum.raft_port import RaftPorts
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.post import POST_PATH, Post
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
@@ -65,10 +66,6 @@ class Progress(msgspec.Struct, frozen=True):
     replicas: list[str] = []
     # As `archived`, though an old block be damaged. 0 unless the node is ready.
     served: int = 0
-
-
-class _Listed(msgspec.Struct):
-    urls: list[str] = msgspec.field(name="peerURLs")
 
 
 class Histories(Protocol):
@@ -168,6 +165,7 @@ class Peers:
     def __init__(self, identity: Identity) -> None:
         connector = aiohttp.TCPConnector(ssl=tls_context(identity, ssl.Purpose.SERVER_AUTH))
         self._session = aiohttp.ClientSession(connector=connector, raise_for_status=True)
+        self.etcd = RaftPorts(self._session)
 
     async def progress(self, nodes: Sequence[NodeSettings]) -> dict[str, Progress | None]:
         return await self._ask_all(nodes, "progress", Progress, _PROGRESS_TIMEOUT_S)
@@ -181,14 +179,6 @@ class Peers:
 
     async def histories(self, nodes: Sequence[NodeSettings]) -> dict[str, bytes | None]:
         return await self._ask_all(nodes, "histories", bytes, _HISTORIES_TIMEOUT_S)
-
-    async def raft_urls(self, urls: Iterable[str]) -> list[str]:
-        """Returns the addresses of all members, as a running one lists them even without a majority."""
-        for url in urls:
-            listed = await self._get(f"{url}/members", list[_Listed], _PROGRESS_TIMEOUT_S)
-            if listed is not None:
-                return [url for member in listed for url in member.urls]
-        return []
 
     async def fetch_archive(self, node: NodeSettings, path: Path) -> None:
         """Raises aiohttp.ClientError or OSError."""

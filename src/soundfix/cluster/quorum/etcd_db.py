@@ -22,6 +22,8 @@ _BUCKET = struct.Struct("<QQ")  # root, sequence
 _IS_BRANCH = 1
 _REVISION_BYTES = 8
 _STORED_REVISION, _STORED_VALUE = 3, 5
+# Far more than the copies of one entry that a node sends in a row.
+_LAST_VALUES = 64
 
 _ReadBucket = Callable[[bytes], Iterator[tuple[bytes, bytes]]]
 
@@ -39,20 +41,24 @@ def read_database(path: Path, after: int) -> tuple[int, int, dict[int, bytes]]:
         return _applied(read), revision, values
 
 
-def read_last(path: Path) -> tuple[int, bool, bytes]:
-    """Returns the last Raft index applied, whether the last revision agrees with its copy, and its value."""
+def read_last(path: Path, after: int) -> tuple[int, bool, list[bytes]]:
+    """Returns the last Raft index applied, whether the last revisions equal their copies, and their values.
+
+    Values up to the revision `after` are left out.
+    """
     with _opened(path) as read:
-        for key, stored in collections.deque(read(b"key"), maxlen=1):
-            fields = fields_of(stored)
-            agrees = int.from_bytes(key[:_REVISION_BYTES]) == fields[_STORED_REVISION]
-            return _applied(read), agrees, fields[_STORED_VALUE]
-        return _applied(read), True, b""
+        rows = collections.deque(read(b"key"), _LAST_VALUES)
+        last = [(int.from_bytes(key[:_REVISION_BYTES]), fields_of(stored)) for key, stored in rows]
+        agrees = all(revision == fields[_STORED_REVISION] for revision, fields in last)
+        values = [fields[_STORED_VALUE] for revision, fields in last if revision > after]
+        return _applied(read), agrees, values
 
 
-def read_members(path: Path) -> tuple[int, list[str]]:
-    """Returns the last Raft index applied, and the members' addresses. Raises as `read_database` does."""
+def read_cluster(path: Path) -> tuple[int, list[str], str]:
+    """Returns the last Raft index applied, the members' addresses, and their agreed version of etcd."""
     with _opened(path) as read:
-        return _applied(read), sorted(json.loads(member)["peerURLs"][0] for _, member in read(b"members"))
+        members = sorted(json.loads(member)["peerURLs"][0] for _, member in read(b"members"))
+        return _applied(read), members, dict(read(b"cluster")).get(b"clusterVersion", b"").decode()
 
 
 @contextlib.contextmanager

@@ -20,12 +20,22 @@ from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_database, read_last, read_members
-from soundfix.cluster.quorum.etcd_wal import PUT, RaftEnd, kinds_of, read_end, read_puts, read_requests
+from soundfix.cluster.quorum.etcd_db import read_cluster, read_database, read_last
+from soundfix.cluster.quorum.etcd_wal import (
+    FOUNDING_TERM,
+    PUT,
+    RaftEnd,
+    fits,
+    kinds_of,
+    read_end,
+    read_puts,
+    read_requests,
+)
 from soundfix.cluster.tasks import running
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
 from soundfix.store.disk import sync_path
+from soundfix.store.etcd_log import ORIGIN_REVISION
 
 # Enough to hand over the lead. With no majority left, etcd would go on trying for seconds.
 _STOP_GRACE_S = 1.0
@@ -41,7 +51,13 @@ _MOST_CORES = 2
 # The others do without a member that stands still, so there is no hurry to replace it.
 _STILL_LOOKS = 20
 
+_MINOR_VERSION = re.compile(r"\b3\.(\d+)\.")
+# etcd's gRPC library ignores the log level, and warns of every call that a client cancels. That of etcd 3.4
+# puts the date after the level, and later ones before it.
+_GRPC_CHATTER = re.compile(rb"([0-9/]+ [0-9:.]+ )?(WARNING|INFO): ")
+
 _ADDRESS_FILE = "address"
+_UNREADABLE = (OSError, ValueError, KeyError, DecodeError)
 
 _logger = logging.getLogger(__name__)
 
@@ -60,6 +76,8 @@ class Stored(NamedTuple):
     members: list[str] | None = None
     revision: int = 0
     """Of the last write in its log."""
+    version: str = ""
+    """Of etcd, as its cluster had agreed on it."""
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -71,11 +89,20 @@ def find_etcd(log: LogSettings) -> str:
             "https://github.com/etcd-io/etcd/releases, or run scripts/get-etcd in a checkout. "
             "Then put it on PATH, or set `log.etcd` to its path"
         )
-    said = subprocess.run([program, "--version"], capture_output=True, text=True, check=False).stdout
-    if not _USABLE_VERSION.match(said):
-        first_line = said.partition("\n")[0]
-        raise InputError(f"a site of several nodes needs {_VERSIONS}, but {program} says {first_line!r}")
+    if not _USABLE_VERSION.match(said := _version_line(program)):
+        raise InputError(f"a site of several nodes needs {_VERSIONS}, but {program} says {said!r}")
     return program
+
+
+def _version_line(program: str) -> str:
+    said = subprocess.run([program, "--version"], capture_output=True, text=True, check=False).stdout
+    return said.partition("\n")[0]
+
+
+def _minor_version(text: str) -> int:
+    """Returns 5 for 3.5.16, and 0 for a cluster that has not agreed on a version yet."""
+    found = _MINOR_VERSION.search(text)
+    return int(found[1]) if found else 0
 
 
 def raft_url(node: NodeSettings) -> str:
@@ -85,8 +112,7 @@ def raft_url(node: NodeSettings) -> str:
 def _relay(stderr: IO[bytes]) -> None:
     with stderr:
         for line in stderr:
-            # etcd's gRPC library ignores the log level, and warns of every call that a client cancels.
-            if line.strip() and not line.startswith(b"WARNING: "):
+            if line.strip() and not _GRPC_CHATTER.match(line):
                 message = line.partition(b',"stacktrace"')[0].decode(errors="replace")
                 _logger.warning("etcd: %s", message.rstrip())
 
@@ -94,10 +120,12 @@ def _relay(stderr: IO[bytes]) -> None:
 class EtcdMember:
     def __init__(self, settings: Settings, node: NodeSettings) -> None:
         self._program = find_etcd(settings.log)
+        self._minor_version = _minor_version(_version_line(self._program))
         self._settings = settings
         self._node = node
         self._folder = node.dir / ETCD_FOLDER
         self._wal_dir = self._folder / "member" / "wal"
+        self._database = self._folder / "member" / "snap" / "db"
         self._process: subprocess.Popen[bytes] | None = None
         self._reading: asyncio.Future[Stored] | None = None
 
@@ -123,6 +151,15 @@ class EtcdMember:
         path = self._folder / _ADDRESS_FILE
         return path.read_text(errors="replace") if path.exists() else None
 
+    def why_too_old(self, cluster_version: str) -> str | None:
+        """etcd refuses to be a member of a cluster that has run on a later minor version than its own."""
+        if (needed := _minor_version(cluster_version)) <= self._minor_version:
+            return None
+        return (
+            f"the site has run on etcd 3.{needed}, and {self._program} is 3.{self._minor_version}. "
+            f"Install etcd 3.{needed} on this machine, and restart the node"
+        )
+
     def note_address(self) -> None:
         write_durably(self._folder / _ADDRESS_FILE, raft_url(self._node).encode())
 
@@ -140,33 +177,35 @@ class EtcdMember:
         return stored
 
     def _read(self) -> Stored:
-        if (end := read_end(self._wal_dir)) is not None:
-            if not self.running and self._is_miscounted(end):
-                return Stored()
-            with contextlib.suppress(OSError, ValueError, KeyError, DecodeError):
-                index, members = read_members(database := self._wal_dir.parent / "snap" / "db")
-                requests = [request for request, _ in read_requests(self._wal_dir, index)]
-                revision = 0 if self.running else read_database(database, sys.maxsize)[1]
-                revision += revision and sum(PUT in kinds_of(each) for each in requests if each)
-                return Stored(end, None if None in requests else members, revision)
+        if (end := read_end(self._wal_dir)) is None or not (self.running or self._is_verified(end)):
+            return Stored()
+        with contextlib.suppress(*_UNREADABLE):
+            index, members, version = read_cluster(self._database)
+            requests = [request for request, _ in read_requests(self._wal_dir, index)]
+            revision = 0 if self.running else read_database(self._database, sys.maxsize)[1]
+            revision += revision and sum(PUT in kinds_of(each) for each in requests if each)
+            return Stored(end, None if None in requests else members, revision, version)
         return Stored(end)
 
-    def _is_miscounted(self, end: RaftEnd) -> bool:
-        """Whether its database would give records other positions than the other members' do.
+    def _is_verified(self, end: RaftEnd) -> bool:
+        """Whether its database is shown to give records the same positions as the other members' do.
 
-        Its revision and applied index have no checksum. So the first is compared with its copy, and its last
-        value with what the write-ahead log has by the second.
+        Its revision and applied index have no checksum. So the first is compared with its copy. By the
+        second, its last values must be those of the write-ahead log, and fit that log in no other place.
 
         A sound member fails this too if it stopped between applying an entry and logging it. But that entry
         was committed without it, so a majority of the others have all that it has.
         """
-        with contextlib.suppress(OSError, ValueError, KeyError, DecodeError):
-            applied, agrees, value = read_last(self._wal_dir.parent / "snap" / "db")
-            puts = read_puts(self._wal_dir)
-            last = max((index for index in puts if index <= applied), default=None)
-            is_another = last is not None and puts[last] != value
-            return not agrees or applied > end.index_ or is_another
-        return False
+        if end.term <= FOUNDING_TERM:
+            return True  # It has no record, and may have no database yet.
+        try:
+            applied, agrees, values = read_last(self._database, ORIGIN_REVISION)
+            read_requests(self._wal_dir, applied)
+            puts = read_puts(self._wal_dir, end.index_)
+        except _UNREADABLE:
+            return False
+        num_applied = sum(index <= applied for index in puts)
+        return agrees and applied <= end.index_ and fits(values, list(puts.values())) == {num_applied} - {0}
 
     async def reaches(self, index: int) -> bool:
         """Whether its log has this entry. After a snapshot, etcd itself answers nobody for five seconds."""

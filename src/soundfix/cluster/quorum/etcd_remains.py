@@ -4,6 +4,7 @@ from pathlib import Path
 
 from google.protobuf.message import DecodeError
 
+from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ETCD_FOLDER, load_origin
 from soundfix.cluster.quorum.etcd_db import read_database
 from soundfix.cluster.quorum.etcd_member import Mark
@@ -18,8 +19,7 @@ from soundfix.cluster.quorum.etcd_wal import (
 )
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, verified
-from soundfix.store.log import Entry, Trimmed
-from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record, format_of
+from soundfix.store.log import Trimmed
 
 _TRANSACTION = 6
 
@@ -30,7 +30,7 @@ def voted_end(node_dir: Path) -> RaftEnd | None:
     return None if any((folder / mark.value).exists() for mark in Mark) else read_end(folder / "member/wal")
 
 
-def read_remains(node_dir: Path, after: int) -> list[Entry]:
+def read_remains(node_dir: Path, after: int) -> LogEnd:
     """Returns every entry past a position. Raises `Trimmed`, or `ArchiveDamaged`."""
     member, shift = node_dir / ETCD_FOLDER / "member", load_origin(node_dir).base - ORIGIN_REVISION
     try:
@@ -45,23 +45,11 @@ def read_remains(node_dir: Path, after: int) -> list[Entry]:
                 committed += is_committed
     except (OSError, ValueError, KeyError, DecodeError) as error:
         raise ArchiveDamaged(f"cannot read the log in {member}: {error}") from error
-    entries = []
+    end = LogEnd([], [])
     for each in range(after - shift + 1, revision + 1):
         if each not in values:
             raise Trimmed(f"position {each + shift} has left the log in {member}")
         if (entry := verified(values[each])) is None:
             raise ArchiveDamaged(f"the log in {member} is damaged at position {each + shift}")
-        entries.append((each + shift, entry if each <= committed else _requests_only(entry)))
-    return entries
-
-
-def _requests_only(entry: bytes) -> bytes:
-    """This entry may have been acknowledged, or replaced by another.
-
-    What clients sent may land either way. Lines may not, since others may have gone out with their cursors.
-    """
-    records = decode_entry(entry)
-    sent = [
-        each for each in records if isinstance(each, Reports) or (isinstance(each, Put) and not each.term)
-    ]
-    return encode_entry(list(map(encode_record, sent)), format_of(entry))
+        (end.committed if each <= committed else end.doubtful).append((each + shift, entry))
+    return end

@@ -7,7 +7,8 @@ protobuf record, and each record holds the CRC-32C of the data of all records up
 
 import collections
 import contextlib
-from collections.abc import Iterator
+import operator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,6 +31,8 @@ PUT, PUT_VALUE = 4, 2
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 # A power cut tears only the last write, which is far shorter. etcd itself refuses damage further back.
 _CHECKED_RECORDS = 10_000
+# A new cluster's members write their own names in this term, and its first leader has a later one.
+FOUNDING_TERM = 1
 
 
 class RaftEnd(NamedTuple):
@@ -78,20 +81,32 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     return [(requests[index], index <= commit) for index in range(after + 1, end + 1)]
 
 
-def read_puts(wal_dir: Path) -> dict[int, bytes]:
-    """Returns the last puts' values by index. Those past the log's end may have been replaced."""
-    requests: dict[int, bytes] = {}
-    snapshot = 0
+def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:
+    """Returns the values of the last puts in a log that ends at this index, by index and in order."""
+    entries: dict[int, dict[int, Any]] = {}
     with contextlib.suppress(DecodeError, KeyError, TypeError):
         for kind, data in _intact_records(_last_frames(wal_dir)):
             if kind == _ENTRY:
                 entry = fields_of(data)
-                requests[entry[_ENTRY_INDEX]] = b"" if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
+                entries[entry[_ENTRY_INDEX]] = entry
             elif kind == _SNAPSHOT:
-                # One that came from the leader may stand for other entries than those before it.
-                snapshot = fields_of(data)[_SNAPSHOT_INDEX]
-    kinds = {index: kinds_of(request) for index, request in requests.items() if snapshot < index}
+                snapshot = fields_of(data)
+                covered = snapshot[_SNAPSHOT_INDEX]
+                if entries.get(covered, {}).get(_ENTRY_TERM) != snapshot[_SNAPSHOT_TERM]:
+                    # It came from the leader, and may stand for other entries than those before it.
+                    entries = {index: entry for index, entry in entries.items() if index > covered}
+    kinds = {
+        index: kinds_of(entries[index].get(_ENTRY_DATA, b""))
+        for index in sorted(entries)
+        if index <= end and not entries[index].get(_ENTRY_TYPE)
+    }
     return {index: fields_of(each[PUT])[PUT_VALUE] for index, each in kinds.items() if PUT in each}
+
+
+def fits(values: list[bytes], puts: Sequence[bytes]) -> set[int]:
+    """Returns each number of these puts, other than none, after which a database could end in `values`."""
+    counts = (count for count, put in enumerate(puts, 1) if [put] == values[-1:])
+    return {count for count in counts if all(map(operator.eq, puts[count - 1 :: -1], reversed(values)))}
 
 
 def kinds_of(request: bytes) -> dict[int, Any]:

@@ -47,7 +47,12 @@ class Majority:
         answer = await self.via.cluster.MemberList(rpc.MemberListRequest(), timeout=self.timeout_s)
         return [Place(m.ID, m.name, m.peerURLs[0], m.isLearner) for m in answer.members]
 
+    async def cluster_id(self) -> int:
+        status = await self.via.maintenance.Status(rpc.StatusRequest(), timeout=self.timeout_s)
+        return int(status.header.cluster_id)
+
     async def remove(self, place: Place) -> None:
+        """It can hold the other members up, unless it comes by way of `RaftPorts.remove`."""
         await self.via.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=place.id), timeout=self.timeout_s)
 
     async def dismiss(self, url: str) -> None:

@@ -17,10 +17,8 @@ from dataclasses import dataclass
 import msgspec
 
 from soundfix.cluster.files.origin import Origin, Untried
-from soundfix.cluster.quorum.etcd_wal import RaftEnd
+from soundfix.cluster.quorum.etcd_wal import FOUNDING_TERM, RaftEnd
 
-# A new cluster's members write their own names in this term, and its first leader has a later one.
-_FOUNDING_TERM = 1
 _NOTHING = RaftEnd(0, 0)
 
 
@@ -203,6 +201,6 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
 
 
 def _is_unused(holding: Holding) -> bool:
-    never_led = holding.end is not None and holding.end.term <= _FOUNDING_TERM
+    never_led = holding.end is not None and holding.end.term <= FOUNDING_TERM
     at_base = holding.archived <= holding.origin.base and not holding.unread
     return at_base and (never_led or not holding.has_member)

@@ -1,6 +1,6 @@
 """Keeps a replica's etcd member running, and never lets it vote from a disk that may be old.
 
-While a majority runs without this node, its disk is not even read: the member is removed, wiped, added as a
+While a majority runs without this node, its disk is not trusted: the member is removed, wiped, added as a
 learner, and promoted once it has caught up. The wipe comes after the removal has been committed, and that
 commit puts everything this member ever acknowledged on a majority of the others. With no majority, `rejoin`
 decides who may start. Only a member that was killed under a living node simply starts again. A machine
@@ -22,6 +22,7 @@ from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, 
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
+from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
 from soundfix.cluster.quorum.rejoin import (
     Holding,
@@ -37,8 +38,10 @@ from soundfix.cluster.quorum.rejoin import (
 )
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
+from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
 from soundfix.store.etcd_quorum import Member
+from soundfix.store.log import Trimmed
 
 _RETRY_S = 0.1
 # A member that has failed sits out this long, in which the others can go on without its disk.
@@ -98,6 +101,16 @@ class Voter:
                 await self._after_exit(code)
         finally:
             await self._member.stop()
+
+    async def read_log_end(self) -> None:
+        """Tells the folder what the stopped member's log has past the archive, if that can be relied on."""
+        folder = self._folder
+        if folder.log_end.position > folder.archived:
+            return
+        folder.forget_log_end()
+        if folder.archived and (await self._member.read()).end is not None:
+            with contextlib.suppress(ArchiveDamaged, Trimmed):
+                folder.log_end = await asyncio.to_thread(read_remains, folder.path, folder.archived)
 
     async def holding(self) -> Holding:
         failed = time.monotonic() < self._failed_until_s
@@ -162,6 +175,9 @@ class Voter:
             if wait := await self.join(live.origin):
                 return wait
             places = await live.places()
+            others = [place.url for place in places if not self._is_mine(place)]
+            if wait := self._wait_for_version(await self._peers.etcd.cluster_version(others)):
+                return wait
             dismissed = await live.dismissed(self._urls.values())
             await self._check_right_to_join(live, places, dismissed)
             voters = [place for place in places if not place.learner]
@@ -193,6 +209,10 @@ class Voter:
         folder.join(origin)
         return None
 
+    def _wait_for_version(self, cluster_version: str) -> Wait | None:
+        reason = self._member.why_too_old(cluster_version)
+        return Wait(reason) if reason else None
+
     def _removed(self) -> InputError:
         return InputError(
             f"{self._node.name} at this address was removed from the site, or replaced by another machine. "
@@ -210,7 +230,7 @@ class Voter:
         if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
             raise self._removed()
         for url in [place.url for place in places if place.name == name and place.url != own_url]:
-            if await self._peers.raft_urls([url]):
+            if await self._peers.etcd.members([url]):
                 raise InputError(f"another machine is running as {name}, at {url}: stop one of the two")
             await live.dismiss(url)
         if own_url in dismissed:
@@ -229,9 +249,10 @@ class Voter:
                 if await self._is_joining(place):
                     return Wait("another replica is catching up")
                 if place in await live.places():
-                    await live.remove(place)
+                    await self._peers.etcd.remove(live, place)
+        self._folder.keep_log_end()
         for place in filter(self._is_mine, places):
-            await live.remove(place)
+            await self._peers.etcd.remove(live, place)
         await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
         if shutil.disk_usage(self._node.dir).free < _MEMBER_BYTES:
             return Wait(f"the disk is full; etcd needs {_MEMBER_BYTES // 10**6} MB")
@@ -258,9 +279,13 @@ class Voter:
     async def _start_from_disk(self, step: Start | Wait) -> Wait | None:
         if isinstance(step, Wait):
             return step
+        version = (await self._member.read()).version
+        version = version or await self._peers.etcd.cluster_version(map(raft_url, self._other_nodes))
+        if wait := self._wait_for_version(version):
+            return wait
         urls = self._urls
         if step is Start.STAND_IN:
-            listed = await self._peers.raft_urls(map(raft_url, self._other_nodes))
+            listed = await self._peers.etcd.members(map(raft_url, self._other_nodes))
             if raft_url(self._node) not in listed:
                 return Wait("replicas with newer logs go first")
             urls = {name: url for name, url in urls.items() if url in listed}
@@ -398,7 +423,7 @@ class Voter:
 
     async def _explain_delay(self) -> str:
         """etcd calls the addresses that it has stored, and only a majority can change them."""
-        members = await self._peers.raft_urls([raft_url(self._node)])
+        members = await self._peers.etcd.members([raft_url(self._node)])
         moved = [url for url in members if url not in self._urls.values()]
         if self.joining or len(members) - len(moved) >= majority(len(members)) or not moved:
             return f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"

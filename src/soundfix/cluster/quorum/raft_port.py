@@ -1,0 +1,92 @@
+"""Calls the port on which etcd's members talk to each other. It answers even without a majority."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+
+import aiohttp
+import msgspec
+
+from soundfix.cluster.quorum.membership import Majority, Place
+
+_ANSWER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+# A member gives up a write to a dead connection after 5 s, and its closing after 5 s more.
+_STREAM_TIMEOUT = aiohttp.ClientTimeout(total=12.0, connect=1.0)
+_STREAMS = ("message", "msgapp")
+"""What each member holds open toward each other one."""
+
+
+class _Listed(msgspec.Struct):
+    urls: list[str] = msgspec.field(name="peerURLs")
+
+
+class _Versions(msgspec.Struct):
+    member: str = msgspec.field(name="etcdserver")
+    cluster: str = msgspec.field(name="etcdcluster")
+
+
+class RaftPorts:
+    """`session` shows the site's certificate, and raises for a refusal."""
+
+    def __init__(self, session: aiohttp.ClientSession) -> None:
+        self._session = session
+
+    async def members(self, urls: Iterable[str]) -> list[str]:
+        """Returns the addresses of all members, as the first of these that answers lists them."""
+        listed = msgspec.json.decode(await self._ask(urls, "members") or b"[]", type=list[_Listed])
+        return [url for member in listed for url in member.urls]
+
+    async def cluster_version(self, urls: Iterable[str]) -> str:
+        """Returns the version of etcd that the members have agreed on, or "" if none answers."""
+        versions = await self._versions(urls)
+        return versions.cluster if versions else ""
+
+    async def remove(self, live: Majority, place: Place) -> None:
+        """Takes a place out of the cluster, without holding the other members up. Raises as `live` does.
+
+        A member applies nothing while it stops its streams to the one that is removed. If that machine
+        vanished without closing them, a stream may be stuck in a write for 10 s. So each is first replaced
+        by one that ends here.
+        """
+        others = [each for each in await live.places() if each.id != place.id]
+        cluster_id = await live.cluster_id()
+        await asyncio.gather(*(self._end_streams(cluster_id, each, place) for each in others))
+        await live.remove(place)
+
+    async def _end_streams(self, cluster_id: int, sender: Place, receiver: Place) -> None:
+        if versions := await self._versions([sender.url]):
+            headers = {
+                "X-Etcd-Cluster-ID": f"{cluster_id:x}",
+                "X-Server-From": f"{receiver.id:x}",
+                "X-Raft-To": f"{sender.id:x}",
+                "X-Server-Version": versions.member,
+            }
+            urls = (f"{sender.url}/raft/stream/{kind}/{receiver.id:x}" for kind in _STREAMS)
+            await asyncio.gather(*(self._end_stream(url, headers) for url in urls))
+
+    async def _end_stream(self, url: str, headers: dict[str, str]) -> None:
+        """A member keeps only the newest stream of a kind. Once one of two has ended, none older is left."""
+
+        async def read_to_end() -> None:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with self._session.get(url, headers=headers, timeout=_STREAM_TIMEOUT) as response:
+                    await response.read()
+
+        readers = [asyncio.create_task(read_to_end()) for _ in range(2)]
+        try:
+            await asyncio.wait(readers, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for reader in readers:
+                reader.cancel()
+            await asyncio.wait(readers)
+
+    async def _versions(self, urls: Iterable[str]) -> _Versions | None:
+        answer = await self._ask(urls, "version")
+        return msgspec.json.decode(answer, type=_Versions) if answer else None
+
+    async def _ask(self, urls: Iterable[str], path: str) -> bytes | None:
+        for url in urls:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with self._session.get(f"{url}/{path}", timeout=_ANSWER_TIMEOUT) as response:
+                    return await response.read()
+        return None
