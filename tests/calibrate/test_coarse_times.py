@@ -36,4 +36,4 @@ def test_they_are_named_though_there_is_no_map_at_all():
     calibrator = Calibrator(grove().roster, Calibration(), CalibratorOptions())
     calibrator.observe(reports)
     outcome = calibrator.run(float(reports["received_s"][-1]))
-    assert outcome.calibration is None and len(outcome.coarse) > 40
+    assert outcome.calibration is None and len(outcome.unfit) > 40

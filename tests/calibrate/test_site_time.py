@@ -78,16 +78,25 @@ def test_a_lag_that_no_step_explains_is_followed_without_changing_the_past():
     assert np.median(troubles.errors_s(last, 1300, 1490)) == pytest.approx(2.0, abs=0.2)
 
 
-def test_a_slow_spell_leaves_no_trace_and_one_of_over_an_hour_is_followed_from_then_on():
-    """The second has the receipts of a service whose own clock is put right."""
+def test_a_slow_spell_leaves_no_trace_however_long_it_lasts():
     world = grove(1, 5400.0)
     troubles = behind_a_slow_link(world, 2.0, 2300)
     last = Drive(world, troubles.reports).until(3000).last
     assert troubles.share_right(last, 60, 2990, 0.2) > 0.99 and not len(steps_of(last, 0.2))
     troubles = behind_a_slow_link(world, 3.0)
-    last = Drive(world, troubles.reports).until(5390).last
-    assert troubles.share_right(last, 60, 3900, 0.5) > 0.99
-    assert np.median(troubles.errors_s(last, 5000, 5390)) == pytest.approx(3.0, abs=0.2)
+    assert troubles.share_right(Drive(world, troubles.reports).until(5390).last, 60, 5390, 0.5) > 0.99
+
+
+@pytest.mark.parametrize(("gain_s", "lag_s"), [(3.0, 3.0), (3600.0, 0.0)], ids=["put forward", "suspended"])
+def test_what_the_service_gains_on_its_uptime_is_followed_at_once_if_receipts_show_it(gain_s, lag_s):
+    """The first has the receipts and the heartbeats of a slower link."""
+    troubles = behind_a_slow_link(WORLD, lag_s)
+    drive = Drive(WORLD, troubles.reports)
+    for time_s in range(10, 490, 10):
+        drive.until(time_s)
+        drive.calibrator.note_uptime(WORLD.header.start + time_s, time_s - gain_s * (time_s >= 300))
+    assert troubles.share_right(drive.last, 60, 295, 0.5) > 0.99 and not drive.last.unproven_lags
+    assert np.median(troubles.errors_s(drive.last, 305, 480)) == pytest.approx(lag_s, abs=0.2)
 
 
 def test_a_step_that_broke_the_beat_in_a_silence_is_mended_from_its_start():

@@ -13,7 +13,7 @@ from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.connectors import hold
 from soundfix.connectors.hold import HOLD_FILE
-from soundfix.connectors.uplinks import Uplinks
+from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import Uplink, UplinkFile
@@ -65,7 +65,7 @@ async def node(folder):
 
 
 def take(uplinks, array, seq, sender=GATEWAY):
-    return uplinks.take(Uplink(sender.name, array, frame(seq)), sender)
+    return uplinks.take(Arrival(Uplink(sender.name, array, frame(seq))), sender)
 
 
 async def drain(uplinks, service):
@@ -238,7 +238,7 @@ def test_a_live_uplink_does_not_wait_for_an_old_one(tmp_path):
 
     async def run():
         async with node(tmp_path) as uplinks, uplinks.storing(SlowBacklog()):
-            uplinks.take(Uplink(GATEWAY.name, "ash", frame(1, time_s=1e8)), GATEWAY)
+            uplinks.take(Arrival(Uplink(GATEWAY.name, "ash", frame(1, time_s=1e8))), GATEWAY)
             live = take(uplinks, "oak", 2)
             await uplinks.hold.until(lambda: live.settled)
 

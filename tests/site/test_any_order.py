@@ -75,38 +75,74 @@ class CalibratedStage(Stage):
             self.due_s = self.now_s + done.delay_s + done.pause_s
 
 
+class Played:
+    """A world that has been played to its end. Faults are the times of shots, by what went wrong."""
+
+    def __init__(self, world, firmware=lambda reports: None):
+        """`firmware` may change the reports' counters and times in place."""
+        self.world = world
+        self.reports, self.shot_of, self.datable = troubles.report(world)
+        firmware(self.reports)
+        stage = CalibratedStage(self.reports)
+        for time_s, name, arguments in world.cues:
+            stage.play(time_s)
+            getattr(stage, name)(*arguments)
+        stage.play(stage.received_s[-1] + 900)
+        self.calibration = stage.calibration
+        self.feed, self.counting = stage.feed, ~is_withdrawn(self.reports, stage.withdrawals)
+        self.standing = [event for event in check_order(self.feed).values() if event.report_ids]
+        shots = self.shot_of[self.counting & self.datable & (self.shot_of >= 0)]
+        self.locatable = np.bincount(shots, minlength=len(world.shots)) >= LEAST_REPORTS
+
+    def shot(self, event):
+        """Return the shot that gave most of a line's reports, and whether it gave more than half."""
+        ((shot, shared),) = Counter(self.shot_of[event.report_ids].tolist()).most_common(1)
+        return shot, 2 * shared > len(event.report_ids)
+
+    def faults_on_the_way(self):
+        """No line may be of no shot, or have bounds that miss its shot's time."""
+        faults = defaultdict(list)
+        for event in (event for event in self.feed if event.report_ids):
+            line, (shot, is_real) = event.location, self.shot(event)
+            time_s = self.world.shots[shot][0]
+            assert line.time_earliest <= line.time <= line.time_latest
+            if not is_real:
+                faults["invented"].append(time_s)
+            elif not line.time_earliest <= START_S + time_s <= line.time_latest:
+                faults["outside its bounds"].append(time_s)
+        return dict(faults)
+
+    def faults_at_the_end(self):
+        """Each shot must stand once, at its place and time."""
+        faults, events = defaultdict(list), Counter()
+        for event in self.standing:
+            line, (shot, is_real) = event.location, self.shot(event)
+            time_s, *xy_m = self.world.shots[shot]
+            events[shot] += 1
+            if line.status != "located" or not self.counting[event.report_ids].all():
+                faults["unsettled" if line.status != "located" else "withdrawn"].append(time_s)
+            elif not is_real:
+                faults["invented"].append(time_s)
+            elif abs(line.time - START_S - time_s) > NEAR_S:
+                faults["misdated"].append(time_s)
+            elif (
+                line.lat
+                and math.dist(TO_PLANE(line.lon, line.lat), xy_m) > NEAR_M + 2 * line.ellipse.semi_major_m
+            ):
+                faults["misplaced"].append(time_s)
+        for shot, (time_s, *_) in enumerate(self.world.shots):
+            if events[shot] > 1 or (not events[shot] and self.locatable[shot]):
+                faults["doubled" if events[shot] else "lost"].append(time_s)
+        assert events.total() > troubles.PEAK_HZ * troubles.CALIBRATED_S / 2 or faults
+        return dict(faults)
+
+
+def widths_s(events):
+    return np.array([each.location.time_latest - each.location.time_earliest for each in events])
+
+
 def faults_of(world):
-    """Play a world to its end. Return the times of the shots that went wrong, by what did."""
-    reports, shot_of, datable = troubles.report(world)
-    stage = CalibratedStage(reports)
-    for time_s, name, arguments in world.cues:
-        stage.play(time_s)
-        getattr(stage, name)(*arguments)
-    stage.play(stage.received_s[-1] + 900)
-    counting, faults, events = ~is_withdrawn(reports, stage.withdrawals), defaultdict(list), Counter()
-    for event in check_order(stage.feed).values():
-        if not (ids := event.report_ids):
-            continue
-        line, ((shot, shared),) = event.location, Counter(shot_of[ids].tolist()).most_common(1)
-        time_s, *xy_m = world.shots[shot]
-        events[shot] += 1
-        if line.status != "located" or not counting[ids].all():
-            faults["unsettled" if line.status != "located" else "withdrawn"].append(time_s)
-        elif 2 * shared <= len(ids):
-            faults["invented"].append(time_s)
-        elif abs(line.time - START_S - time_s) > NEAR_S:
-            faults["misdated"].append(time_s)
-        elif (
-            line.lat
-            and math.dist(TO_PLANE(line.lon, line.lat), xy_m) > NEAR_M + 2 * line.ellipse.semi_major_m
-        ):
-            faults["misplaced"].append(time_s)
-    heard_by = np.bincount(shot_of[counting & datable & (shot_of >= 0)], minlength=len(world.shots))
-    for shot, (time_s, *_) in enumerate(world.shots):
-        if events[shot] > 1 or (not events[shot] and heard_by[shot] >= LEAST_REPORTS):
-            faults["doubled" if events[shot] else "lost"].append(time_s)
-    assert events.total() > troubles.PEAK_HZ * troubles.CALIBRATED_S / 2 or faults
-    return dict(faults)
+    return Played(world).faults_at_the_end()
 
 
 ONCE_FAILED = (102, 213, 217)

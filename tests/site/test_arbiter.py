@@ -11,6 +11,7 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch
 from soundfix.site.incidents import summarise
 from soundfix.site.labels import Labels
+from soundfix.site.live_spans import LiveSpans
 from soundfix.site.memory import MemoryHistory
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
@@ -40,8 +41,8 @@ class Desk:
 
     def replace(self, **head):
         published = Published(self.history)
-        labels = Labels(self.roster, self.history)
-        self.pen = Pen(replace(self.history.head(), **head), self.roster, labels, published)
+        labels, spans = Labels(self.roster, self.history), LiveSpans(self.roster)
+        self.pen = Pen(replace(self.history.head(), **head), self.roster, labels, spans, published)
         self.pen.epoch = 1
         self.arbiter = Arbiter(
             published, self.pen, lambda ids, _: (sound(0, ids), EPOCH) if len(ids) >= 3 else None

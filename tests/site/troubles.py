@@ -27,6 +27,10 @@ class Troubled:
     beats_s: list = field(default_factory=list)
     clock_changes: list = field(default_factory=list)
     outages: list = field(default_factory=list)
+    slow_links: list = field(default_factory=list)
+    """Each is some arrays, the times between which their link is slower, and by how much."""
+    states_ages: bool = False
+    """Whether its gateways say how long each report has waited."""
     cues: list = field(default_factory=list)
     """Each is a time, the name of one of the stage's methods, and its arguments."""
     story: list = field(default_factory=list)
@@ -107,7 +111,15 @@ def _add_withdrawal(world, time_s, arrays, left_s):
     return f"cancelled at {world.cues[-1][0]:.0f}" if cancelled else "for good"
 
 
+def _add_slow_link(world, time_s, arrays, left_s):
+    lag_s = np.exp(world.rng.uniform(np.log(0.5), np.log(30)))
+    until_s = time_s + world.rng.choice([world.rng.uniform(0.1, 0.9) * left_s, np.inf])
+    world.slow_links.append((arrays, time_s, until_s, lag_s))
+    return f"by {lag_s:.1f} s until {until_s:.0f}"
+
+
 _ADD = dict(zip(TROUBLES, (_add_outage, _add_reboot, _add_step, _add_restart, _add_withdrawal), strict=True))
+_ADD["slow link"] = _add_slow_link
 
 
 def report(world):
@@ -143,6 +155,9 @@ def _report(world, array):
     reports, truth, times_s = reports[order], truth[order], times_s[order]
     _read_clock(world, array, times_s, reports, truth)
     sent_s = _sent_s(world, array, times_s)
+    for arrays, since_s, until_s, lag_s in world.slow_links:
+        sent_s += lag_s * ((sent_s > since_s) & (sent_s < until_s) & (array in arrays))
+    reports["age_s"] = world.states_ages * (sent_s - times_s)
     reports["received_s"] = START_S + sent_s + _RADIO_S * rng.lognormal(0, 0.3, len(sent_s))
     truth["prompt"] = sent_s == times_s
     return reports, truth

@@ -29,7 +29,9 @@ from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
+from soundfix.calibrate.state.ages import Ages
 from soundfix.calibrate.state.aliases import Aliases
+from soundfix.calibrate.state.boot_habits import BootHabits
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.coarse import CoarseTimes
 from soundfix.calibrate.state.effort import Effort, Task
@@ -38,7 +40,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import Calibration, Refusal
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -65,8 +67,8 @@ class Round:
     """How long to wait, after that, before the next run."""
     steps: tuple[Step, ...] = ()
     """Of a cold start: each step's name, the arrays that it placed and their positions (n, 3)."""
-    coarse: tuple[str, ...] = ()
-    """The arrays that get no place, since their times are whole seconds."""
+    unfit: tuple[tuple[str, Refusal], ...] = ()
+    """The arrays whose firmware keeps them out of use, each with the cause. See `describe_unfit`."""
 
 
 class Calibrator:
@@ -100,6 +102,7 @@ class Calibrator:
         chart, evidence, workers = Chart.resume(previous), Evidence(), workers or InProcess()
         intake = self._intake = Intake(chart)
         self._chart, self._coarse = chart, CoarseTimes()
+        self._ages, self._boot_habits = Ages(chart), BootHabits(chart)
         self._roster, self._aliases, self._tied = roster, Aliases(chart), set[str]()
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
@@ -119,7 +122,7 @@ class Calibrator:
         """Take `REPORT` rows, without repeats and in order of id."""
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
-        reports = self._aliases.sift(reports, tied)
+        reports = self._boot_habits.steadied(self._ages.deducted(self._aliases.sift(reports, tied)))
         self._intake.observe(self._coarse.muted(reports, self._chart.arrays))
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
@@ -130,6 +133,10 @@ class Calibrator:
 
     def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
         """Replace the test sounds. A map from sounds alone has no use for them."""
+
+    def note_uptime(self, now_s: float, uptime_s: float) -> None:
+        """Take the service's time, and the same moment by a clock that nothing sets or slews."""
+        self._chart.radio.shared_lags.note_uptime(now_s, uptime_s)
 
     @property
     def heard_s(self) -> Floats:
@@ -167,9 +174,14 @@ class Calibrator:
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         doubt_headings(self._chart)
         self._bearings.judge(now_s - self._tracker.wait_s, effort)
-        coarse = tuple(self._roster.arrays.names[each] for each in self._coarse.explain(self._chart.arrays))
+        unfit = self._name_unfit()
         calibration = self._publisher.publish(now_s, hidden, self._bearings.refuted())
-        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), coarse)
+        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
+
+    def _name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
+        arrays, names = self._chart.arrays, self._roster.arrays.names
+        unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain())
+        return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + _PAUSE_S

@@ -15,6 +15,7 @@ import rich.progress
 from rich.console import Console
 
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
+from soundfix.calibrate.unfit import describe_unfit
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.cluster.compiling import compile_locator
@@ -22,6 +23,7 @@ from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
 from soundfix.formats.ties import parse_ties
+from soundfix.model.calibration import Refusal
 from soundfix.model.errors import InputError
 from soundfix.model.tie import MIRRORED
 from soundfix.site import replay as core
@@ -106,15 +108,20 @@ def replay(
         folder = stack.enter_context(closing(ResultFolder(out, recording)))
         start_s, end_s = recording.reports["received_s"][[0, -1]].tolist()
         bar = bars.add_task("Replaying", total=end_s - start_s)
+        unfit = dict[str, Refusal]()
         for output in outputs:
             folder.write(output)
             if isinstance(output, core.Adopted) and output.failure:
                 _logger.error("the calibrator failed, and starts again", exc_info=output.failure)
+            if isinstance(output, core.Adopted):
+                unfit.update(output.round.unfit)
             bars.update(bar, completed=output.published_s - start_s)
     click.echo(
         f"{len(recording.reports)} reports ({recording.num_repeats} repeats, "
         f"{len(recording.rejected)} refused); {folder.summary()}. Written to {out}."
     )
+    for warning in describe_unfit(unfit.items()):
+        click.echo(warning, err=True)
     for array, cause in folder.calibration.rejected_ties:
         click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
     if any(frame.mirrored for frame in folder.calibration.frames):

@@ -1,5 +1,6 @@
-"""The JSON in which each LoRaWAN server sends an uplink. Radio metadata is never read."""
+"""The JSON in which each LoRaWAN server sends an uplink. Of the radio's metadata, only a time is read."""
 
+import contextlib
 import time
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
@@ -9,6 +10,7 @@ from msgspec import Meta
 
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.formats.frames import PORT, count_reports, is_recent_frame
+from soundfix.formats.times import parse_time
 from soundfix.model.errors import DeviceError, InputError
 
 MAX_UPLINK_BYTES = 256 << 10
@@ -23,6 +25,17 @@ class _Uplink(NamedTuple):
     frame: bytes
     encrypted: bool
     """A server that does not decrypt a payload names its key instead. Its bytes would pass for a frame."""
+    stamp: Any
+    """When the network server received it, by its own clock. It is a hint, so it may be anything."""
+
+
+class Opened(NamedTuple):
+    """An uplink on our port."""
+
+    array: str
+    frame: bytes
+    stamped_s: float | None
+    """When its network server received it, by that server's clock, if it says."""
 
 
 class _ChirpStackDevice(msgspec.Struct, rename="camel"):
@@ -34,6 +47,7 @@ class _ChirpStackEvent(msgspec.Struct, rename="camel"):
     f_port: int = 0
     data: _Frame = b""
     join_server_context: dict[str, Any] | None = None
+    rx_info: Any = None
 
 
 class _ThingsDevice(msgspec.Struct):
@@ -45,6 +59,7 @@ class _ThingsUplink(msgspec.Struct):
     f_port: int = 0
     frm_payload: _Frame = b""
     app_s_key: dict[str, Any] | None = None
+    received_at: Any = None
 
 
 class _ThingsMessage(msgspec.Struct):
@@ -54,7 +69,12 @@ class _ThingsMessage(msgspec.Struct):
 
 def _open_chirpstack(body: bytes) -> _Uplink:
     event = msgspec.json.decode(body, type=_ChirpStackEvent)
-    return _Uplink(event.device_info.dev_eui, event.f_port, event.data, bool(event.join_server_context))
+    device, is_encrypted = event.device_info.dev_eui, bool(event.join_server_context)
+    # The event's own `time` may be by a gateway's clock, and each gateway has another.
+    match event.rx_info:
+        case [{"nsTime": stamp}, *_]:
+            return _Uplink(device, event.f_port, event.data, is_encrypted, stamp)
+    return _Uplink(device, event.f_port, event.data, is_encrypted, None)
 
 
 def _open_things_stack(body: bytes) -> _Uplink:
@@ -62,7 +82,7 @@ def _open_things_stack(body: bytes) -> _Uplink:
     device, uplink = message.end_device_ids, message.uplink_message
     if not (name := device.dev_eui or device.device_id):
         raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
-    return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key))
+    return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key), uplink.received_at)
 
 
 _OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
@@ -71,8 +91,8 @@ _OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
 }
 
 
-def read_uplink(server: RadioServer, body: bytes) -> tuple[str, bytes] | None:
-    """Return a message's array and its valid frame, or None if it is not an uplink on our port."""
+def read_uplink(server: RadioServer, body: bytes) -> Opened | None:
+    """Return a message's uplink, whose frame is valid, or None if it is not an uplink on our port."""
     if len(body) > MAX_UPLINK_BYTES:
         raise InputError(f"the message is larger than {MAX_UPLINK_BYTES} bytes")
     try:
@@ -93,4 +113,6 @@ def read_uplink(server: RadioServer, body: bytes) -> tuple[str, bytes] | None:
         count_reports(uplink.frame)
     except InputError as error:
         raise DeviceError(array, str(error)) from None
-    return array, uplink.frame
+    with contextlib.suppress(InputError):
+        return Opened(array, uplink.frame, parse_time(str(uplink.stamp)))
+    return Opened(array, uplink.frame, None)

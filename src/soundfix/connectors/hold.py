@@ -46,6 +46,8 @@ class Held:
     settled: bool = False
     """The log has its reports, unless there is a `refusal`."""
     refusal: str | None = None
+    heard_s: float | None = None
+    """When it would have come by the quickest way, on the monotonic clock. The disk does not keep it."""
 
 
 class Hold:

@@ -109,10 +109,11 @@ class Subscription:
         if not message.topic.matches(self._connection.topic):
             return None
         uplinks = self._uplinks
-        uplink = uplinks.read(self._settings.server, message.payload, self._sender)
-        while uplink is not None:
+        arrival = uplinks.read(self._settings.server, message.payload, self._sender)
+        while arrival is not None:
+            uplink = arrival.uplink
             try:
-                return uplinks.take(uplink, self._sender)
+                return uplinks.take(arrival, self._sender)
             except Overloaded:
                 # At QoS 1 the broker keeps it, and those behind it. But none should wait for a flood.
                 if not message.qos or uplinks.hold.reports_of(uplink.sender, uplink.array) > BURST_REPORTS:

@@ -7,11 +7,13 @@ stores through whichever service the node has. Each sender has queues of its own
 import asyncio
 import contextlib
 import functools
-from collections import deque
+import time
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
@@ -23,14 +25,24 @@ from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import read_uplink
 from soundfix.connectors.hold import Held, Hold
+from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import DeviceError, InputError
+from soundfix.model.report import Report
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.uplink_file import Uplink
 
 _BATCH_UPLINKS = 250  # of at most 36 reports each, so within one request's limit
 _RETRY_S = 0.2
+_LEAST_AGE_S = 0.1  # a shorter wait is lost in the radio's own spread, and is not worth its room in the log
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
+
+
+class Arrival(NamedTuple):
+    """An uplink that has been read, and its `Held.heard_s`."""
+
+    uplink: Uplink
+    heard_s: float | None = None
 
 
 class _Queue(NamedTuple):
@@ -52,6 +64,7 @@ class Uplinks:
         self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
         self.faults = DeviceFaults()
         self._brokers = brokers
+        self._clocks = defaultdict[str, ServerClock](ServerClock)
         self._service: Service | None = None
         self._queues: dict[_Queue, deque[Held]] = {}
         self._workers: dict[_Queue, asyncio.Task[None]] = {}
@@ -60,7 +73,7 @@ class Uplinks:
         )
         held.set_function(lambda: self.hold.num_reports)
 
-    def read(self, server: RadioServer, body: bytes, sender: Sender) -> Uplink | None:
+    def read(self, server: RadioServer, body: bytes, sender: Sender) -> Arrival | None:
         """Return a message's uplink, or None if it is to be ignored. Raises `InputError`."""
         try:
             found = read_uplink(server, body)
@@ -75,12 +88,17 @@ class Uplinks:
             raise
         if found is None:
             self.outcomes.labels("ignored").inc()
-        return found and Uplink(sender.name, *found)
+            return None
+        heard_s = time.monotonic()
+        if found.stamped_s is not None:
+            heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s)
+        return Arrival(Uplink(sender.name, found.array, found.frame), heard_s)
 
-    def take(self, uplink: Uplink, sender: Sender) -> Held:
+    def take(self, arrival: Arrival, sender: Sender) -> Held:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
-        held = self.hold.take(uplink)
+        held = self.hold.take(uplink := arrival.uplink)
         if held.copies == 1:
+            held.heard_s = arrival.heard_s
             queue = _Queue(sender.name)
             if (service := self._service) and service.ready:
                 oldest_s = min(report.time for report in decode_frame(uplink.array, uplink.frame))
@@ -171,13 +189,21 @@ class Uplinks:
         self, service: Service, batch: list[Held], sender: Sender
     ) -> tuple[Mapping[str, str], frozenset[str]]:
         """Return the cause for each array that is refused, and the arrays that must wait."""
-        reports = [each for held in batch for each in decode_frame(held.uplink.array, held.uplink.frame)]
+        reports = [each for held in batch for each in _reports_of(held)]
         self.faults.inspect(sender.name, reports)
         try:
             causes = await service.submit(reports, sender)
         except Flooding as error:
             return error.refused, error.arrays
         return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
+
+
+def _reports_of(held: Held) -> list[Report]:
+    """Return an uplink's reports, with how long they have waited since the radio server had them."""
+    reports = decode_frame(held.uplink.array, held.uplink.frame)
+    if held.heard_s is None or (age_s := round(time.monotonic() - held.heard_s, 3)) < _LEAST_AGE_S:
+        return reports
+    return [msgspec.structs.replace(report, age_s=age_s) for report in reports]
 
 
 async def _withdraw_from_now(service: Service, sender: str) -> None:

@@ -72,6 +72,8 @@ class Refusal(IntEnum):
     """It was matched with a part of the map that was still rough, and waits for the next solve."""
     WHOLE_SECONDS = 8
     """Its times are cut to whole seconds. Releases up to 0.4.0 fail on this one."""
+    CLOCK_RESTARTS = 9
+    """Its clock starts again every few reports, as if at each wake from sleep."""
 
 
 # One row for each array of the roster that the calibrator has seen, by the roster's index.
@@ -207,6 +209,8 @@ JUDGED_TIE = np.dtype(
 )
 
 NO_ROW = -1
+EVERY_BOOT = 2**63 - 1
+"""The boot of an array whose clock runs on from boot to boot. A clock with this boot reads any."""
 # About one provisional placement in 3,000 is 50 to 110 m out, and its own ellipse allows for that. A fix does
 # not inherit it: such an array's reports misfit, and count for little.
 _PROVISIONAL_SIGMA_M = 50.0
@@ -274,6 +278,9 @@ class Calibration:
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
     lags: Table = field(default_factory=lambda: np.zeros(0, LAG))
+    unproven_lags: tuple[tuple[float, float], ...] = ()
+    """Rising site times, each with how late sounds are dated from then on, if what has been taken for a step
+    back of all the clocks was a slower link."""
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:
@@ -341,7 +348,7 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
         for k in range(starts[array], starts[array + 1]):
             clock = clocks[order[k]]
             covers = clock["from_array_time_s"] <= time_s < clock["until_array_time_s"]
-            if covers and clock["boot"] == reports[i]["boot"]:
+            if covers and (clock["boot"] == reports[i]["boot"] or clock["boot"] == EVERY_BOOT):
                 since_s = time_s - clock["reference_array_time_s"]
                 read_s = time_s - clock["offset_s"] - clock["drift"] * since_s
                 delay_s = reports[i]["received_s"] - read_s

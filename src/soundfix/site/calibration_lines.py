@@ -8,6 +8,7 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import (
+    EVERY_BOOT,
     MIRROR,
     NO_ROW,
     Calibration,
@@ -53,7 +54,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     frame: str | None = None
     region: str | None = None
     array: str
-    boot: int
+    boot: int | None = None
+    """Absent if its clock runs on from boot to boot, so that the counter is ignored."""
     state: str
     reason: str | None = None
     """Why the state is not `calibrated`."""
@@ -93,10 +95,12 @@ def calibration_lines(
             epoch=epoch,
             published=published_s,
             array=roster.arrays.names[array],
-            boot=boot,
+            boot=None if boot == EVERY_BOOT else boot,
             state=State(state).name.lower(),
             reason=Reason(reason).name.lower() if reason else None,
-            refusal=Refusal(refusal).name.lower() if reason and refusal else None,
+            refusal=Refusal(refusal).name.lower()
+            if refusal and (reason or refusal == Refusal.CLOCK_RESTARTS)
+            else None,
             tie_rejected=rejected_ties.get(array),
         )
         for array, (boot, state, reason, refusal) in enumerate(

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from soundfix.locate.locator import Locator
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW, clock_sigma_s
+from soundfix.model.calibration import EVERY_BOOT, NO_ROW, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.epoch import Epoch
 from soundfix.site.hindsight import STALE_S, reading_error_s
@@ -72,16 +72,18 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
     chosen = np.flatnonzero((causes != Cause.NONE) & (reports["kind"] != HEARTBEAT_KIND))
     if not len(chosen):
         return []
-    keys = np.stack([causes[chosen], reports["boot"][chosen], reports["array"][chosen]])
+    newest_boots = np.append(epoch.calibration.arrays["boot"], NO_ROW).take(reports["array"], mode="clip")
+    boots = np.where(newest_boots == EVERY_BOOT, EVERY_BOOT, reports["boot"])
+    keys = np.stack([causes[chosen], boots[chosen], reports["array"][chosen]])
     order = np.lexsort(keys)
     chosen, keys = chosen[order], keys[:, order]
     breaks = np.diff(keys).any(axis=0) | (np.diff(reports["received_s"][chosen]) > _SPAN_GAP_S)
     return [
         Doubt(
             int(reports["array"][last]),
-            int(reports["boot"][last]),
+            int(boots[last]),
             int(causes[last]),
-            _coverage(epoch, int(reports["array"][last]), int(reports["boot"][last])),
+            _coverage(epoch, int(reports["array"][last]), int(boots[last])),
             int(reports["id"][first]),
             float(reports["received_s"][first]),
             int(reports["id"][last]),
@@ -160,8 +162,9 @@ def _coverage(epoch: Epoch, array: int, boot: int) -> int:
     index = epoch.clock_index
     rows = index.order[slice(*index.starts.take([array, array + 1], mode="clip"))]
     spans = index.clocks[["boot", "from_array_time_s", "until_array_time_s", "rough"]][rows].tolist()
+    spans = [span for span in spans if span[0] in (boot, EVERY_BOOT) or boot == _ANY_BOOT]
     # The hash of numbers is the same in every process.
-    return hash(tuple(sorted(span for span in spans if boot in (span[0], _ANY_BOOT) and span[1] < span[2])))
+    return hash(tuple(sorted(span for span in spans if span[1] < span[2])))
 
 
 def _adjoin(one: Doubt, other: Doubt) -> bool:

@@ -1,33 +1,33 @@
-"""From a report's id to the array, boot and seq by which the feed names it."""
+"""From a report's id to its row, and to the array, boot and seq by which the feed names it."""
 
 from collections import deque
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.report import Roster
+from soundfix.model.arrays import Table
+from soundfix.model.report import REPORT, Roster
+from soundfix.model.tables import rows_of
 from soundfix.site.history import History
+from soundfix.site.refit import read_reports
 
 Label = tuple[str, int, int]
 
 _KEEP_S = 30.0  # longer than any track stays open; older reports are read from history
 _FIRST_ROOM = 1024
-_LABEL = np.dtype([("array", object), ("boot", "i8"), ("seq", "i8")])
+_BYTES = np.dtype((np.void, REPORT.itemsize))
 
 
 class Labels:
-    """Holds the labels of recent reports, whose ids are consecutive, in a ring. A standby makes no tuples."""
+    """Holds the recent reports, whose ids are consecutive, in a ring. A standby makes no tuples."""
 
     def __init__(self, roster: Roster, history: History) -> None:
         self._roster = roster
         self._history = history
-        self._names = np.zeros(0, object)
-        self._ring: NDArray[Any] = np.zeros(_FIRST_ROOM, _LABEL)
+        self._ring = np.zeros(_FIRST_ROOM, REPORT)
         self._first_id = self._next_id = 0
         self._marks: deque[tuple[float, int]] = deque()
-        self._recalled: dict[int, Label] = {}
+        self._recalled = self._ring[:0]
+        self._recalled_rows: dict[int, int] = {}
 
     def extend(self, reports: Table) -> None:
         """Take the next reports."""
@@ -35,10 +35,10 @@ class Labels:
             self._first_id = self._next_id = int(reports["id"][0])
         assert reports["id"][0] == self._next_id, "reports were skipped"
         if (size := self._next_id + len(reports) - self._first_id) > len(self._ring):
-            ids, ring = np.arange(self._first_id, self._next_id), np.zeros(2 * size, _LABEL)
-            ring[ids % len(ring)] = self._ring[ids % len(self._ring)]
+            ids, ring = np.arange(self._first_id, self._next_id), np.zeros(size + size // 4, REPORT)
+            ring[ids % len(ring)] = rows_of(self._ring, ids % len(self._ring))
             self._ring = ring
-        self._fill(self._ring, reports["id"] % len(self._ring), reports)
+        self._ring.view(_BYTES)[reports["id"] % len(self._ring)] = reports.view(_BYTES)
         self._next_id += len(reports)
 
     def trim(self, now_s: float) -> None:
@@ -49,26 +49,19 @@ class Labels:
 
     def recall(self, reports: Table) -> None:
         """Have these older reports at hand, in place of the last ones recalled."""
-        self._recalled = dict(zip(reports["id"].tolist(), self._of_table(reports), strict=True))
+        self._recalled = reports
+        self._recalled_rows = {each: row for row, each in enumerate(reports["id"].tolist())}
 
-    def of(self, report_ids: list[int]) -> list[Label]:
-        """Return the labels of these ids, which rise."""
+    def reports(self, report_ids: list[int]) -> Table:
+        """Return the `REPORT` rows of these ids, which rise."""
         if self._first_id <= report_ids[0] and report_ids[-1] < self._next_id:
-            item, size = self._ring.item, len(self._ring)
-            return [item(report_id % size) for report_id in report_ids]
-        return [self._recalled.get(report_id) or self._read(report_id) for report_id in report_ids]
+            size = len(self._ring)
+            return self._ring.take([each % size for each in report_ids])
+        if all(map(self._recalled_rows.__contains__, report_ids)):
+            return self._recalled.take([self._recalled_rows[each] for each in report_ids])
+        return read_reports(report_ids, self._history)
 
-    def _read(self, report_id: int) -> Label:
-        return self._of_table(self._history.reports_by_id(report_id, report_id + 1))[0]
-
-    def _of_table(self, reports: Table) -> list[Label]:
-        table: NDArray[Any] = np.zeros(len(reports), _LABEL)
-        self._fill(table, np.arange(len(reports)), reports)
-        labels: list[Label] = table.tolist()
-        return labels
-
-    def _fill(self, table: Table, rows: Ints, reports: Table) -> None:
-        if new := self._roster.arrays.names[len(self._names) :]:
-            self._names = np.append(self._names, np.array(new, object))
-        table["array"][rows] = self._names[reports["array"]]
-        table["boot"][rows], table["seq"][rows] = reports["boot"], reports["seq"]
+    def of(self, reports: Table) -> list[Label]:
+        """Return the labels of some `REPORT` rows."""
+        names = map(self._roster.arrays.names.__getitem__, reports["array"].tolist())
+        return list(zip(names, reports["boot"].tolist(), reports["seq"].tolist(), strict=True))

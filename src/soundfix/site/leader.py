@@ -28,7 +28,9 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, Head, History
 from soundfix.site.jobs import Jobs
 from soundfix.site.labels import Labels
+from soundfix.site.live_spans import LiveSpans
 from soundfix.site.misreadings import Misreadings
+from soundfix.site.narrowing import Narrowing
 from soundfix.site.outages import Outages
 from soundfix.site.parts import Plan
 from soundfix.site.pen import Pen
@@ -116,6 +118,7 @@ class Leader:
         roster: Roster,
         history: History,
         labels: Labels,
+        spans: LiveSpans,
         executor: Executor,
         workers: Workers,
         published: Published,
@@ -127,7 +130,7 @@ class Leader:
         self._history = history
         self._checkpoint = Checkpoint.decode(head.checkpoint)
         self._published = published
-        self._pen = Pen(head, roster, labels, self._published)
+        self._pen = Pen(head, roster, labels, spans, self._published)
         self._pen.degraded = {state.region for state in head.regions if state.state == "degraded"}
         self._jobs, checkpoint = Jobs(history, executor, workers, epoch), self._checkpoint
         arbiter, pen = self._new_arbiter(), self._pen
@@ -140,6 +143,7 @@ class Leader:
         self.backfill = Backfill(
             self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
         )
+        self.narrowing = Narrowing(published, pen, spans)
         self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
         self._epoch = epoch
         self._epoch_in_force = head.epoch
@@ -159,7 +163,7 @@ class Leader:
     @property
     def settled(self) -> bool:
         """Whether time alone will bring no more lines, open tracks aside."""
-        return self.backfill.settled and not self._unsettled.pending
+        return self.backfill.settled and self.narrowing.settled and not self._unsettled.pending
 
     def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
         """Owe the backfill all that these arrays have reported since the last that is surely done with."""
@@ -167,6 +171,7 @@ class Leader:
 
     def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
         """Take the present withdrawals, which every locator knows of before it reads the next report."""
+        self._pen.wide.clear()
         for each in self.withdrawals.take(withdrawals, next_report_id):
             arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
             self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
@@ -272,6 +277,9 @@ class Leader:
             self._backfilled_s = now_s
             self.backfill.work(heard_s)
             self._unsettled.work()
+            # A correction gives up on an event that is revised meanwhile.
+            if self._misreadings.settled and not self.backfill.busy:
+                self.narrowing.work(heard_s, self._epoch)
             if self.withdrawals.work():
                 self._checkpoint_s = -math.inf
         if not (

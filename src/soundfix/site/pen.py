@@ -16,18 +16,25 @@ from soundfix.model.report import Roster
 from soundfix.site.epoch import Epoch, geolocate
 from soundfix.site.history import Head, Revision
 from soundfix.site.labels import Labels
+from soundfix.site.live_spans import LiveSpans
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
 from soundfix.site.regions import region_boxes
+from soundfix.site.time_bounds import Bounds, Onsets
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
+_WIDE_S = 10.0  # closer bounds on a time are not worth a revision of their own
+_MOST_WIDE = 20_000  # lines that wait to be narrowed, at 3 kB each
 
 
 class Pen:
     """Continues the feed from its head. Lines gather in `written` until they are taken."""
 
-    def __init__(self, head: Head, roster: Roster, labels: Labels, published: Published) -> None:
+    def __init__(
+        self, head: Head, roster: Roster, labels: Labels, spans: LiveSpans, published: Published
+    ) -> None:
+        self._spans = spans
         self._head = head
         self._kinds = roster.kinds.names
         self._labels = labels
@@ -39,6 +46,8 @@ class Pen:
         """The names of the degraded regions."""
         self.outages = Outages(Epoch(0, Calibration()), [])
         self.written: list[Revision] = []
+        self.wide: dict[str, tuple[Revision, Onsets]] = {}
+        """By event, oldest first: the standing lines whose bounds on time may yet be narrowed."""
 
     @property
     def cursor(self) -> int:
@@ -69,6 +78,9 @@ class Pen:
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
+        reports = self._labels.reports(proposal.report_ids)
+        onsets = Onsets.of(proposal, ellipse, reports, solved)
+        bounds = onsets.bounds(self._spans)
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -79,6 +91,8 @@ class Pen:
             kind=kind,
             sort=SORT_NAMES[proposal.sort],
             time=time_s,
+            time_earliest=bounds.earliest_s,
+            time_latest=bounds.latest_s,
             published=self.now_s,
             frame=frame.name,
             region=region,
@@ -91,19 +105,33 @@ class Pen:
             region_bbox_m=box_m,
             region_bbox=box,
             heard_by=len(proposal.report_ids),
-            reports=self._labels.of(proposal.report_ids),
+            reports=self._labels.of(reports),
             cursor=str(self._cursor),
         )
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
             location = msgspec.structs.replace(location, incident=name or make_id("i", self._cursor))
-        self._commit(Revision(location, proposal.report_ids))
+        self._commit_bounded(Revision(location, proposal.report_ids), onsets, bounds)
         return event
+
+    def narrow(self, standing: Revision, onsets: Onsets, bounds: Bounds) -> None:
+        """Publish one of the `wide` lines again, with other bounds on its time."""
+        self._cursor += 1
+        location = msgspec.structs.replace(
+            standing.location,
+            revision=self._next_revision(standing.location),
+            epoch=self.epoch,
+            time_earliest=bounds.earliest_s,
+            time_latest=bounds.latest_s,
+            published=self.now_s,
+            cursor=str(self._cursor),
+        )
+        self._commit_bounded(Revision(location, standing.report_ids), onsets, bounds)
 
     def arrays_of(self, report_ids: list[int]) -> set[str]:
         """Return the names of the arrays that made these reports."""
-        return {array for array, _, _ in self._labels.of(report_ids)}
+        return {array for array, _, _ in self._labels.of(self._labels.reports(report_ids))}
 
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
         """Withdraw an event, which frees its reports."""
@@ -131,6 +159,15 @@ class Pen:
         from_before_restore = int(old.cursor) <= self._head.floor_cursor
         return max(old.revision, self._head.revision_floor if from_before_restore else 0) + 1
 
+    def _commit_bounded(self, revision: Revision, onsets: Onsets, bounds: Bounds) -> None:
+        self._commit(revision)
+        is_wide = bounds.is_open and bounds.latest_s - bounds.earliest_s > _WIDE_S
+        if is_wide and revision.location.status == "located":
+            self.wide[revision.location.event] = revision, onsets
+            if len(self.wide) > _MOST_WIDE:
+                del self.wide[next(iter(self.wide))]
+
     def _commit(self, revision: Revision) -> None:
+        self.wide.pop(revision.location.event, None)
         self._published.record(revision.outline())
         self.written.append(revision)

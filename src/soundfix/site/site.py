@@ -27,6 +27,7 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.history import Batch, History
 from soundfix.site.labels import Labels
 from soundfix.site.leader import Guidance, Leader
+from soundfix.site.live_spans import LiveSpans
 from soundfix.site.parts import CUT_SHORT_S, Parts, part_of
 from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
@@ -83,6 +84,7 @@ class Site:
         self._published = Published(history)
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
+        self._spans = LiveSpans(roster)
         self._reachability = Reachability(_guidance(head.checkpoint))
         self._deafness: Deafness | None = None
         self._withdrawals: Sequence[Withdrawn] = ()
@@ -136,6 +138,7 @@ class Site:
             self._replaced.append((self._heard_s, self._epoch.number))
         self._epoch, self._regions = prepared.epoch, prepared.regions
         self._epochs[self._epoch.number] = self._epoch
+        self._spans.adopt(prepared.epoch.calibration)
         self._parts.enter(prepared.epoch, prepared.setting)
         self._chores_s = -math.inf
 
@@ -168,6 +171,7 @@ class Site:
             self._roster,
             self._history,
             self._labels,
+            self._spans,
             self._executor,
             self._workers,
             self._published,
@@ -232,6 +236,7 @@ class Site:
 
     def _hear(self, reports: Table) -> None:
         self._reachability.hear(reports)
+        self._spans.observe(reports)
         if self._deafness:
             self._deafness.hear(reports)
 

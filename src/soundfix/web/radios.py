@@ -49,11 +49,12 @@ async def post_things_stack(request: web.Request) -> web.Response:
 
 async def _take(request: web.Request, server: RadioServer) -> web.Response:
     uplinks, sender = request.app[UPLINKS], request[TOKEN].sender
-    uplink = uplinks.read(server, await read_body(request, MAX_UPLINK_BYTES), sender)
-    if uplink is None:
+    arrival = uplinks.read(server, await read_body(request, MAX_UPLINK_BYTES), sender)
+    if arrival is None:
         return reply(UplinkReceipt(0, False))
+    uplink = arrival.uplink
     try:
-        held, hold = uplinks.take(uplink, sender), uplinks.hold
+        held, hold = uplinks.take(arrival, sender), uplinks.hold
     except Overloaded:
         uplinks.outcomes.labels("dropped").inc()
         raise

@@ -1,8 +1,4 @@
-"""Weighs why all of a frame's reports have become late alike.
-
-Its clocks may have stepped back, its link may be slower, or the service's clock may have been put forward.
-Receipts are the same for all three, so only the arrays' own behaviour can tell the first from the others.
-"""
+"""What the arrays' own behaviour says of a lag that all of a frame's reports share: see `shared_lags.py`."""
 
 import numpy as np
 

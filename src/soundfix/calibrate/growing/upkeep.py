@@ -24,8 +24,6 @@ _CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 # A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
 _DOUBTFUL_LAG_S, _SECOND_CHECK_S, _SECOND_CHECK_REPORTS = 0.5, 60.0, 10
-# A link's slow spell mostly ends within this. A longer lag may be the service's clock, put right.
-_SLOW_SPELL_S = 3600.0
 _MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 # A quiet frame would wait days for that many reports. After this long, a few sounds' worth will do. Their
 # median is known to within this share of the radio's spread.
@@ -48,7 +46,7 @@ class Upkeep:
         self._met_s: dict[int, float] = {}
         self._doubted_s: dict[int, float] = {}
         self._excused_s: dict[int, float] = {}
-        """By frame: until when its present lag is put down to its link."""
+        """By frame: the lag that is put down to its link, and is not followed."""
         self._hastened: dict[int, float] = {}
         """By frame: the reports an array at which it is refined, if it has not been by then."""
 
@@ -93,13 +91,16 @@ class Upkeep:
             # A restarted calibrator has the last reports of a quiet site, however old they are.
             self._met_s.setdefault(frame, float(self._intake.reports["received_s"][:1].min(initial=now_s)))
             checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
-            if (shift_s := self._shift_due_s(frame, now_s)) is not None:
-                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
+            guessed = self._is_guessed(chart.frame_of_arrays() == frame)
+            if (shift_s := self._gain_s(frame) or self._shift_due_s(frame, now_s)) is not None:
+                drifted_s = _MOST_SHARED_DRIFT * (now_s - checked_s)
+                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + drifted_s
                 if not sudden:
                     self._shift(frame, shift_s)
-                elif not self._follow(frame, shift_s, now_s):
+                if (since_s := self._follow(frame, shift_s) if sudden else checked_s) is None:
                     continue
-                self._excused_s.pop(frame, None)
+                if not guessed and (sudden or abs(shift_s) > drifted_s + _CLOCK_TOLERANCE_S):
+                    chart.radio.shared_lags.follow(since_s, shift_s)
                 shifted = True
         chart.radio.in_slow_spell = not self._excused_s.keys().isdisjoint(chart.frames())
         return shifted
@@ -108,27 +109,37 @@ class Upkeep:
         self._chart.shift_time(frame, shift_s)
         self._evidence.transform(frame, Motion(), shift_s)
 
-    def _follow(self, frame: int, shift_s: float, now_s: float) -> bool:
-        """Follow a sudden lag as a step, or from now on if it has outlasted a slow spell of the link."""
+    def _follow(self, frame: int, shift_s: float) -> float | None:
+        """Follow a sudden lag as a step and return its start, or put it down to the link and return None."""
         chart, intake, own = self._chart, self._intake, self._chart.frame_of_arrays() == frame
-        stepped = not 0 < shift_s < LONGEST_LAG_S
-        if stepped or frame not in self._excused_s:
-            if (first := lag_began(own, shift_s, chart, intake)) is None:
-                # Of a frame that is older than every report held, the past is not known to have had the lag.
-                first = intake.reports[:1]
-                if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
-                    self._shift(frame, shift_s)
-                    return True
-            if stepped or not kept_the_beat(own, first, intake):
-                self._step(frame, shift_s, first)
-                return True
-            self._excused_s[frame] = float(first["received_s"][0]) + _SLOW_SPELL_S
-        if now_s < self._excused_s[frame]:
-            return False
-        rows = chart.arrays["clock"][own]
-        chart.chosen_ends.update(chart.clocks["id"][rows[rows != NO_ROW]].tolist())
-        self._step(frame, shift_s, intake.reports[-1:])
-        return True
+        if (first := lag_began(own, shift_s, chart, intake)) is None:
+            # Of a frame that is older than every report held, the past is not known to have had the lag.
+            first = intake.reports[:1]
+            if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
+                self._shift(frame, shift_s)
+                return chart.sheets[frame].founded_s
+        excused_s = self._excused_s.get(frame, 0.0) + shift_s
+        may_be_link = (
+            shift_s > 0 and excused_s < LONGEST_LAG_S and not chart.radio.shared_lags.is_gain(shift_s)
+        )
+        if may_be_link and kept_the_beat(own, first, intake):
+            self._excused_s[frame] = excused_s
+            return None
+        self._step(frame, shift_s, first)
+        return float(first["received_s"][0])
+
+    def _gain_s(self, frame: int) -> float | None:
+        """Return what the service's clock has gained on uptime, once a frame's receipts show as much."""
+        chart, intake, own = self._chart, self._intake, self._chart.frame_of_arrays() == frame
+        if (gain := chart.radio.shared_lags.gain) is None:
+            return None
+        reports = intake.of(own, intake.first_id_after(gain[1]), _CLOCK_READ_REPORTS * int(own.sum()))
+        lag_s = (live_lag_s(own, reports, chart, intake) or 0.0) - self._excused_s.get(frame, 0.0)
+        return gain[0] if chart.radio.shared_lags.is_gain(lag_s) else None
+
+    def _is_guessed(self, arrays: Mask) -> bool:
+        """Return whether the time of these arrays' frame rests on a backlog alone."""
+        return bool(np.append(self._chart.clocks["rough"], False)[self._chart.arrays["clock"][arrays]].any())
 
     def _step(self, frame: int, shift_s: float, first: Table) -> None:
         """Mend a lag from one report on, as a step of all the clocks, which leaves the past as it was."""
@@ -152,7 +163,7 @@ class Upkeep:
         """Check a frame's clocks if it is time to, and return any shift that they need."""
         chart, intake = self._chart, self._intake
         own = chart.frame_of_arrays() == frame
-        if chart.clocks["rough"][chart.arrays["clock"][own & (chart.arrays["clock"] != NO_ROW)]].any():
+        if self._is_guessed(own):
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, chart, intake)
@@ -173,6 +184,9 @@ class Upkeep:
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * chart.radio.sigma_s)
         if shift_s < _DOUBTFUL_LAG_S:
             self._excused_s.pop(frame, None)
+        elif frame in self._excused_s:
+            self._excused_s[frame] = min(self._excused_s[frame], shift_s)
+            shift_s -= self._excused_s[frame]
         believed = self._is_believed(frame, shift_s, tolerance_s, _MOST_SHARED_DRIFT * unchecked_s)
         return shift_s if believed and abs(shift_s) > tolerance_s else None
 

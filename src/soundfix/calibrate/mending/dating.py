@@ -271,5 +271,4 @@ def _newest_steps(chart: Chart) -> tuple[Ints, Ints, Floats]:
     end_s = before["until_array_time_s"]
     sizes_s = array_time_s(after, site_time_s(before, end_s)) - end_s
     chosen = (before["placement"] == after["placement"]) & (np.abs(sizes_s) > _LEAST_STEP_S)
-    chosen &= ~np.isin(before["id"], list(chart.chosen_ends))
     return old[chosen], new[chosen], sizes_s[chosen]

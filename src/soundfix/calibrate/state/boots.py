@@ -7,6 +7,7 @@ counter has been reset. No report is a reboot if an ended clock shows it to be f
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart, array_time_s
+from soundfix.calibrate.state.leads import MOST_DRIFT
 from soundfix.calibrate.state.pins import are_pins
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
@@ -17,7 +18,6 @@ from soundfix.model.tables import joined, recast
 # uneven for that, it must only have stopped rising, for many more.
 _RESET_DELIVERIES, _RESET_S = 8, 20.0
 _UNEVEN_DELIVERIES, _UNEVEN_S = 60, 600.0
-_MOST_DRIFT = 45e-6
 _END_SIGMAS = 4.0  # of a clock's error; a boot's clock goes on so far beyond the first receipt from the next
 _UNFOLLOWED_S = 60.0  # a report may be this much older than the last that its clock was followed by
 
@@ -117,10 +117,10 @@ def _follow(reports: Table, past: Mask, boots: Ints, lowers: Table, tolerance_s:
         if report["boot"] != lower["boot"]:
             lower["boot"], lower["first_id"], lower["lead_s"] = report["boot"], report["id"], -np.inf
             lower["score"] = 0
-        if lead_s > lower["lead_s"] + tolerance_s + _MOST_DRIFT * (now_s - lower["since_s"]):
+        if lead_s > lower["lead_s"] + tolerance_s + MOST_DRIFT * (now_s - lower["since_s"]):
             lower["lead_s"], lower["since_s"], lower["count"] = lead_s, now_s, 0
         lower["count"] += 1
-        reach_s = tolerance_s + _MOST_DRIFT * (now_s - lower["held_since_s"])
+        reach_s = tolerance_s + MOST_DRIFT * (now_s - lower["held_since_s"])
         if lower["score"] == 0 or lead_s > lower["held_lead_s"] + reach_s:
             lower["held_lead_s"], lower["held_since_s"], lower["score"] = lead_s, now_s, 0
         lower["score"] += 1 if lead_s > lower["held_lead_s"] - reach_s else -1

@@ -153,8 +153,6 @@ class Chart:
     radio: Radio = field(default_factory=Radio)
     changes: ChangeLog = field(default_factory=ChangeLog)
     gaps: Gaps = field(default_factory=Gaps)
-    chosen_ends: set[int] = field(default_factory=set)
-    """The ids of the clocks that were ended to follow a lag, at a moment that no receipt is to move."""
     next_id: int = 0
     last_region: int = 0
 
@@ -163,7 +161,7 @@ class Chart:
         """Carry on from a published calibration."""
         chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
         chart.gaps, chart.last_region = Gaps(previous.gaps), last_numbers(previous)[REGION_LETTER]
-        chart.radio = Radio(previous.radio_delays_s)
+        chart.radio = Radio(previous.radio_delays_s, previous.unproven_lags)
         chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(

@@ -20,8 +20,10 @@ from soundfix.model.jit import compiled
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined
 
-_TOLERANCE_SIGMAS, _LEAST_TOLERANCE_S = 4.0, 0.5  # of the radio's spread; a later one has been held up
-_DRIFT, _DRIFT_SIGMAS = 15e-6, 3.0  # the sigma of a cheap crystal's rate
+_TOLERANCE_SIGMAS = 4.0  # `Radio.tolerance_s` in sigmas of the radio's spread
+_DRIFT = 15e-6  # the sigma of a cheap crystal's rate
+MOST_DRIFT = 3 * _DRIFT
+"""Seconds a second by which a lead can change through drift alone."""
 _LEAST_GAIN = 1 / 40  # a lead is the mean of about so many deliveries
 _STEADY_S, _STEADY_TOLERANCES = 10.0, 2.0  # no backlog keeps its lead for their sum
 _SURE_S, _LEAST_STEP_S = 60.0, 4.0  # a lead that has held so long and then moves so far was a clock's
@@ -84,14 +86,14 @@ class Leads:
     @property
     def tolerance_s(self) -> float:
         """How far the radio alone takes a live delivery's lead from its hold's."""
-        return max(_TOLERANCE_SIGMAS * self._chart.radio.sigma_s, _LEAST_TOLERANCE_S)
+        return self._chart.radio.tolerance_s
 
     @property
     def steady(self) -> Mask:
         """By array: whether its lead has held for longer than a backlog's does."""
         holds = self.holds
         held_s = holds["last_received_s"] - holds["first_received_s"]
-        return np.asarray((holds["score"] > 0) & (held_s > _steady_s(self.tolerance_s)))
+        return np.asarray((holds["score"] > 0) & (held_s > steady_s(self.tolerance_s)))
 
     @property
     def live(self) -> Mask:
@@ -119,7 +121,7 @@ class Leads:
         arrays, holds = reports["array"], self.holds
         off_s = np.abs(reports["array_time_s"] - reports["received_s"] - holds["lead_s"][arrays])
         age_s = np.abs(holds["last_received_s"][arrays] - reports["received_s"])
-        near = off_s < self.tolerance_s + _DRIFT_SIGMAS * _DRIFT * age_s
+        near = off_s < self.tolerance_s + MOST_DRIFT * age_s
         return np.asarray(near & (reports["boot"] == self._rows["boot"][arrays]))
 
     def last_live_s(self, array: int, lead_s: float, reach_s: float) -> float:
@@ -177,8 +179,9 @@ def _lateness_if_set_s(rows: Table, leads_s: Floats, received_s: Floats) -> Floa
     return np.where(kept & (np.abs(rows["former_lead_s"]) < _SET_S), late_s.clip(0), np.nan)
 
 
-@compiled
-def _steady_s(tolerance_s: float) -> float:
+@kernel
+def steady_s(tolerance_s: float) -> float:
+    """Return how long a lead must hold to be no backlog's."""
     return _STEADY_S + _STEADY_TOLERANCES * tolerance_s
 
 
@@ -244,13 +247,13 @@ def _note_sure(row: Table, hold: Table) -> None:
 @kernel
 def _is_steady(hold: Table, tolerance_s: float) -> bool:
     held_s = hold["last_received_s"] - hold["first_received_s"]
-    return bool(hold["score"] > 0 and held_s > _steady_s(tolerance_s))
+    return bool(hold["score"] > 0 and held_s > steady_s(tolerance_s))
 
 
 @kernel
 def _side(hold: Table, report: Table, tolerance_s: float) -> int:
     """Return 1 if a delivery's lead is above a hold's, -1 if it is below, and otherwise 0."""
-    lead_s, drift = report["array_time_s"] - report["received_s"], _DRIFT_SIGMAS * _DRIFT
+    lead_s, drift = report["array_time_s"] - report["received_s"], MOST_DRIFT
     reach_s = tolerance_s + drift * (report["received_s"] - hold["last_received_s"])
     # The mean follows a backlog that drains slowly, and the first lead does not.
     crept_s = lead_s - hold["first_lead_s"] - drift * (report["received_s"] - hold["first_received_s"])

@@ -4,6 +4,7 @@ import numpy as np
 from scipy import ndimage
 
 from soundfix.calibrate.state.links import Links
+from soundfix.calibrate.state.shared_lags import SharedLags
 from soundfix.model.arrays import Floats, Ints, Table
 
 _QUANTILES = (0.02, 0.25, 0.5, 0.75, 0.9)  # for a prompt delay, the spread, the usual one and a slow one
@@ -14,16 +15,19 @@ _LOOK_REPORTS = 40  # the quartiles of fewer may be those of a few that were hel
 _SETTLED_WEIGHT = 0.5  # of a full memory
 _LEAST_SIGMA_S = 0.05  # site time is on the service's clock no better than this
 _HELD_UP_SIGMAS = 4.0  # behind its array's promptest, a report has been sent again
+_LEAST_TOLERANCE_S = 0.5  # even a steady link stalls for this long now and then
 
 
 class Radio:
     """Running quantiles of the time from an onset to its report's receipt, over the whole site."""
 
-    def __init__(self, known_s: tuple[float, ...] = ()) -> None:
+    def __init__(
+        self, known_s: tuple[float, ...] = (), unproven_lags: tuple[tuple[float, float], ...] = ()
+    ) -> None:
         self._delays_s = np.array(known_s or _FIRST_DELAYS_S)
         self._weight = _SETTLED_WEIGHT if known_s else 0.0
         self._gathered_s = np.zeros(0)
-        self.links = Links()
+        self.links, self.shared_lags = Links(), SharedLags(unproven_lags)
         self.in_slow_spell = False
         """Its delays are then not learned, or its usual ones would afterwards pass for a step."""
 
@@ -54,6 +58,11 @@ class Radio:
     def sigma_s(self) -> float:
         """The error of a clock read from receipts. More reports do not help, as each link has its own lag."""
         return max(float(self._delays_s[3] - self._delays_s[1]), _LEAST_SIGMA_S)
+
+    @property
+    def tolerance_s(self) -> float:
+        """How far the radio alone takes a live delivery's delay from its link's usual one."""
+        return max(_HELD_UP_SIGMAS * self.sigma_s, _LEAST_TOLERANCE_S)
 
     def learn(self, delays_s: Floats) -> None:
         """Take the delays of reports whose clocks are well known."""

@@ -73,6 +73,10 @@ class SurveyedCalibrator:
         """Replace the test sounds."""
         self._calibrator.set_test_sounds(sounds)
 
+    def note_uptime(self, now_s: float, uptime_s: float) -> None:
+        """Take the service's time, and the same moment by a clock that nothing sets or slews."""
+        self._calibrator.note_uptime(now_s, uptime_s)
+
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
         done, effort, self._now_s = Round(None, 0.0, _PAUSE_S), Effort(), now_s

@@ -112,7 +112,7 @@ class CalibratorRole:
                 return result
 
     async def _run_round(self, worker: Worker, tenure: Tenure) -> Calibrated:
-        now_s = self._presence.now_s()
+        now_s, uptime_s = self._presence.now_s(), time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
         self._fixes_changed.clear()
         # These are read before the flush, so that the archive has all the blocks that they name.
         ties, test_sounds = (self._replica.ledger.setting(key).value for key in (TIES_KEY, TEST_SOUNDS_KEY))
@@ -120,7 +120,7 @@ class CalibratorRole:
         with self._metrics.calibration.time():
             since_s = self._census.awaited_since_s(_COPY_WAIT_S)
             exclude = Exclude.of(self._census.withdrawals, self._census.absent())
-            worker.send(Calibrate(now_s, ties, exclude, since_s, test_sounds))
+            worker.send(Calibrate(now_s, ties, exclude, since_s, test_sounds, uptime_s))
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0

@@ -14,13 +14,14 @@ from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import Signs
 from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
+from soundfix.calibrate.unfit import describe_unfit
 from soundfix.cluster.roles.absentees import Absentees, crowd
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
 from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.cluster.roles.worker import Parent, run_child
-from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.calibration import NO_ROW, Calibration, Refusal
 from soundfix.model.report import Roster
 from soundfix.site.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
@@ -79,7 +80,7 @@ class CalibratorHost:
         else:
             self._work, self._unsent = self._begin(stored, prepare.exclude), False
         self._base: Calibration | None = None
-        self._coarse = set[str]()
+        self._unfit = set[tuple[str, Refusal]]()
         self._num_packed, self._unsaved_s = 0, 0.0
         self._signs, self._pace, self._pause_s = Signs(), Pace(), 0.0
 
@@ -150,17 +151,16 @@ class CalibratorHost:
             work.test_sounds = request.test_sounds
             work.calibrator.set_test_sounds(self._rows(KNOWN_SOUNDS, request.test_sounds))
             self._pace.wake()
+        work.calibrator.note_uptime(request.now_s, request.uptime_s)
         if (read_s := self._read_news(request)) < self._pace.due_s:
             return self._pause_s
         outcome = work.calibrator.run(read_s)
         self._pace.ran(read_s, outcome)
         self._pause_s = outcome.pause_s
-        if news := set(outcome.coarse) - self._coarse:
-            # A site whose arrays all do so has no epoch to say it in.
-            _logger.warning(
-                "times in whole seconds are too coarse to place %d arrays, such as %r", len(news), min(news)
-            )
-            self._coarse |= news
+        # A site whose arrays are all unfit has no epoch to say it in.
+        for warning in describe_unfit(set(outcome.unfit) - self._unfit):
+            _logger.warning("%s", warning)
+        self._unfit.update(outcome.unfit)
         if outcome.calibration is not None:
             work.newest = work.shortlist.for_site(outcome.calibration)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):

@@ -163,6 +163,8 @@ class Calibrate(_Message):
     """For `before_awaited`."""
     test_sounds: bytes | None = None
     """Like `ties`."""
+    uptime_s: float = math.nan
+    """The same moment as `now_s`, by a clock that nothing sets or slews."""
 
 
 class Calibrated(_Message):

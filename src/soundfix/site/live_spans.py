@@ -1,0 +1,230 @@
+"""What an array's own deliveries say of when each of its reports was made, whatever its calibration says.
+
+A delivery's *lead* is its time less its receipt: the array's clock error less the radio's delay. A *span* is
+a stretch of the service's time at both ends of which the array delivered with one lead. Its clock ran on
+through that, also across an outage, so any report of that stretch can be dated by the lead. Between two
+spans, and after the newest, is a *break*. The clock may have been set there, any number of times, so a report
+that was made in a break may have been made at any time in it before its receipt.
+
+Boot counters are not consulted, since firmware counts them in many ways.
+"""
+
+import math
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import site_time_s
+from soundfix.calibrate.state.leads import MOST_DRIFT, steady_s
+from soundfix.calibrate.state.radio import Radio
+from soundfix.locate.kernel import Record, kernel
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.jit import compiled
+from soundfix.model.report import Roster
+from soundfix.model.tables import widened
+
+_KEPT_SPANS = 6  # for each array; what was received before the oldest is judged by its clock alone
+_RATE_CHANGE = 10e-6  # seconds a second; a crystal's rate differs by this at most between two seasons
+_LEAST_GAIN = 1 / 8  # a lead is the mean of about so many deliveries
+# The leads of a backlog rise as it drains, and may pass the old lead on their way to a new one. So after this
+# many other leads in a row, the last of them this lately, the old one must hold for so many tolerances.
+_DRAINING_DELIVERIES = 2
+_DRAINING_GAP_S = 10.0
+_RETURN_TOLERANCES = 4.0
+
+_SPAN = np.dtype(
+    [
+        ("first_s", "f8"),  # the receipt of its first delivery
+        ("first_lead_s", "f8"),
+        ("last_s", "f8"),
+        ("lead_s", "f8"),  # the mean of its last few
+        ("resumed_s", "f8"),  # the receipt that ended its last silence
+        ("drifted_s", "f8"),  # how long the deliveries just after that may have waited, and passed for drift
+    ],
+    align=True,
+)
+SPANS = np.dtype(
+    [
+        ("spans", _SPAN, _KEPT_SPANS),  # oldest first
+        ("count", "i8"),
+        ("trial", _SPAN),  # deliveries with another lead, which become a span if they go on
+        ("num_off", "i8"),  # deliveries since the newest span's last; there is a trial if it is not 0
+        ("received_s", "f8"),  # of the last delivery
+        ("boot", "i8"),  # of the newest span's last
+    ],
+    align=True,
+)
+
+
+class LiveSpans:
+    """A `SPANS` row for each array. Every node's core keeps them, and nothing stores them."""
+
+    def __init__(self, roster: Roster) -> None:
+        self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
+        self.radio = Radio()
+        self.num_deliveries = 0
+        self._has_epoch = False
+
+    @property
+    def rows(self) -> Table:
+        """By array of the roster, which may grow."""
+        if len(self._arrays) > len(self._rows):
+            self._rows = widened(self._rows, 2 * len(self._arrays))
+        return self._rows
+
+    def adopt(self, calibration: Calibration) -> None:
+        """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
+        self.radio = Radio(calibration.radio_delays_s)
+        if not self._has_epoch:
+            clocks = calibration.clocks[~calibration.clocks["rough"]]
+            shown_s = np.minimum(clocks["reference_array_time_s"], clocks["until_array_time_s"])
+            heard_s = site_time_s(clocks, shown_s) + self.radio.usual_s
+            order = np.argsort(heard_s)
+            arrays, heard_s, leads_s = clocks["array"][order], heard_s[order], (shown_s - heard_s)[order]
+            self.rows["count"][arrays], self.rows["boot"][arrays] = 1, clocks["boot"][order]
+            first = self.rows["spans"][:, 0]
+            first["first_s"][arrays] = first["last_s"][arrays] = heard_s
+            first["first_lead_s"][arrays] = first["lead_s"][arrays] = leads_s
+        self._has_epoch = True
+
+    def observe(self, reports: Table) -> None:
+        """Take `REPORT` rows in order of id, heartbeats too."""
+        self.num_deliveries += len(reports)
+        _follow(reports, self.rows, self.radio.tolerance_s)
+
+
+@kernel
+def made_between(
+    row: Record, shown_s: float, heard_s: float, read_s: float, tolerance_s: float
+) -> tuple[float, float]:
+    """Return the bounds on when a report would have come, had it come with the usual delay.
+
+    It shows one time and was heard at another. `read_s` is the same moment by the calibration.
+    """
+    spans, count = row["spans"], row["count"]
+    earliest_s, latest_s, newest = math.inf, -math.inf, -1
+    for index in range(count):
+        span = spans[index]
+        if span["first_s"] > heard_s:
+            break
+        newest = index
+        made_s = shown_s - _lead_at_s(span, heard_s)
+        slack_s = _bend_s(span, heard_s)
+        if heard_s <= span["last_s"] and abs(made_s - heard_s) < tolerance_s + slack_s:
+            drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
+            return min(made_s, heard_s) - slack_s - drifted_s, heard_s
+        made_s = shown_s - _lead_at_s(span, made_s)
+        slack_s = tolerance_s + _bend_s(span, made_s)
+        if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:
+            earliest_s, latest_s = min(earliest_s, made_s - slack_s), max(latest_s, made_s + slack_s)
+    if count == 0 or read_s < spans[0]["first_s"]:
+        # Nothing is known of that time, so the calibration is believed unless a later clock gainsays it.
+        made_s = shown_s - spans[0]["first_lead_s"]
+        slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
+        if count and abs(made_s - read_s) < slack_s:
+            earliest_s, latest_s = min(earliest_s, read_s - tolerance_s), max(latest_s, read_s + tolerance_s)
+        elif newest < 0:
+            return min(read_s, heard_s), heard_s
+    if earliest_s == math.inf:
+        earliest_s = min(read_s, heard_s)
+        for index in range(newest, -1, -1):
+            if spans[index]["last_s"] <= min(read_s, heard_s):
+                earliest_s = spans[index]["last_s"] - tolerance_s
+                break
+    # A break between that time and the receipt may have made the clock show the same time again.
+    if newest >= 0:
+        until_s = heard_s if spans[newest]["last_s"] < heard_s else spans[newest]["first_s"]
+        if newest > 0 or until_s == heard_s:
+            latest_s = max(latest_s, until_s)
+    return earliest_s, heard_s if latest_s < earliest_s else min(latest_s, heard_s)
+
+
+@kernel
+def has_open_break(row: Record, heard_s: float) -> bool:
+    """Return whether further deliveries may yet say more of a report that was heard at this time."""
+    return bool(row["count"] == 0 or row["spans"][row["count"] - 1]["last_s"] < heard_s)
+
+
+@kernel
+def _lead_at_s(span: Record, time_s: float) -> float:
+    length_s = span["last_s"] - span["first_s"]
+    share = min(max((span["last_s"] - time_s) / length_s, 0.0), 1.0) if length_s > 0 else 0.0
+    return float(span["lead_s"] + share * (span["first_lead_s"] - span["lead_s"]))
+
+
+@kernel
+def _bend_s(span: Record, time_s: float) -> float:
+    """Return how far a change of rate may have put the lead from the line between a span's ends."""
+    return float(_RATE_CHANGE * max(min(time_s - span["first_s"], span["last_s"] - time_s), 0.0))
+
+
+@kernel
+def _foreseen(span: Record, time_s: float, tolerance_s: float) -> tuple[float, float]:
+    """Return a span's lead as it would be at a later time, and how far drift may have taken it from that."""
+    length_s, silence_s = span["last_s"] - span["first_s"], max(time_s - span["last_s"], 0.0)
+    if length_s * (MOST_DRIFT - _RATE_CHANGE) <= tolerance_s:
+        return span["lead_s"], MOST_DRIFT * silence_s
+    rate = (span["lead_s"] - span["first_lead_s"]) / length_s
+    return span["lead_s"] + rate * silence_s, (_RATE_CHANGE + tolerance_s / length_s) * silence_s
+
+
+@kernel
+def _excess_s(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> float:
+    """Return by how much a lead is too high for a span, or too low if negative; 0 if it is the span's."""
+    foreseen_s, drift_s = _foreseen(span, time_s, tolerance_s)
+    off_s = lead_s - foreseen_s
+    return math.copysign(max(abs(off_s) - tolerance_s - drift_s, 0.0), off_s)
+
+
+@kernel
+def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> None:
+    foreseen_s, drift_s = _foreseen(span, time_s, tolerance_s)
+    if time_s > span["resumed_s"] + steady_s(tolerance_s):
+        span["resumed_s"], span["drifted_s"] = time_s, max(foreseen_s + drift_s - lead_s, 0.0)
+    gain = max(_LEAST_GAIN, drift_s / (drift_s + _LEAST_GAIN * tolerance_s))
+    span["lead_s"], span["last_s"] = foreseen_s + gain * (lead_s - foreseen_s), max(time_s, span["last_s"])
+
+
+@compiled
+def _follow(reports: Table, rows: Table, tolerance_s: float) -> None:
+    for i in range(len(reports)):
+        report, row = reports[i], rows[reports[i]["array"]]
+        count, trial, shown_s = row["count"], row["trial"], report["array_time_s"]
+        span, heard_s = row["spans"][max(count - 1, 0)], report["received_s"] - report["age_s"]
+        # An age by which a report came before its sound is taken to be faulty.
+        same_clock = count > 0 and report["boot"] == row["boot"]
+        if same_clock and _excess_s(span, shown_s - heard_s, heard_s, tolerance_s) > 0:
+            heard_s = report["received_s"]
+        lead_s, gap_s = shown_s - heard_s, report["received_s"] - row["received_s"]
+        row["received_s"] = report["received_s"]
+        returned = count > 0 and _excess_s(span, lead_s, heard_s, tolerance_s) == 0
+        if not returned or (row["num_off"] >= _DRAINING_DELIVERIES and gap_s < _DRAINING_GAP_S):
+            held_s = _try(trial, lead_s, heard_s, tolerance_s, row["num_off"] > 0)
+            row["num_off"] += 1
+            if held_s <= (_RETURN_TOLERANCES * tolerance_s if returned else steady_s(tolerance_s)):
+                continue
+        if returned:
+            _extend(span, lead_s, heard_s, tolerance_s)
+        else:
+            if count == _KEPT_SPANS:
+                for index in range(1, count):
+                    row["spans"][index - 1] = row["spans"][index]
+            row["count"] = min(count + 1, _KEPT_SPANS)
+            row["spans"][row["count"] - 1] = trial
+        row["num_off"], row["boot"] = 0, report["boot"]
+
+
+@kernel
+def _try(trial: Record, lead_s: float, heard_s: float, tolerance_s: float, begun: bool) -> float:
+    """Take a delivery that extends no span. Return how long its lead has held."""
+    # The first lead is the one compared, since the mean would follow a backlog that drains slowly.
+    off_s = lead_s - trial["first_lead_s"]
+    if begun and abs(off_s) < tolerance_s + MOST_DRIFT * (heard_s - trial["first_s"]):
+        _extend(trial, lead_s, heard_s, tolerance_s)
+        return float(heard_s - trial["first_s"])
+    # A lower lead beside the trial's is that of a backlog beside live reports.
+    if not begun or off_s > 0 or heard_s > trial["last_s"] + _DRAINING_GAP_S:
+        trial["first_s"] = trial["last_s"] = trial["resumed_s"] = heard_s
+        trial["first_lead_s"] = trial["lead_s"] = lead_s
+        trial["drifted_s"] = 0.0
+    return 0.0

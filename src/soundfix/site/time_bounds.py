@@ -1,0 +1,121 @@
+"""The earliest and the latest time of a sound: all the readings of its reports that nothing refutes.
+
+Each report bounds its own time by its array's deliveries, as `live_spans.py` explains. The reports of one
+sound fit each other, so their clocks share whatever error they have, and each one's bounds hold for all.
+The calibration's own reading is always among those covered.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.jit import compiled
+from soundfix.model.location import Ellipse
+from soundfix.site.epoch import Epoch
+from soundfix.site.live_spans import LiveSpans, has_open_break, made_between
+
+# Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much.
+_HIDDEN_DELAY_S = 0.3
+_WAY_ERROR_S = 0.05  # what the air's error adds to that of a sound's time
+_SEMI_MAJORS = 2.0  # one sound in twenty is outside its ellipse, and hardly any is this far out
+_UNLOCATED_WAY_S = 4.0  # a sound with no position was made within this of its rough time
+_REFUTING_S = 0.2  # a reading that is this far outside a report's own bounds is refuted by it
+_STRAYS = 1  # so many of a sound's reports may have joined it by chance, and must not narrow its bounds
+
+
+class Bounds(NamedTuple):
+    """Site times, rounded outward to a hundredth of a second."""
+
+    earliest_s: float
+    latest_s: float
+    is_open: bool
+    """Whether further deliveries may narrow them."""
+
+
+class Onsets(NamedTuple):
+    """A sound's reports as its line reads them, which is all that its bounds depend on but the spans."""
+
+    time_s: float
+    error_s: float
+    """That of `time_s`, if the clocks are right."""
+    unproven_s: float
+    """See `Calibration.unproven_lags`."""
+    reports: Table
+    onsets_s: Floats
+    """Each report's site time."""
+
+    @classmethod
+    def of(cls, proposal: Proposal, ellipse: Ellipse | None, reports: Table, solved: Epoch) -> "Onsets":
+        """`reports` are the proposal's `REPORT` rows."""
+        calibration, fix, time_s = solved.calibration, proposal.fix, proposal.time_s
+        rows, onsets_s = solved.clock_index.read(reports)
+        speed_mps = float(calibration.regions["speed_mps"][proposal.region])
+        if fix and proposal.sort == Sort.BANG:
+            # A past sound may have been read by the clocks of its own time, which were not this epoch's.
+            source = fix.x_m, fix.y_m, fix.z_m, time_s
+            _arrivals(source, speed_mps, rows, calibration.clocks, calibration.placements, onsets_s)
+        error_s = (
+            _WAY_ERROR_S + _SEMI_MAJORS * ellipse.semi_major_m / speed_mps if ellipse else _UNLOCATED_WAY_S
+        )
+        lags_s = [lag_s for since_s, lag_s in calibration.unproven_lags if since_s <= time_s]
+        return cls(time_s, error_s, lags_s[-1] if lags_s else 0.0, reports, onsets_s)
+
+    def bounds(self, spans: LiveSpans) -> Bounds:
+        """Return the bounds by the deliveries so far."""
+        usual_s, tolerance_s = spans.radio.usual_s, spans.radio.tolerance_s
+        before_s, after_s, is_open = _errors_s(
+            self.reports, self.onsets_s, self.time_s, spans.rows, usual_s, tolerance_s
+        )
+        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S - self.unproven_s
+        latest_s = self.time_s + after_s + self.error_s
+        return Bounds(math.floor(earliest_s * 100) / 100, math.ceil(latest_s * 100) / 100, is_open)
+
+
+@compiled
+def _arrivals(
+    source: tuple[float, float, float, float],
+    speed_mps: float,
+    rows: Table,
+    clocks: Table,
+    placements: Table,
+    onsets_s: Floats,
+) -> None:
+    """Write when a sound, given as x, y, z and time, reached the arrays with these clock rows."""
+    for i in range(len(rows)):
+        if rows[i] != NO_ROW:
+            at_m = placements[clocks[rows[i]]["placement"]]["position_m"]
+            squared_m2 = (at_m[0] - source[0]) ** 2 + (at_m[1] - source[1]) ** 2 + (at_m[2] - source[2]) ** 2
+            onsets_s[i] = source[3] + math.sqrt(squared_m2) / speed_mps
+
+
+@compiled
+def _errors_s(
+    reports: Table, onsets_s: Floats, time_s: float, rows: Table, usual_s: float, tolerance_s: float
+) -> tuple[float, float, bool]:
+    """Return how much earlier and how much later than they are read some reports may have been made."""
+    befores_s, afters_s, is_open = np.empty(len(reports)), np.empty(len(reports)), False
+    num_refuting = 0
+    for i in range(len(reports)):
+        report, onset_s = reports[i], time_s if np.isnan(onsets_s[i]) else onsets_s[i]
+        row, heard_s = rows[report["array"]], _heard_s(report, onset_s, tolerance_s)
+        earliest_s, latest_s = made_between(
+            row, report["array_time_s"], heard_s, onset_s + usual_s, tolerance_s
+        )
+        befores_s[i], afters_s[i] = max(onset_s + usual_s - earliest_s, 0.0), max(latest_s - onset_s, 0.0)
+        is_open |= has_open_break(row, heard_s)
+        num_refuting += not earliest_s - usual_s - _REFUTING_S < onset_s < latest_s + _REFUTING_S
+    # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
+    rank = len(reports) // 2 if 2 * num_refuting >= len(reports) else min(_STRAYS, len(reports) - 1)
+    return np.sort(befores_s)[rank], np.sort(afters_s)[rank], is_open
+
+
+@kernel
+def _heard_s(report: Record, onset_s: float, tolerance_s: float) -> float:
+    """Return a report's receipt less its age, unless that age would have it come before its sound."""
+    heard_s = report["received_s"] - report["age_s"]
+    return float(heard_s if heard_s > onset_s - tolerance_s else report["received_s"])

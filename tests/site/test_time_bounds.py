@@ -1,0 +1,101 @@
+"""Every line's bounds hold its sound's true time, and are close where the clocks and the link are well."""
+
+import numpy as np
+import pytest
+
+from tests.locate.forest import START_S
+from tests.site import troubles
+from tests.site.stage import Stage, heartbeats, held_until, shots
+from tests.site.test_any_order import Played, widths_s
+
+CLOSE_S = 2.5  # the radio's spread is not yet known on a scripted stage
+
+
+def bounds_s(line):
+    return line.time_earliest - START_S, line.time_latest - START_S
+
+
+def test_a_prompt_shot_has_close_bounds():
+    stage = Stage(heartbeats(np.arange(0, 120, 30)), shots(70))
+    stage.until(120)
+    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
+    assert 70 - CLOSE_S / 2 < earliest_s < 70 < latest_s < 70 + CLOSE_S / 2
+
+
+def test_a_backlog_is_wide_until_its_clocks_are_seen_to_have_run_on():
+    stage = Stage(heartbeats([0, 30, 60, 700]), held_until(shots(200), 600))
+    stage.until(690)
+    (wide,) = stage.standing()
+    assert bounds_s(wide)[0] < 60 and bounds_s(wide)[1] > 597
+    stage.until(720)
+    (close,) = stage.standing()
+    assert 200 - CLOSE_S < bounds_s(close)[0] < 200 < bounds_s(close)[1] < 200 + CLOSE_S
+    assert (close.event, close.revision, close.x) == (wide.event, wide.revision + 1, wide.x)
+
+
+@pytest.mark.parametrize("step_s", [-150.0, 100.0])
+def test_bounds_hold_a_shot_that_an_unnoticed_step_in_an_outage_has_misdated(step_s):
+    backlog, later = held_until(shots(200), 600), heartbeats([700, 730, 760])
+    for reports in backlog, later:
+        reports["array_time_s"] += step_s
+    stage = Stage(heartbeats([0, 30, 60]), backlog, later)
+    stage.until(800)
+    assert stage.times_s() == [200 + step_s]
+    assert all(bounds_s(each.location)[0] < 200 < bounds_s(each.location)[1] for each in stage.feed)
+
+
+def test_a_stated_age_makes_a_backlog_close_at_once():
+    backlog = shots(200)
+    backlog["age_s"] = START_S + 600 - backlog["received_s"]
+    stage = Stage(heartbeats([0, 30, 60]), held_until(backlog, 600))
+    stage.until(690)
+    assert len(stage.feed) == 1 and widths_s(stage.feed)[0] < CLOSE_S
+
+
+def test_an_age_in_milliseconds_costs_only_itself():
+    stage = Stage(heartbeats(np.arange(0, 120, 30)), shots(70, age_s=200.0))
+    stage.until(120)
+    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
+    assert 70 - CLOSE_S / 2 < earliest_s < 70 < latest_s < 70 + CLOSE_S / 2
+
+
+def calibrated_world(rate_hz, span_s, beating):
+    world = troubles.Troubled(np.random.default_rng(1))
+    troubles.add_spell(world, troubles.PEAK_HZ, troubles.CALIBRATED_S, beating)
+    troubles.add_spell(world, rate_hz, span_s, beating)
+    return world
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "beating", "states_ages", "is_right"),
+    [
+        (2.0, False, False, False),
+        (7.0, True, False, False),
+        (2.0, True, False, True),
+        (7.0, False, True, True),
+    ],
+)
+def test_a_link_that_turns_slower_misdates_no_line_beyond_its_bounds(lag_s, beating, states_ages, is_right):
+    """Without a witness its reports are those of a step back, and `time` follows them."""
+    world = calibrated_world(0.15, 1200, beating)
+    world.slow_links, world.states_ages = [(troubles.ARRAYS, 400, np.inf, lag_s)], states_ages
+    world.cues = [] if is_right else [(1400, "restart", ()), (1400, "restart_calibrator", ())]
+    played = Played(world)
+    assert not played.faults_on_the_way()
+    assert played.faults_at_the_end().keys() <= (set() if is_right else {"misdated"})
+    assert np.quantile(widths_s(played.standing), 0.95) < 1.5 + lag_s * (not states_ages)
+
+
+@pytest.mark.parametrize("states_ages", [False, True])
+def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(states_ages):
+    world = calibrated_world(1e-9, 3000, beating=False)
+    world.shots += [[1000.0, 100.0, 50.0], [2500.0, -200.0, 150.0], [3000.0, 0.0, -100.0]]
+    world.clock_changes = [(800.0, array, "next", -START_S - 790.0 + array / 10) for array in troubles.ARRAYS]
+    # Each array tries again after the same wait, so the receipts are those of a shot at 1600 s.
+    world.slow_links, world.states_ages = [(troubles.ARRAYS, 700, 1500, 600.0)], states_ages
+    played = Played(world)
+    first = next(
+        each for each in played.feed if each.report_ids and world.shots[played.shot(each)[0]][0] == 1000
+    )
+    assert not played.faults_on_the_way()
+    assert abs(first.location.time - START_S - 1000) < 1 or not states_ages
