@@ -1,6 +1,7 @@
 """The core and the calibrator together, through troubles in any order and at any rate of sounds."""
 
 import bisect
+import functools
 import math
 from collections import Counter, defaultdict
 
@@ -145,6 +146,11 @@ def faults_of(world):
     return Played(world).faults_at_the_end()
 
 
+@functools.cache
+def played(seed):
+    return Played(troubles.draw(seed))
+
+
 ONCE_FAILED = (102, 213, 217)
 OPEN = {
     5: "two shots at nearly one place and time swap reports while the clocks are rough",
@@ -152,20 +158,27 @@ OPEN = {
     129: "a slight step of all clocks, a minute after a reboot, moves the shots before it",
     305: "a backlog that the radio has shuffled holds the 4 s that a step back made the clocks show twice",
 }
+SEEDS = sorted({*range(8), *OPEN, *ONCE_FAILED})
+CLOSE_S = 6.0  # an unproven step back of all the clocks widens every later line, by 4 s in world 305
 
 
 @pytest.mark.parametrize(
     "seed",
     [
         pytest.param(seed, marks=[pytest.mark.xfail(strict=True, reason=OPEN[seed])] if seed in OPEN else [])
-        for seed in sorted({*range(8), *OPEN, *ONCE_FAILED})
+        for seed in SEEDS
     ],
 )
 def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
-    world = troubles.draw(seed)
-    assert not faults_of(world), "\n".join(world.story)
+    assert not played(seed).faults_at_the_end(), "\n".join(played(seed).world.story)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_line_on_the_way_is_invented_or_outside_its_bounds_and_nearly_all_end_close(seed):
+    assert not played(seed).faults_on_the_way(), "\n".join(played(seed).world.story)
+    assert np.quantile(widths_s(played(seed).standing), 0.8) < CLOSE_S
 
 
 def test_a_slight_step_back_in_an_outage_misdates_only_the_times_that_the_clocks_showed_twice():
-    faults = faults_of(troubles.draw(305))
+    faults = played(305).faults_at_the_end()
     assert all(abs(time_s - 919) < 4 for times_s in faults.values() for time_s in times_s)

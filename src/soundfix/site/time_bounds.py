@@ -22,7 +22,7 @@ from soundfix.site.live_spans import LiveSpans, has_open_break, made_between
 # Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much.
 _HIDDEN_DELAY_S = 0.3
 _WAY_ERROR_S = 0.05  # what the air's error adds to that of a sound's time
-_SEMI_MAJORS = 2.0  # one sound in twenty is outside its ellipse, and hardly any is this far out
+_ERROR_S_PER_M = 2 / 340  # of the semi-major: sound takes this to travel two, and hardly any is further out
 _UNLOCATED_WAY_S = 4.0  # a sound with no position was made within this of its rough time
 _REFUTING_S = 0.2  # a reading that is this far outside a report's own bounds is refuted by it
 _STRAYS = 1  # so many of a sound's reports may have joined it by chance, and must not narrow its bounds
@@ -54,14 +54,12 @@ class Onsets(NamedTuple):
         """`reports` are the proposal's `REPORT` rows."""
         calibration, fix, time_s = solved.calibration, proposal.fix, proposal.time_s
         rows, onsets_s = solved.clock_index.read(reports)
-        speed_mps = float(calibration.regions["speed_mps"][proposal.region])
         if fix and proposal.sort == Sort.BANG:
             # A past sound may have been read by the clocks of its own time, which were not this epoch's.
             source = fix.x_m, fix.y_m, fix.z_m, time_s
+            speed_mps = float(calibration.regions["speed_mps"][proposal.region])
             _arrivals(source, speed_mps, rows, calibration.clocks, calibration.placements, onsets_s)
-        error_s = (
-            _WAY_ERROR_S + _SEMI_MAJORS * ellipse.semi_major_m / speed_mps if ellipse else _UNLOCATED_WAY_S
-        )
+        error_s = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m if ellipse else _UNLOCATED_WAY_S
         lags_s = [lag_s for since_s, lag_s in calibration.unproven_lags if since_s <= time_s]
         return cls(time_s, error_s, lags_s[-1] if lags_s else 0.0, reports, onsets_s)
 
