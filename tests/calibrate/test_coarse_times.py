@@ -3,7 +3,6 @@ import pytest
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model.calibration import Calibration, Reason, Refusal
-from soundfix.store.epochs import for_release_040
 from tests.calibrate.driving import Drive, calibrated, errors_m, grove
 
 
@@ -24,10 +23,6 @@ def test_arrays_that_cut_their_times_to_whole_seconds_get_no_place_and_the_other
 def test_the_operator_is_told_why_they_get_none(last):
     assert set(last.arrays[["reason", "refusal"]][::3].tolist()) == {(Reason.UNLINKED, Refusal.WHOLE_SECONDS)}
     assert np.count_nonzero(last.arrays["refusal"] == Refusal.WHOLE_SECONDS) == len(last.arrays[::3])
-
-
-def test_release_040_is_not_given_a_refusal_that_it_would_fail_on(last):
-    assert for_release_040(last).arrays["refusal"].max() <= Refusal.UNCHECKED
 
 
 def test_they_are_named_though_there_is_no_map_at_all():

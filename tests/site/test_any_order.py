@@ -13,7 +13,7 @@ from soundfix.model import earth
 from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
 from soundfix.site.withdrawals import Withdrawn, is_withdrawn, without_withdrawn
-from tests.locate.forest import START_S
+from tests.locate.forest import SPEED_MPS, START_S
 from tests.site import troubles
 from tests.site.feed_rules import check_order
 from tests.site.stage import GROVE, Stage
@@ -24,6 +24,7 @@ TIES = [
     for array in (0, 3, 6, 21, 24, 27, 42, 45, 48)
 ]
 LEAST_REPORTS, NEAR_M, NEAR_S = 5, 50.0, 1.0
+ON_TOP_S = 0.15  # counting distance as time of travel
 
 
 class CalibratedStage(Stage):
@@ -107,11 +108,17 @@ class Played:
             line, (shot, is_real) = event.location, self.shot(event)
             time_s = self.world.shots[shot][0]
             assert line.time_earliest <= line.time <= line.time_latest
-            if not is_real:
+            if not (is_real or self._is_blend(event, shot)):
                 faults["invented"].append(time_s)
             elif not line.time_earliest <= START_S + time_s <= line.time_latest:
                 faults["outside its bounds"].append(time_s)
         return dict(faults)
+
+    def _is_blend(self, event, shot):
+        """Return whether all of a line's reports are of shots on top of this one, which no array can part."""
+        shots = np.array(self.world.shots)
+        apart = shots[self.shot_of[event.report_ids]] - shots[shot]
+        return bool((np.abs(apart[:, 0]) + np.hypot(*apart[:, 1:].T) / SPEED_MPS < ON_TOP_S).all())
 
     def faults_at_the_end(self):
         """Each shot must stand once, at its place and time."""
