@@ -29,7 +29,6 @@ from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.publish import Publisher
-from soundfix.calibrate.state.ages import Ages
 from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.boot_habits import BootHabits
 from soundfix.calibrate.state.chart import Chart
@@ -37,6 +36,7 @@ from soundfix.calibrate.state.coarse import CoarseTimes
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.tracking.ages import Ages
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
