@@ -4,7 +4,7 @@
 - **How it showed:** 11 to 16% of ellipses missed, by up to 550 m, while nearly every array stayed `calibrated`.
 - **Cause:** An array is checked by the sounds located near its tie. Among slipped rows those are few, and are just the ones that happen to fit the wrong places.
   The map from sounds could take over only by locating twice as much as the survey's, and arrays with no directions make no such map.
-- **Fix:** When five arrays match little, `surveyed/slips.py` matches the last 600 reports again with the names one row up and one row down. A run of rows that then matches four times as much is set aside.
+- **Fix:** When five arrays match little, `tied/slips.py` matches the last 600 reports again with the names one row up and one row down. A run of rows that then matches four times as much is set aside.
   Unmatched reports alone would not do, since rain and saws leave as many. An array that a survey sets aside is also owed a second look at its earlier reports.
   Without that, ten shots of 145 were lost which had been found before.
 

@@ -4,7 +4,7 @@
 - **How it showed.** Under a [survey that had come back](survey-return-unplaces-the-rest.md), one of 22 ties was taken again, a few metres off. All 12 arrays
   with borrowed places became `unlinked`. `ties --undo` after a restart did not bring them back, and 15 of 29 shots were lost.
 - **Cause.** A borrowed place lasted only while every tie that it rested on stood to the last digit. Once it had lapsed, no epoch held it.
-- **Fix.** It lasts while each of those ties' arrays has a tie that agrees with it, within three sigmas (`surveyed/loans.py`). The same run keeps all 34 arrays, and loses no shot.
+- **Fix.** It lasts while each of those ties' arrays has a tie that agrees with it, within three sigmas (`tied/loans.py`). The same run keeps all 34 arrays, and loses no shot.
 - **Option that lost.** Keeping the places while most ties stand. One far tie can set a map's turn, so its correction may move them by more than their ellipses allow.
 - **Open.** If a tie is removed or put somewhere else, and the service restarts before that is undone, the places return only when sounds have mapped the site again.
   To keep them, an epoch would have to hold places that are not in use, with the ties that they rest on.

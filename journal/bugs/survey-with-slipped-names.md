@@ -6,7 +6,7 @@
 - **Cause:** A survey's arrays are checked by the sounds that it locates, and it located almost none. The map from sounds was
   right after 74 s, but could take over only once it was tied, and none of the ties agreed with it.
 - **Fix:** If that map has the survey's arrays and has set their ties aside, both maps hear the last 3,000 reports
-  (`surveyed/contest.py`). With twice as many located, it takes over untied, and the backfill corrects the past. Disagreement
+  (`tied/contest.py`). With twice as many located, it takes over untied, and the backfill corrects the past. Disagreement
   alone would not do, since a map from sounds can be wrong and vague ties can be right. All 600 sounds are now located, also
   with 16 or 22 of the names slipped. Arrays that report no directions make no map from sounds, so such a
   survey of them needs another check (`half-slipped-survey-guesses.md`).

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import Calibration
 from soundfix.site.epoch import Epoch
@@ -31,7 +31,7 @@ def surveyed(slipped=slice(0), slip=0, hz=1.5, rain_hz=0.0, silent=(), in_order=
     reports["reliability"] = 0
     places[slipped] = np.roll(places[slipped], slip)
     plain.places, drive = dict(enumerate(places)), Drive(plain, reports)
-    drive.calibrator = calibrator_for(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
+    drive.calibrator = SiteCalibrator(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
     drive.calibrator.set_ties(survey(plain))
     return drive.until(END_S), reports, shots
 

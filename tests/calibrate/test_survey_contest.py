@@ -4,9 +4,9 @@ import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.surveyed.calibrator import calibrator_for
-from soundfix.calibrate.surveyed.contest import Contest
-from soundfix.calibrate.surveyed.survey_map import is_surveyed
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.contest import Contest
+from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model import earth
 from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
@@ -20,7 +20,7 @@ def surveyed_plain():
     plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
     plain.sounds(0, 240, 1.5)
     drive = Drive(plain)
-    drive.calibrator = calibrator_for(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
+    drive.calibrator = SiteCalibrator(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
     return plain, drive
 
 
@@ -34,7 +34,7 @@ def test_a_survey_whose_names_have_slipped_a_row_gives_way_until_it_is_put_right
     plain, drive = surveyed_plain()
     drive.calibrator.set_ties(survey(plain, slip=1))
     found = drive.until(180).last
-    assert not is_surveyed(found) and [frame.origin_lat_lon for frame in found.frames] == [None]
+    assert not is_from_ties(found) and [frame.origin_lat_lon for frame in found.frames] == [None]
     assert len(calibrated(found)) == len(found.rejected_ties) == 25
     assert plain.map_errors_m(found, range(25)).max() < 15
     drive.calibrator.set_ties(survey(plain))
@@ -46,7 +46,7 @@ def test_a_right_survey_is_not_refuted():
     plain, drive = surveyed_plain()
     drive.calibrator.set_ties(survey(plain))
     drive.until(180)
-    surveyed = [found for _, found in drive.epochs if is_surveyed(found)][-1]
+    surveyed = [found for _, found in drive.epochs if is_from_ties(found)][-1]
     contest, reports = Contest(), plain.reports
     contest.observe(reports[reports["received_s"] < START_S + 180])
-    assert not is_surveyed(drive.last) and not contest.refutes(surveyed, drive.last, START_S + 180, Effort())
+    assert not is_from_ties(drive.last) and not contest.refutes(surveyed, drive.last, START_S + 180, Effort())

@@ -6,7 +6,7 @@ from msgspec.structs import replace as changed
 
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.surveyed.calibrator import calibrator_for
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.model.calibration import Calibration, ClockIndex, State
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
@@ -25,7 +25,7 @@ class Surveyed:
         self.roster, self.last, self.now_s = Roster(), previous or Calibration(), START_S
         for array in ALL:
             self.roster.arrays.add(f"a{array}")
-        self.calibrator = calibrator_for(self.roster, self.last, CalibratorOptions(true_clocks=True))
+        self.calibrator = SiteCalibrator(self.roster, self.last, CalibratorOptions(true_clocks=True))
         self.beat(arrays)
         self.run(ties)
 
@@ -213,8 +213,9 @@ def test_a_survey_does_not_come_back_with_ties_that_sounds_refute():
 def test_boots_of_long_ago_are_forgotten():
     site = Surveyed(SURVEY)
     for boot in range(1, 60):
-        site.now_s += 86_400
-        site.beat(ALL, boot)
+        for _ in range(2):  # a boot that is heard only once would pass for a wake from sleep
+            site.now_s += 43_200
+            site.beat(ALL, boot)
         site.run()
     assert set(site.last.clocks["boot"].tolist()) >= set(range(30, 60))
     assert len(site.last.clocks) < 34 * len(ALL)

@@ -41,7 +41,6 @@ from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration, Refusal
-from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -118,21 +117,19 @@ class Calibrator:
         self._listen_s = self._due_s = -math.inf
         self._previous: Calibration | None = previous
 
-    def observe(self, reports: Table) -> None:
-        """Take `REPORT` rows, without repeats and in order of id."""
+    def observe(self, reports: Table) -> Table:
+        """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used."""
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
         reports = self._boot_habits.steadied(self._ages.deducted(self._aliases.sift(reports, tied)))
-        self._intake.observe(self._coarse.muted(reports, self._chart.arrays))
+        self._intake.observe(reports := self._coarse.muted(reports, self._chart.arrays))
+        return reports
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._publisher.set_ties(ties)
         self._tied = {tie.array for tie in ties}
         self._due_s = -math.inf
-
-    def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
-        """Replace the test sounds. A map from sounds alone has no use for them."""
 
     def note_uptime(self, now_s: float, uptime_s: float) -> None:
         """Take the service's time, and the same moment by a clock that nothing sets or slews."""

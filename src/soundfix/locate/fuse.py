@@ -165,7 +165,7 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     source = track["source"]
     _find_ground(scene.laws, memory, track)
     region = scene.regions[track["region"]]
-    age_s = abs(source[3] - region["air_time_s"])
+    age_s = max(abs(source[3] - region["air_time_s"]) - region["air_lasts_s"], 0.0)
     track["speed_mps"] = region["speed_mps"]
     track["wind_mps"][0], track["wind_mps"][1] = region["wind_mps"][0], region["wind_mps"][1]
     track["speed_var"] = region["speed_sigma_mps"] ** 2 + min(_SPEED_VAR_PER_S * age_s, _SPEED_VAR_LIMIT)

@@ -95,8 +95,8 @@ POST = np.dtype(
     ]
 )
 
-# A region, with the error of its frame's scale.
-_SCALED_REGION = extended(REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2))
+# A region, with the error of its frame's scale, and how long its air lasts.
+_SCALED_REGION = extended(REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2), ("air_lasts_s", "f8"))
 
 
 class Scene(NamedTuple):
@@ -121,6 +121,7 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     for region in regions:
         frame = calibration.frames[region["frame"]]
         region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m
+        region["air_lasts_s"] = frame.air_lasts_s
     regions["frame"] = np.asarray(frame_numbers, np.int64)[regions["frame"]]
     posts = _make_posts(
         placements.take(np.flatnonzero(np.bincount(calibration.clocks["placement"]))), regions

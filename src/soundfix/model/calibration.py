@@ -20,6 +20,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
+from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 
 
 class State(IntEnum):
@@ -248,6 +249,8 @@ class Frame:
     """The ties showed that its arrays' axes are left-handed. Each `frame_from_array` is then a reflection."""
     founded_s: float = -math.inf
     """When it was linked. A calibrator that restarts treats a young frame as it did before."""
+    air_lasts_s: float = 0.0
+    """Its regions' sigmas already cover the air's changes for so long on either side of `air_time_s`."""
 
     @property
     def is_surveyed(self) -> bool:
@@ -281,6 +284,8 @@ class Calibration:
     unproven_lags: tuple[tuple[float, float], ...] = ()
     """Rising site times, each with how late sounds are dated from then on, if what has been taken for a step
     back of all the clocks was a slower link."""
+    kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
+    sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

@@ -20,7 +20,7 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
 from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import SIGN, Sign, Signs
-from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
@@ -137,8 +137,8 @@ def calibrate(
     """
     cursor, newest, failed_s = _Cursor(recording), Calibration(), -math.inf
 
-    def start(memory_s: float) -> AnyCalibrator:
-        calibrator = calibrator_for(cursor.roster, newest, options, workers)
+    def start(memory_s: float) -> SiteCalibrator:
+        calibrator = SiteCalibrator(cursor.roster, newest, options, workers)
         calibrator.set_ties(ties)
         calibrator.set_test_sounds(test_sounds)
         calibrator.observe(cursor.recent(memory_s))
@@ -153,7 +153,7 @@ def calibrate(
             done = calibrator.run(now_s)
         except Exception as error:
             done, failure = _RESTART, error
-            memory_s = Calibrator.memory_s(newest, now_s)
+            memory_s = SiteCalibrator.memory_s(newest, now_s)
             calibrator = start(memory_s if now_s - failed_s > Calibrator.MEMORY_S else 0.0)
             failed_s = now_s
         pace.ran(now_s, done)

@@ -13,7 +13,7 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import Signs
-from soundfix.calibrate.surveyed.calibrator import AnyCalibrator, calibrator_for
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.unfit import describe_unfit
 from soundfix.cluster.roles.absentees import Absentees, crowd
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
@@ -46,7 +46,7 @@ class _Work:
 
     roster: Roster
     shortlist: Shortlist
-    calibrator: AnyCalibrator
+    calibrator: SiteCalibrator
     next_id: int
     absentees: Absentees
     newest: Calibration
@@ -90,7 +90,7 @@ class CalibratorHost:
         self._workers.roster = listed.roster
         # A restore's floor for revisions rises faster than frames can be named, so it serves for them too.
         options = dataclasses.replace(prepare.options, frame_floor=state.revision_floor)
-        calibrator = calibrator_for(listed.roster, listed.previous, options, self._workers)
+        calibrator = SiteCalibrator(listed.roster, listed.previous, options, self._workers)
         absentees = Absentees(exclude.absent_mask(), state.next_report_id)
         return _Work(roster, listed, calibrator, self._first_id(stored), absentees, stored, stored)
 
@@ -100,7 +100,7 @@ class CalibratorHost:
         if not self._prepare.reread:
             return state.next_report_id
         since_s, next_id = (
-            state.received_s - Calibrator.memory_s(stored, state.received_s),
+            state.received_s - SiteCalibrator.memory_s(stored, state.received_s),
             state.next_report_id,
         )
         first_id = min(

@@ -1,6 +1,6 @@
 """Finds a run of a survey's rows whose names have slipped up or down by one.
 
-Those arrays locate few sounds, and only such as happen to fit the wrong places, so `checks` cannot judge
+Those arrays locate few sounds, and only such as happen to fit the wrong places, so `misses` cannot judge
 them. Reports that match nothing are no proof either, since rain and saws leave as many. The proof is that
 the same reports make far more sounds once each array stands at the next row's place.
 """
@@ -65,6 +65,9 @@ class Slips:
             # A row that has heard little says nothing, so it joins a run only between others.
             busy = counts >= _BUSY_SHARE * np.median(counts[gains > 0].tolist() or [np.inf])
             run = _best_run(gains + busy * _VOUCHING_SHARE * np.maximum(own, other).mean())
+            # An end row that nothing bears out goes with its neighbour.
+            start, stop = run.start, run.stop
+            run = slice(start - (start == 1 and not own[0]), stop + (stop == len(rows) - 1 and not own[-1]))
             least = max(_LEAST_MATCHED, _LEAST_SHARE * counts[run].sum())
             if other[run].sum() >= max(least, _REFUTING_RATIO * own[run].sum()):
                 return np.intersect1d(rows["array"][run], calibration.placements["array"]).astype(np.int64)

@@ -9,7 +9,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from soundfix.calibrate.surveyed.layout import SHARED_SHARE, Stay, agree
+from soundfix.calibrate.tied.layout import SHARED_SHARE, Stay, agree
+from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS
 from soundfix.model import earth
 from soundfix.model.calibration import NO_ROW, Calibration, has_heading, position_covariance_m2
 from soundfix.model.fix_error import SIGMAS_68
@@ -27,6 +28,10 @@ class Loans:
         self._known = set(lender.ties[["lat", "lon"]].tolist())
         timed = np.flatnonzero(lender.arrays["clock"] != NO_ROW)
         wanting = np.setdiff1d(timed, list(set(used["array"].tolist()) - refuted))
+        # An array that the lender's own sightings place needs no loan.
+        wanting = wanting[
+            np.bincount(lender.sightings["array"], minlength=len(lender.arrays))[wanting] < FEWEST_SIGHTINGS
+        ]
         rows = np.flatnonzero(np.isin(lender.placements["array"], wanting) & bool(self._ground))
         self._stays = [stay for row in rows.tolist() if (stay := _stay_of(lender, row, roster))]
         self._refuted = {roster.arrays.names[array] for array in refuted}

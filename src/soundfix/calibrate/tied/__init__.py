@@ -1,0 +1,1 @@
+"""The map that starts from the ties, and that every sound sharpens."""

@@ -1,0 +1,197 @@
+"""Locates the new reports with the map as it stands, and has the map learn from their sounds."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tied import known_sounds, lessons
+from soundfix.calibrate.tied.adjust import adjust
+from soundfix.calibrate.tied.chance import without_chance_bangs
+from soundfix.calibrate.tied.evidence import Evidence
+from soundfix.calibrate.tied.habits import Habits
+from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
+from soundfix.calibrate.tied.misses import Misses
+from soundfix.calibrate.tied.plan import Plan
+from soundfix.calibrate.tied.receipts import Receipts
+from soundfix.calibrate.tied.review import find_changes, relocate
+from soundfix.calibrate.tied.slips import UNAIMED_COST, Slips
+from soundfix.calibrate.tracking.learn_noise import learn_noise
+from soundfix.locate.batch import Sounds
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, has_heading
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.tables import joined
+
+_LESSON_GAP_S = 8.0
+_SETTLED_S = 5.0  # A sound's reports have come this long after its first, and the radio's slow delay more.
+_SLOW_SHARE = 0.9
+_LONGEST_SETTLING_S = 18.0  # Rounds grow rare 20 s after a sound.
+_MOST_REPORTS = 6000  # Matching on times alone is costly.
+_LATE_S = 60.0  # A report that came later than this after its sound was not learned from.
+_RENEWED_WEIGHT = 0.3  # The sightings of a station that has changed get at least this say.
+_SOUNDS_FOR_GROUND = 30  # Until so many have shown the heights, the ground keeps its first laws.
+_ARRAY_LAWS = ("direction_scale", "range_scale", "clutter_hz")
+_GROUND_LAWS = ("ground_slope", "ground_roughness")
+# The fit learns these itself, since it knows the errors of the clocks better than a locator does.
+_TIMING_LAWS = ("onset_sigma_s", "onset_by_range", "lag_s", "path_sigma_s_per_m", "late_share", "late_s")
+
+
+class Learner:
+    """Give it every report."""
+
+    def __init__(self, evidence: Evidence, plan: Plan, receipts: Receipts, habits: Habits) -> None:
+        self._evidence, self._plan, self._receipts, self._habits = evidence, plan, receipts, habits
+        self.unsettled = self._unmatched = np.zeros(0, REPORT)
+        """The reports that have yet to be matched."""
+        self._slips, self._misses, self._lesson_s = Slips(), Misses(), -math.inf
+        self.tests = np.zeros(0, known_sounds.NOTED)
+
+    def observe(self, reports: Table) -> None:
+        if len(sounded := reports[reports["kind"] != HEARTBEAT_KIND]):
+            self.unsettled = joined(self.unsettled, sounded)[-_MOST_REPORTS:]
+
+    def has_lesson(self, now_s: float) -> bool:
+        """Return whether some reports have settled that may be of a sound. Lone strays are only counted."""
+        reports = self.unsettled
+        if not len(reports) or now_s - self._lesson_s < _LESSON_GAP_S:
+            return False
+        if not (settled := reports["received_s"] < now_s - self._settling_s()).any():
+            return False
+        # The arrays that hear one sound deliver within some seconds of each other.
+        apart_s = reports["received_s"][FEWEST_ARRAYS - 1 :] - reports["received_s"][: 1 - FEWEST_ARRAYS]
+        if (apart_s < _LATE_S).any() and self._evidence.stations["placed"].any():
+            return True
+        self._habits.count(now_s, int(settled.sum()), 0)
+        self._pass_over(reports[settled])
+        self.unsettled = reports[~settled]
+        return False
+
+    def learn(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
+        """Match the settled reports by the map as it stands. Return whether it has learned anything."""
+        evidence, chart, self._lesson_s = self._evidence, self._chart_of(calibration, now_s), now_s
+        unaimed = 1 - float(has_heading(chart.placements).mean())
+        effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
+        hearing = Hearing.of(self.unsettled, chart, effort)
+        done = hearing.settled(now_s - self._settling_s())
+        around = joined(self._unmatched, hearing.reports[~done & (hearing.matches["sound"] == NO_ROW)])
+        self.unsettled, heard = hearing.reports[~done], without_chance_bangs(hearing.part(done), around)
+        free = (heard.matches["sound"] == NO_ROW) & ~heard.matches["lasting"]
+        strays = free & ~heard.matches["echo"] & (heard.matches["clock"] != NO_ROW)
+        self._habits.count(now_s, int(strays.sum()), len(heard.sounds))
+        self._pass_over(heard.reports[free])
+        trusted = np.isin(heard.sounds["time_s"], heard.trusted().sounds["time_s"])
+        if trusted.any():
+            self._learn_noise(heard, calibration)
+        kept = lessons.worth_keeping(evidence, heard.sounds, trusted)
+        has_changed = self._set_misplaced_aside(heard, kept, chart, effort)
+        if not kept.any():
+            return has_changed or bool(trusted.any())
+        sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, self._receipts.usual_delay_s)
+        self._add(sounds, heard.reports, sound, free, hearing.sounds, effort)
+        return True
+
+    def use_test_sounds(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
+        """Pin the test sounds that have been located, and seek the others. Return whether any is news."""
+        evidence, tests = self._evidence, self.tests[self.tests["from_s"] < now_s]
+        changed, missing = known_sounds.pin(evidence.sounds, tests)
+        if len(changed):
+            self._adjust(self._hearers(changed), changed[:0], effort)
+        is_news, region = bool(len(changed)), calibration.regions[0]
+        air_mps = np.array([region["speed_mps"], *region["wind_mps"]])
+        for test in missing[
+            missing["until_s"] < self.unsettled["received_s"].min(initial=now_s) - _SETTLED_S
+        ]:
+            received_s = self._unmatched["received_s"]
+            during = (received_s > test["from_s"]) & (received_s < test["until_s"] + _LATE_S)
+            reports = self._unmatched[during]
+            if len(reports) and len(
+                sounds := known_sounds.hear(evidence, self._receipts.runs, test, reports, air_mps)
+            ):
+                self._unmatched, is_news = self._unmatched[~during], True
+                unmatched = np.full(len(reports), NO_ROW)
+                self._add(sounds, reports, unmatched, unmatched == NO_ROW, sounds[:0], effort)
+        return is_news
+
+    def fit_all(self, effort: Effort) -> None:
+        """Fit every station and sound again."""
+        evidence = self._evidence
+        self._adjust(np.arange(len(evidence.stations)), np.arange(len(evidence.sounds)), effort)
+
+    def _chart_of(self, calibration: Calibration, now_s: float) -> Chart:
+        chart = Chart.resume(calibration)
+        # A heading that no sound has borne out may be wrong, and would then keep every sound from showing it.
+        chart.placements["heading_sigma_rad"][chart.placements["num_observations"] == 0] = UNKNOWN_HEADING_RAD
+        if self._receipts.true_clocks:
+            chart.clocks["reference_array_time_s"] = chart.clocks["updated_array_time_s"] = now_s
+        return chart
+
+    def _learn_noise(self, heard: Hearing, calibration: Calibration) -> None:
+        evidence = self._evidence
+        learned = learn_noise(heard.reports, Sounds(heard.sounds, heard.matches), calibration)
+        held = _TIMING_LAWS + _GROUND_LAWS * (len(evidence.sounds) < _SOUNDS_FOR_GROUND)
+        noise = replace(learned.noise, **{name: getattr(evidence.noise, name) for name in held})
+        evidence.noise = self._habits.with_rates(noise)
+        for name in _ARRAY_LAWS:
+            evidence.stations[name][evidence.stations["placed"]] = learned.placements[name]
+
+    def _settling_s(self) -> float:
+        receipts = self._receipts
+        slow_s = (
+            0.0 if receipts.true_clocks else receipts.law.quantile_s(_SLOW_SHARE) + receipts.usual_delay_s
+        )
+        return min(_SETTLED_S + slow_s, _LONGEST_SETTLING_S)
+
+    def _pass_over(self, reports: Table) -> None:
+        """Keep reports that no sound explains, since a crew may yet enter the test sound that made them."""
+        self._unmatched = joined(self._unmatched, reports)[-_MOST_REPORTS:]
+
+    def _set_misplaced_aside(self, heard: Hearing, tried: Mask, chart: Chart, effort: Effort) -> bool:
+        """Take out of use the arrays that miss the sounds round them, or whose ties have slipped a row."""
+        evidence, tied, placements = self._evidence, self._plan.tied, chart.placements
+        self._slips.observe(heard)
+        arrays = self._slips.slipped(tied[tied["until_s"] == np.inf], chart.snapshot(), effort)
+        if tried.any():
+            range_m = float(evidence.noise.half_range_m[heard.sounds["kind"][tried]].min())
+            missing = self._misses.misplaced(
+                heard, tried, placements[placements["until_s"] == np.inf], range_m
+            )
+            arrays = np.append(arrays, missing)
+        rows = np.isin(evidence.stations["array"], arrays) & (evidence.stations["until_s"] == np.inf)
+        if rows.any():
+            evidence.stations["anchored"][rows] = evidence.stations["placed"][rows] = False
+            # What they seemed to match was chance, and only what was left over can show where they are.
+            evidence.keep(~rows[evidence.seen["station"]] | (evidence.seen["direct"] < 0.5))
+        return bool(rows.any())
+
+    def _add(
+        self, sounds: Table, reports: Table, sound: Ints, free: Mask, others: Table, effort: Effort
+    ) -> None:
+        """Add sounds as `lessons.sightings` takes them. Fit their hearers, and see to those that misfit."""
+        evidence = self._evidence
+        sounds["told_speed_mps"] = self._habits.told_speed()[0]
+        evidence.add(
+            sounds, lessons.sightings(evidence, self._receipts.runs, reports, sounds, sound, free, others)
+        )
+        new = np.flatnonzero(np.isin(evidence.sounds["time_s"], sounds["time_s"]))
+        self._adjust(hearers := self._hearers(new), new, effort)
+        changed = relocate(evidence, hearers, effort)
+        arrays = evidence.stations["array"][changed].tolist()
+        for array, time_s in find_changes(evidence, np.setdiff1d(hearers, changed), self._receipts.runs):
+            self._plan.note_change(array, time_s)
+            arrays.append(array)
+        if arrays:
+            self._plan.lay_out(evidence, self._receipts.heard)
+            own = np.isin(evidence.seen["array"], arrays)
+            evidence.seen["weight"][own] = evidence.seen["weight"][own].clip(_RENEWED_WEIGHT)
+            self._adjust(np.flatnonzero(np.isin(evidence.stations["array"], arrays)), new[:0], effort)
+
+    def _hearers(self, sounds: Ints) -> Ints:
+        seen = self._evidence.seen
+        return np.unique(seen["station"][np.isin(seen["sound"], sounds)])
+
+    def _adjust(self, stations: Ints, new: Ints, effort: Effort) -> None:
+        adjust(self._evidence, self._receipts, stations, new, self._plan.compasses_rad, effort)

@@ -1,0 +1,88 @@
+"""Turns the sounds that the map has located into sightings, with the reports that nothing could match."""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tied.evidence import SEEN, SOUND, SPOT_M, Evidence
+from soundfix.calibrate.tied.stations import present
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, ClockIndex, clock_sigma_s
+from soundfix.model.tables import recast, renumbering
+
+_LEAST_SUPPORT = 4  # Fewer reports cannot check each other.
+_SAME_VISIT_S = 600.0  # A second sound from one spot says nothing new within this time, as in a volley.
+_MOST_SOUNDS = 40  # One lesson takes no more than these, which have the most reports.
+_EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough clock.
+_REACH_HALF_RANGES = 2.0  # No report comes from farther away.
+_MOST_CHANCE = 0.1  # An array's chance of a stray while a sound travels, beyond which none is guessed at.
+_SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard only what was in reach.
+_FIRST_WEIGHT = 1e-4  # A new sighting has no say until it has been judged.
+
+
+def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
+    """Return the trusted sounds that have enough reports, and are the first of a visit to their spots."""
+    kept = trusted & (sounds["support"] >= _LEAST_SUPPORT)
+    points = _points(sounds)
+    kept &= KDTree(_points(evidence.sounds)).query(points, distance_upper_bound=1.0)[0] == np.inf
+    rows = np.flatnonzero(kept)
+    kept[rows[KDTree(points[rows]).query_pairs(1.0, output_type="ndarray")[:, 1]]] = False
+    kept[np.argsort(-sounds["support"] * kept, kind="stable")[_MOST_SOUNDS:]] = False
+    return np.asarray(kept)
+
+
+def as_evidence(heard: Hearing, kept: Mask, regions: Table, usual_delay_s: float) -> tuple[Table, Ints]:
+    """Return some of a hearing's sounds as `SOUND` rows, and for each report its row among them or NO_ROW."""
+    found = heard.sounds[kept]
+    sounds, air = recast(found, SOUND), regions[found["region"]]
+    sounds["time_s"] += usual_delay_s
+    sounds["air_mps"] = np.column_stack([air["speed_mps"], air["wind_mps"]])
+    sounds["sigma_m"] = np.sqrt(np.trace(found["covariance_m2"], axis1=1, axis2=2) / 2)
+    return sounds, renumbering(kept)[heard.matches["sound"]]
+
+
+def sightings(
+    evidence: Evidence, runs: Table, reports: Table, sounds: Table, sound: Ints, free: Mask, others: Table
+) -> Table:
+    """Return `SEEN` rows for the reports that have a `sound`, and for those `free` ones that may be of one.
+
+    Those come from arrays that have no place, or a wrong one, or that heard only an echo. Each array's first
+    report while a sound travels is taken, unless one of the `others`, from elsewhere, was travelling then.
+    """
+    run, times_s = ClockIndex(runs).read(reports)
+    sound, free = np.where(run == NO_ROW, NO_ROW, sound), free & (run != NO_ROW)
+    stations = evidence.stations[
+        present(evidence.stations, int(evidence.stations["array"].max()) + 1)[reports["array"]]
+    ]
+    settled = stations["placed"] & (stations["num_observations"] >= _SETTLED_SIGHTINGS)
+    for row, each in enumerate(sounds):
+        reach_m = _REACH_HALF_RANGES * evidence.noise.half_range_m[each["kind"]]
+        travel_s = reach_m / each["air_mps"][0]
+        apart_m = np.linalg.norm(others["position_m"] - each["position_m"], axis=1)
+        rivals = (np.abs(others["time_s"] - each["time_s"]) < travel_s) & (apart_m > 2 * SPOT_M)
+        if evidence.noise.clutter_hz * travel_s > _MOST_CHANCE or (rivals & (apart_m < 2 * reach_m)).any():
+            continue
+        after_s = times_s - each["time_s"]
+        near = np.linalg.norm(stations["position_m"] - each["position_m"], axis=1) < reach_m
+        wanted = free & (after_s > -_EARLY_S) & (after_s < travel_s) & (near | ~settled) & (sound == NO_ROW)
+        rows = np.flatnonzero(wanted & ~np.isin(reports["array"], reports["array"][sound == row]))
+        rows = rows[np.argsort(times_s[rows], kind="stable")]
+        sound[rows[np.unique(reports["array"][rows], return_index=True)[1]]] = row
+    rows = np.flatnonzero(sound != NO_ROW)
+    rows = rows[np.argsort(sound[rows], kind="stable")]
+    seen = recast(reports[rows], SEEN)
+    seen["sound"], seen["lead_s"] = sound[rows], seen["array_time_s"] - times_s[rows]
+    seen["lead_sigma_s"], seen["weight"] = clock_sigma_s(runs[run[rows]], seen["array_time_s"]), _FIRST_WEIGHT
+    seen["sound_variance"] = _first_variances(sounds[seen["sound"]], stations[rows])
+    return seen
+
+
+def _first_variances(sounds: Table, stations: Table) -> Floats:
+    """Return (n, 3): what the errors of sounds that the locator alone has placed do to their sightings."""
+    ranges_m = np.linalg.norm(sounds["position_m"] - stations["position_m"], axis=1) + 1.0
+    per_unit = np.column_stack([sounds["air_mps"][:, 0], ranges_m, ranges_m])
+    return np.asarray(np.square(sounds["sigma_m"][:, None] / per_unit))
+
+
+def _points(sounds: Table) -> Floats:
+    return np.column_stack([sounds["position_m"][:, :2] / SPOT_M, sounds["time_s"] / _SAME_VISIT_S])

@@ -1,0 +1,339 @@
+"""Each array's clock as its receipts alone show it, heartbeats' and reports' alike.
+
+A *run* is a stretch of one boot in which the clock does not step. Its lead is fitted to the receipts under
+the radio's learned law of delay, so the fastest deliveries count most and a backlog not at all. A lead is the
+clock's offset less the array's own steady delay, which only sounds can tell apart.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.calibrate.state.chart import CLOCK_MEMORY_S
+from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
+from soundfix.calibrate.tied.delay_law import DelayLaw
+from soundfix.calibrate.tied.steps import find_steps
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import CLOCK, NO_ROW, Calibration
+from soundfix.model.tables import extended, joined, ranks, recast, renumbering
+
+RUN = extended(
+    CLOCK,
+    ("first_s", "f8"),  # the array's time at its first report; -inf if that was before a restart
+    ("last_s", "f8"),  # and at its newest
+    ("fitted", "?"),  # its row comes from receipts in hand, and not from an earlier epoch
+)
+"""A `CLOCK` row without its placement. Its offset is the lead at the median delay."""
+
+RECEIPT = np.dtype(
+    [
+        ("run", "i8"),
+        ("id", "i8"),
+        ("array_time_s", "f8"),
+        ("lead_s", "f8"),
+        ("fitted_s", "f8"),  # the run's lead at that time, by the last fit
+        ("pooled", "f8"),  # the precision of a row that stands for many receipts, or 0 for a single one
+    ]
+)
+
+AHEAD_S = 3600.0
+"""A clock is published as the line through its lead now and this long from now."""
+MEMORY_S = 3 * 86_400.0
+"""Older receipts say next to nothing of a clock's lead today."""
+
+# Receipts are pooled by their age, more coarsely the older they are.
+_POOL_EDGES_S = 3600.0 * np.array([0.15, 0.4, 0.8, 1.5, 2.5, 4, 6, 8, 11, 14, 17, 20, 24, 29, 35, 42, 52])
+_NUM_POOLS = len(_POOL_EDGES_S) + 1
+_SINGLE_RECEIPTS = 96  # A run keeps so many as they came. Older ones are summed by the hour.
+_LEAST_RECEIPTS = 24  # A run keeps so many, however old they are.
+_FIRST_SPREAD_S = 0.4  # The radio is taken to be this uneven until some array has delivered twice.
+_FIRST_PAIRS = 5  # That first guess counts as so many pairs of receipts.
+_DIFFERENCE_PER_SPREAD = 0.8  # Two delays typically differ by this share of the span of the middle half.
+_LAW_RECEIPTS = 200  # The law's shape is learned once there are so many, in runs of at least `_LAW_RUN`.
+_LAW_RUN = 8
+_MOST_LAW_RECEIPTS = 4000  # More would add cost and no precision.
+_FIRST_STEPS = 6  # A run's first fit is reweighted so many times, and each later one twice.
+_SWING_GAP_S = 3 * 3600.0  # The crystals' swing is learned again after this long.
+_SWING_RUNS = 60  # So many runs are enough to learn it from.
+_FIRST_DRIFTS = 3.0  # The first guess of the drifts' sigma counts as so many clocks.
+_LEAST_DRIFT_SIGMA = 2e-6
+_FASTEST_SHARE = 0.02
+_FASTEST_DELAY_S = 0.1  # Site time takes this share of the reports to have come within this time.
+_TRUE_SIGMA_S = 5e-4  # A receiver's pulse is far better, but a time may be rounded to a millisecond.
+_DAY_S = 86_400.0  # A true clock's last report is dated to this, so that its row seldom changes.
+
+
+class Receipts:
+    """Give it every report, and call `fit` before reading `runs`. True clocks are not fitted."""
+
+    def __init__(self, previous: Calibration, true_clocks: bool) -> None:
+        self.true_clocks, self.law, self.crystals = true_clocks, DelayLaw.guess(_FIRST_SPREAD_S), Crystals()
+        self.runs = _runs_of(previous)
+        """In order of their first reports."""
+        self.heard = set(self.runs["array"].tolist())
+        """The arrays that have reported."""
+        self._newest = {key: row for row, key in enumerate(self.runs[["array", "boot"]].tolist())}
+        self._receipts, self._arrivals = np.zeros(0, RECEIPT), list[Table]()
+        self._fit: ClockFit | None = None
+        self._fit_rows = np.full(len(self.runs), NO_ROW)
+        self._base_s = np.zeros(0)
+        self._swing_s, self._law_learned = -np.inf, False
+
+    @property
+    def usual_delay_s(self) -> float:
+        """What to add to a lead to have the clock's offset from site time."""
+        return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.quantile_s(_FASTEST_SHARE)
+
+    def observe(self, reports: Table) -> list[int]:
+        """Return the arrays for which one of these reports is the first of its boot."""
+        keys, rebooted = reports[["array", "boot"]].tolist(), []
+        if not self._newest.keys() >= set(keys):
+            firsts = {key: row for row, key in reversed(list(enumerate(keys))) if key not in self._newest}
+            rebooted = self._begin(reports[sorted(firsts.values())])
+        arrivals = np.zeros(len(reports), RECEIPT)
+        arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
+        arrivals["array_time_s"] = reports["array_time_s"]
+        arrivals["lead_s"] = reports["array_time_s"] - reports["received_s"]
+        self._arrivals.append(arrivals)
+        return rebooted
+
+    def present(self, num_arrays: int) -> Ints:
+        """Return each array's newest run, which is the one whose last report was made last; or NO_ROW."""
+        rows, order = (
+            np.full(num_arrays, NO_ROW),
+            np.argsort(self.runs["last_s"] - self.runs["offset_s"], kind="stable"),
+        )
+        rows[self.runs["array"][order]] = order
+        return rows
+
+    def fit(self, now_s: float) -> None:
+        """Take in the new receipts, and fit every run that has any."""
+        arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
+        arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
+        np.maximum.at(self.runs["last_s"], arrivals["run"], arrivals["array_time_s"])
+        if self.true_clocks:
+            self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
+            self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
+        elif len(arrivals) or len(self._receipts):
+            arrivals["fitted_s"] = leads_s(self.runs[arrivals["run"]], arrivals["array_time_s"])
+            self._receipts = joined(self._receipts, arrivals)
+            self._split_at_steps()
+            self._refit(now_s)
+        self._forget(now_s)
+
+    def posterior(self, rows: Ints, array_times_s: Floats) -> tuple[Floats, Floats, Mask]:
+        """Return n runs' leads at (n, k) times, their (n, k, k) covariances, and where receipts bear on them.
+
+        A run with no receipts in hand has the errors of its row, which grow apart from each other.
+        """
+        runs, fits = self.runs[rows], self._fit_rows[rows]
+        since_s = array_times_s - runs["reference_array_time_s"][:, None]
+        means_s = runs["offset_s"][:, None] + runs["drift"][:, None] * since_s
+        covariances_s2 = (runs["offset_sigma_s"] ** 2)[:, None, None] + (runs["drift_sigma"] ** 2)[
+            :, None, None
+        ] * (since_s[:, :, None] * since_s[:, None, :])
+        fitted = fits != NO_ROW
+        ages_s = array_times_s - runs["last_s"][:, None]
+        if self._fit is not None and fitted.any():
+            means_s[fitted], covariances_s2[fitted] = self._fit.at(fits[fitted], ages_s[fitted])
+            means_s[fitted] += self._base_s[fits[fitted], None]
+        return means_s, covariances_s2, self.true_clocks | (fitted[:, None] & (ages_s > -MEMORY_S))
+
+    def _begin(self, reports: Table) -> list[int]:
+        """Begin a run with each of these reports."""
+        runs = np.zeros(len(reports), RUN)
+        runs["array"], runs["boot"] = reports["array"], reports["boot"]
+        self.heard.update(reports["array"].tolist())
+        runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
+        runs["first_s"] = runs["last_s"] = runs["reference_array_time_s"] = reports["array_time_s"]
+        if not self.true_clocks:
+            runs["offset_s"] = reports["array_time_s"] - reports["received_s"]
+        self._add(runs)
+        return list(runs["array"].tolist())
+
+    def _add(self, runs: Table) -> None:
+        keys = runs[["array", "boot"]].tolist()
+        self._newest.update(zip(keys, range(len(self.runs), len(self.runs) + len(runs)), strict=True))
+        self.runs, self._fit_rows = joined(self.runs, runs), np.append(self._fit_rows, [NO_ROW] * len(runs))
+
+    def _split_at_steps(self) -> None:
+        """End each run whose newest receipts show a step, and give those receipts to a new run."""
+        receipts = self._receipts
+        single = receipts[(receipts["pooled"] == 0) & self.runs["fitted"][receipts["run"]]]
+        for first, step_s in find_steps(single, self.runs, self.law):
+            row, time_s = int(first["run"]), float(first["array_time_s"])
+            later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
+            before_s = receipts["array_time_s"][(receipts["run"] == row) & ~later].max()
+            run = self.runs[[row]]
+            run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
+            run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
+            run["from_array_time_s"] = min(time_s, before_s + step_s)
+            run["last_s"] = receipts["array_time_s"][later].max()
+            self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
+            self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
+            self._add(run)
+
+    def _refit(self, now_s: float) -> None:
+        receipts, runs = self._receipts, self.runs
+        rows, run = np.unique(receipts["run"], return_inverse=True)
+        counts, ages_s = np.bincount(run), receipts["array_time_s"] - runs["last_s"][receipts["run"]]
+        single = receipts["pooled"] == 0
+        if not self._law_learned:
+            self.law = DelayLaw.guess(_spread_s(receipts[single]))
+        # A young run's line may rest on late receipts alone, so it begins again from the fastest.
+        if (rough := (~runs["fitted"][rows] | (counts < _LAW_RUN))[run]).any():
+            lowest_s = self.law.quantile_s(1 / (1 + counts.mean()))
+            receipts["fitted_s"][rough] = _envelope_s(run, ages_s, receipts["lead_s"])[rough] + lowest_s
+        self._base_s = np.zeros(len(rows))
+        self._base_s[run] = receipts["fitted_s"]
+        pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
+        teaching = np.flatnonzero(single & (counts[run] >= _LAW_RUN))[-_MOST_LAW_RECEIPTS:]
+        for _ in range(2 if runs["fitted"][rows].all() else _FIRST_STEPS):
+            held_out_s = self._reweigh(pool, run, ages_s)
+            if len(teaching) >= _LAW_RECEIPTS:
+                self.law, self._law_learned = self.law.refitted(held_out_s[teaching]), True
+        self._fit_rows = np.full(len(runs), NO_ROW)
+        self._fit_rows[rows] = np.arange(len(rows))
+        self._write_lines(rows, now_s)
+        self._learn_crystals(rows, now_s)
+
+    def _reweigh(self, pool: Ints, run: Ints, ages_s: Floats) -> Floats:
+        """Fit once more. Return each receipt's delay by a fit that leaves it out."""
+        receipts, size = self._receipts, len(self._base_s) * _NUM_POOLS
+        precisions, usual_s = self.law.weigh(receipts["fitted_s"] - receipts["lead_s"])
+        pooled = receipts["pooled"] > 0
+        precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
+        totals = np.bincount(pool, precisions, size).astype(np.float64)
+        times_s, means_s = (
+            (np.bincount(pool, precisions * values, size) / (totals + 1e-30)).reshape(-1, _NUM_POOLS)
+            for values in (ages_s, receipts["lead_s"] - self._base_s[run] + usual_s)
+        )
+        self._fit = ClockFit(self.crystals, times_s, means_s, totals.reshape(-1, _NUM_POOLS))
+        ends_s = np.broadcast_to([-AHEAD_S, 0.0], (len(times_s), 2))
+        fitted_s, covariances_s2 = self._fit.at(slice(None), np.hstack([times_s, ends_s]))
+        drifts = (fitted_s[:, -1] - fitted_s[:, -2]) / AHEAD_S
+        within_s = drifts[run] * (ages_s - times_s.ravel()[pool])
+        receipts["fitted_s"] = self._base_s[run] + fitted_s[:, :-2].ravel()[pool] + within_s
+        variances_s2 = np.diagonal(covariances_s2, axis1=1, axis2=2)[:, :-2].ravel()[pool]
+        leverages, delays_s = (
+            (precisions * variances_s2).clip(0, 0.5),
+            receipts["fitted_s"] - receipts["lead_s"],
+        )
+        return np.asarray(delays_s + (delays_s - usual_s) * leverages / (1 - leverages))
+
+    def _write_lines(self, rows: Ints, now_s: float) -> None:
+        """Write each fitted run's row: for the present if it is its array's newest, or else for its end."""
+        runs = self.runs[rows]
+        newest = self.present(int(self.runs["array"].max()) + 1)[runs["array"]] == rows
+        now_shown_s = np.maximum(now_s + self._base_s, runs["last_s"])
+        times_s = np.where(newest, now_shown_s, runs["last_s"])[:, None] + [0.0, AHEAD_S]
+        write_lines(runs, times_s[:, 0], *self.posterior(rows, times_s)[:2])
+        runs["wander"], runs["fitted"] = self.crystals.wander, True
+        self.runs[rows] = runs
+
+    def _learn_crystals(self, rows: Ints, now_s: float) -> None:
+        runs, prior = self.runs[rows], self.crystals.drift_sigma
+        known = (1 - (runs["drift_sigma"] / prior) ** 2).clip(0)
+        squares = np.square(runs["drift"]).sum() + _FIRST_DRIFTS * Crystals().drift_sigma ** 2
+        sigma = max(float(np.sqrt(squares / (known.sum() + _FIRST_DRIFTS))), _LEAST_DRIFT_SIGMA)
+        self.crystals = replace(self.crystals, drift_sigma=sigma)
+        if self._fit is not None and self._law_learned and now_s >= self._swing_s + _SWING_GAP_S:
+            longest = np.argsort(runs["first_s"] - runs["last_s"], kind="stable")[:_SWING_RUNS]
+            self.crystals = replace(self.crystals, swing_s=self._fit.likeliest_swing_s(longest))
+            self._swing_s = now_s
+
+    def _forget(self, now_s: float) -> None:
+        """Pool the older receipts, and drop those of ended runs, and the runs that ended long ago."""
+        runs, receipts = self.runs, self._receipts
+        newest = self.present(int(runs["array"].max(initial=0)) + 1)[runs["array"]] == np.arange(len(runs))
+        idle_s = now_s - (runs["last_s"] - runs["offset_s"])
+        age_s = runs["last_s"][receipts["run"]] - receipts["array_time_s"]
+        later = ranks(receipts["run"][::-1])[::-1]
+        kept = (newest | (idle_s < AHEAD_S))[receipts["run"]] & (
+            (age_s < MEMORY_S) | (later < _LEAST_RECEIPTS)
+        )
+        old = kept & (later >= _SINGLE_RECEIPTS)
+        if (old & (receipts["pooled"] == 0)).sum() > len(receipts) / 8:
+            self._receipts = joined(_pooled(receipts[old], self.law), receipts[kept & ~old])
+        else:
+            self._receipts = receipts[kept]
+        if not (remembered := newest | (idle_s < CLOCK_MEMORY_S + _DAY_S)).all():
+            self.runs, self._receipts["run"] = (
+                runs[remembered],
+                renumbering(remembered)[self._receipts["run"]],
+            )
+            self._fit_rows = self._fit_rows[remembered]
+            self._newest = {key: row for row, key in enumerate(self.runs[["array", "boot"]].tolist())}
+
+
+def leads_s(runs: Table, array_times_s: Floats) -> Floats:
+    """Return each run's lead at one time, by its row."""
+    return np.asarray(runs["offset_s"] + runs["drift"] * (array_times_s - runs["reference_array_time_s"]))
+
+
+def write_lines(clocks: Table, array_times_s: Floats, offsets_s: Floats, covariances_s2: Floats) -> None:
+    """Fill in `CLOCK` rows from (n, 2) offsets at these times and `AHEAD_S` later, with their covariances."""
+    clocks["reference_array_time_s"], clocks["offset_s"] = array_times_s, offsets_s[:, 0]
+    clocks["drift"] = (offsets_s[:, 1] - offsets_s[:, 0]) / AHEAD_S
+    now_s2, later_s2, shared_s2 = covariances_s2[:, 0, 0], covariances_s2[:, 1, 1], covariances_s2[:, 0, 1]
+    clocks["offset_sigma_s"] = np.sqrt(now_s2.clip(0))
+    # A row has no covariance of offset and drift, so the drift's sigma also covers the growth of the error.
+    growth_s2 = np.maximum(now_s2 + later_s2 - 2 * shared_s2, later_s2 - now_s2)
+    clocks["drift_sigma"] = np.sqrt(growth_s2.clip(0)) / AHEAD_S
+
+
+def _runs_of(previous: Calibration) -> Table:
+    """Return the runs of an earlier epoch, whose rows may each hold a run's part in one placement."""
+    clocks = previous.clocks
+    present = np.isin(np.arange(len(clocks)), previous.arrays["clock"])
+    runs = recast(clocks, RUN)
+    placements = previous.placements[clocks["placement"]]
+    for end, bound, beyond in (
+        ("from", placements["from_s"], -np.inf),
+        ("until", placements["until_s"], np.inf),
+    ):
+        ends_s = runs[f"{end}_array_time_s"]
+        ends_s[np.isclose(ends_s, bound + clocks["offset_s"], rtol=0, atol=60.0)] = beyond
+    runs["first_s"], runs["last_s"] = -np.inf, runs["reference_array_time_s"]
+    runs = runs[np.lexsort((runs["first_id"], present))]
+    last_rows = {key: row for row, key in enumerate(runs[["array", "boot", "first_id"]].tolist())}
+    return np.asarray(runs[sorted(last_rows.values())])
+
+
+def _spread_s(receipts: Table) -> float:
+    """Return the span of the middle half of the delays, from the differences of receipts in a row."""
+    receipts = receipts[np.argsort(receipts["run"], kind="stable")]
+    differences_s = np.abs(np.diff(receipts["lead_s"]))[np.diff(receipts["run"]) == 0]
+    return float(np.median([*differences_s / _DIFFERENCE_PER_SPREAD, *[_FIRST_SPREAD_S] * _FIRST_PAIRS]))
+
+
+def _envelope_s(run: Ints, ages_s: Floats, leads_s: Floats) -> Floats:
+    """Return, for each receipt, a line that rests on the fastest deliveries of its run."""
+    count = int(run.max()) + 1
+    span_s, counts = np.zeros(count), np.bincount(run)
+    np.maximum.at(span_s, run, -ages_s)
+    half = 2 * run + (-ages_s < span_s[run] / 2)
+    best = np.zeros(2 * count, np.int64)
+    order = np.argsort(leads_s, kind="stable")
+    best[half[order]] = order
+    rise_s, apart_s = (np.diff(values[best].reshape(-1, 2))[:, 0] for values in (leads_s, ages_s))
+    telling = (np.bincount(half, minlength=2 * count).reshape(-1, 2).min(axis=1) >= 3) & (apart_s > AHEAD_S)
+    slopes = np.where(telling & (counts >= _LAW_RUN), rise_s / np.maximum(apart_s, AHEAD_S), 0.0)[run]
+    highest_s = np.full(count, -np.inf)
+    np.maximum.at(highest_s, run, leads_s - slopes * ages_s)
+    return np.asarray(highest_s[run] + slopes * ages_s)
+
+
+def _pooled(receipts: Table, law: DelayLaw) -> Table:
+    """Return one row for each run and hour of these receipts."""
+    precisions, usual_s = law.weigh(receipts["fitted_s"] - receipts["lead_s"])
+    pooled = receipts["pooled"] > 0
+    precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
+    hours = receipts["run"] + 1j * (receipts["array_time_s"] // 3600.0)
+    _, firsts, hour = np.unique(hours, return_index=True, return_inverse=True)
+    pools = receipts[firsts]
+    pools["pooled"] = np.bincount(hour, precisions)
+    for name, shift_s in (("array_time_s", 0.0), ("lead_s", usual_s), ("fitted_s", 0.0)):
+        beyond = receipts[name] + shift_s - pools[name][hour]
+        pools[name] += np.bincount(hour, precisions * beyond) / pools["pooled"]
+    return np.asarray(pools)

@@ -1,0 +1,107 @@
+"""Looks at each station whose sightings do not fit it: it may have turned, or moved, or have a wrong tie."""
+
+import numpy as np
+
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.tied.evidence import TIME, Evidence
+from soundfix.calibrate.tied.headings import first_turned
+from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS, seek
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, has_heading
+
+_MISFITS = 3  # One sighting in ten is an echo or a stray, so this many in a row show a change.
+_STRAINED_SIGMAS = 3.0  # A station that sounds have drawn so far from its tie may be somewhere else.
+_YOUNG_SIGHTINGS = 8  # Until a place from sounds has so many, it is sought again with each.
+_REFIT_M = 40.0  # A station is put where the search found it, unless it is already this near.
+_SEARCH_VOTES = 4e6  # A search costs about as much as so many votes.
+_SAME_LAG_SIGMAS = 3.0
+_AHEAD_S = 5.0  # A change is dated this much earlier, since site time and a young clock's line are rough.
+
+
+def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[int, float]]:
+    """Return the array and the time for each of these stations that has turned or moved.
+
+    A change is dated to a reboot if `runs` has one since the station was last borne out, and otherwise to
+    just before the first sighting that misfits.
+    """
+    stations, changes = stations[evidence.stations["placed"][stations]], []
+    grid = evidence.grid(stations)
+    for rows, turned in zip(grid, first_turned(evidence, grid).tolist(), strict=True):
+        seen = evidence.seen[rows[rows != NO_ROW]]
+        fitting = np.flatnonzero(np.where(seen["reliability"] > 0, seen["aimed"], seen["direct"]) > 0.5)
+        first = turned
+        if len(fitting) >= _MISFITS and len(seen) - fitting[-1] > _MISFITS:
+            first = fitting[-1] + 1
+        if first != NO_ROW:
+            array, times_s = int(seen["array"][0]), evidence.sounds["time_s"][seen["sound"]]
+            own = runs[(runs["array"] == array) & (runs["boot"] == seen["boot"][first])]
+            boot_s = (own["first_s"] - own["offset_s"]).min(initial=np.inf)
+            is_between = times_s[first - 1] < boot_s < times_s[first]
+            changes.append((array, float(boot_s if is_between else times_s[first]) - _AHEAD_S))
+    return changes
+
+
+def relocate(evidence: Evidence, stations: Ints, effort: Effort) -> Ints:
+    """Seek those of some stations that have no place or do not fit theirs. Return those that it changed."""
+    changed = []
+    for row, rows in zip(stations.tolist(), evidence.grid(stations), strict=True):
+        station, rows = evidence.stations[row], rows[rows != NO_ROW]
+        if len(rows) < FEWEST_SIGHTINGS - 1 or not _is_in_doubt(station, evidence.seen[rows]):
+            continue
+        effort.spend(Task.VOTE, _SEARCH_VOTES)
+        if _take_lag(evidence, station, rows) or _take_place(evidence, station, rows):
+            changed.append(row)
+    return np.array(changed, np.int64)
+
+
+def _is_in_doubt(station: Table, seen: Table) -> bool:
+    if not station["placed"] or np.mean(seen["direct"]) < 0.55:
+        return True
+    if not station["anchored"]:
+        return len(seen) <= _YOUNG_SIGHTINGS
+    strained = (
+        np.hypot(*(station["position_m"] - station["fix_m"])[:2]) > _STRAINED_SIGMAS * station["fix_sigma_m"]
+    )
+    pointing = seen["aimed"][seen["reliability"] > 0] * has_heading(station)
+    return bool(strained or (len(pointing) >= FEWEST_SIGHTINGS and np.mean(pointing) < 0.55))
+
+
+def _take_lag(evidence: Evidence, station: Table, rows: Ints) -> bool:
+    """Give a station the lag that makes nearly all its sightings late or early alike, if there is one."""
+    seen = evidence.seen[rows]
+    if not station["anchored"] or len(seen) < FEWEST_SIGHTINGS or np.mean(seen["direct"]) > 0.5:
+        return False
+    lags_s = station["lag_s"] - seen["surprise"][:, TIME]
+    sigmas_s = np.sqrt((seen["noise"] + seen["sound_variance"])[:, TIME] + seen["lead_sigma_s"] ** 2)
+    alike = np.abs(lags_s - np.median(lags_s)) < _SAME_LAG_SIGMAS * sigmas_s
+    if alike.sum() < max(FEWEST_SIGHTINGS, 0.7 * len(seen)):
+        return False
+    station["lag_s"], evidence.seen["weight"][rows] = np.median(lags_s), 1.0 * alike[:, None] + 1e-4
+    return True
+
+
+def _take_place(evidence: Evidence, station: Table, rows: Ints) -> bool:
+    """Put a station where the search finds it, or take it out of use if that refutes its tie."""
+    found = seek(evidence, station, evidence.seen[rows])
+    if (found.at_tie > 0.5 and found.position_m is not None) or (
+        station["anchored"] and not found.refutes_tie
+    ):
+        anchored, place_m = True, None if station["anchored"] else station["fix_m"]
+    else:
+        anchored, place_m = False, found.position_m
+    before = station["anchored"], station["placed"]
+    if place_m is None:
+        station["anchored"] = anchored
+        station["placed"] = anchored or (
+            not before[0] and before[1] and np.mean(evidence.seen["direct"][rows]) > 0.5
+        )
+    elif not station["placed"] or np.hypot(*(place_m - station["position_m"])[:2]) > _REFIT_M:
+        station["anchored"], station["placed"], station["position_m"] = anchored, True, place_m
+        station["heading_sigma_rad"], station["lag_s"] = UNKNOWN_HEADING_RAD, 0.0
+        for name in ("weight", "surprise", "station_shift", "sound_shift"):
+            evidence.seen[name][rows] = 0.0
+        evidence.seen["weight"][rows] = 1e-4
+        return True
+    else:
+        station["anchored"] = anchored
+    return bool(before != (station["anchored"], station["placed"]))

@@ -1,0 +1,49 @@
+"""Finds the clocks whose newest receipts show a step."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from soundfix.calibrate.tied.delay_law import DelayLaw
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import clock_sigma_s
+from soundfix.model.tables import ranks
+
+_LEAST_STEP_S = 0.1  # A slighter step is followed as if the clock wandered.
+_CLOCK_SIGMAS = 4.0
+_EARLIEST_SHARE = 0.005  # With a spread to spare, no report comes sooner than this share of them do.
+_LATE_SHARE = 0.85  # A report that is later than this share of them, by a spread, is late.
+_LATE_RECEIPTS = 4  # So many in a row that are late alike show a step back. A backlog drains instead.
+_LATE_SPAN_S = 30.0  # They must span this long, since one hold-up of the radio delays a burst alike.
+_ALIKE_SPREADS = 3.0
+_SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that those were late.
+
+
+def find_steps(receipts: Table, runs: Table, law: DelayLaw) -> Iterator[tuple[Table, float]]:
+    """Yield the first receipt after each step, and how far forward the clock went. One run has one at most.
+
+    `receipts` are single `RECEIPT` rows in order of id, with the leads that their runs foretold.
+    """
+    delays_s, spread_s = receipts["fitted_s"] - receipts["lead_s"], law.spread_s
+    sigmas_s = clock_sigma_s(runs[receipts["run"]], receipts["array_time_s"])
+    margins_s = max(spread_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * sigmas_s
+    early = delays_s < law.quantile_s(_EARLIEST_SHARE) - margins_s
+    late = delays_s > min(law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spread_s) + margins_s
+    last_late = late & (ranks(receipts["run"][::-1])[::-1] < _LATE_RECEIPTS)
+    late_runs = np.flatnonzero(np.bincount(receipts["run"][last_late]) == _LATE_RECEIPTS)
+    for run in np.union1d(receipts["run"][early], late_runs).tolist():
+        rows = np.flatnonzero(receipts["run"] == run)
+        if early[rows].any():
+            first = int(early[rows].argmax())
+            usual = np.abs(delays_s[rows[:first]]) < _ALIKE_SPREADS * spread_s + _LEAST_STEP_S
+            if usual.sum() >= _SETTLED_RECEIPTS:
+                yield receipts[rows[first]], -float(delays_s[rows[first]])
+            else:
+                runs["fitted"][run] = False
+        elif not late[rows].all():
+            after = rows[np.flatnonzero(~late[rows])[-1] + 1 :]
+            least_s = delays_s[after].min()
+            alike = after[delays_s[after] < least_s + _ALIKE_SPREADS * spread_s + _LEAST_STEP_S]
+            received_s = receipts["array_time_s"][alike] - receipts["lead_s"][alike]
+            if len(alike) >= _LATE_RECEIPTS and np.ptp(received_s) >= _LATE_SPAN_S:
+                yield receipts[after[0]], -float(np.median(delays_s[alike]))

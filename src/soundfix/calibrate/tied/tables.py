@@ -1,0 +1,86 @@
+"""Writes stations and runs as the tables of a calibration."""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.tied.evidence import Evidence
+from soundfix.calibrate.tied.receipts import Receipts, write_lines
+from soundfix.calibrate.tied.stations import present
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
+from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
+from soundfix.model.tables import recast, renumbering
+
+# Sounds take a station's own error out, and leave it that of the mean of about this many ties round it.
+_TIES_SHARED = 10.0
+_CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
+
+
+def placements_of(stations: Table) -> Table:
+    """Return a `PLACEMENT` row for each station that has a place."""
+    placed = stations[stations["placed"]]
+    placements, tied = recast(placed, PLACEMENT), placed[placed["anchored"]]
+    if len(tied):
+        nearest = KDTree(tied["position_m"][:, :2]).query(placed["position_m"][:, :2])[1]
+        placements["region"], fixes_m2 = tied["region"][nearest], np.median(tied["fix_sigma_m"]) ** 2
+        learned_m2 = (fixes_m2 - placed["position_sigma_m"] ** 2).clip(0) / _TIES_SHARED
+        bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
+        placements["shared_covariance_m2"] = (bias_m2 + learned_m2)[:, None, None] * np.eye(2)
+    placements["provisional"] = ~placed["anchored"] & (placed["num_observations"] < _CONFIRMED_SIGHTINGS)
+    return placements
+
+
+def clocks_of(stations: Table, receipts: Receipts) -> Table:
+    """Return a `CLOCK` row for each run in each placed station of its array that it may have overlapped."""
+    runs, placed = receipts.runs, stations[stations["placed"]]
+    starts, stops = (np.searchsorted(placed["array"], runs["array"], side) for side in ("left", "right"))
+    run = np.repeat(np.arange(len(runs)), stops - starts)
+    station = np.arange(len(run)) + np.repeat(stops - np.cumsum(stops - starts), stops - starts)
+    pairs, own = runs[run], placed[station]
+    clocks = recast(pairs, CLOCK)
+    newest = receipts.present(int(stations["array"].max()) + 1)[pairs["array"]] == run
+    if not receipts.true_clocks:
+        clocks["offset_s"] += own["lag_s"]
+        clocks["offset_sigma_s"] = np.sqrt(clocks["offset_sigma_s"] ** 2 + own["lag_variance_s2"])
+        sharp = clocks[live := newest & (own["until_s"] == np.inf)]
+        write_lines(
+            sharp, sharp["reference_array_time_s"], own["offsets_s"][live], own["offset_covariance_s2"][live]
+        )
+        clocks[live] = sharp
+        clocks["offset_s"] += receipts.usual_delay_s
+    from_s, until_s = (own[end] + clocks["offset_s"] for end in ("from_s", "until_s"))
+    clocks["placement"] = station
+    clocks["from_array_time_s"] = np.maximum(clocks["from_array_time_s"], from_s)
+    clocks["until_array_time_s"] = np.minimum(clocks["until_array_time_s"], until_s)
+    overlaps = receipts.true_clocks | ((pairs["first_s"] < until_s) & (newest | (pairs["last_s"] >= from_s)))
+    return np.asarray(clocks[overlaps])
+
+
+def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: int) -> Table:
+    """Return an `ARRAY` row for each array of the roster."""
+    arrays, rows = np.zeros(num_arrays, ARRAY), present(stations, num_arrays)
+    arrays["boot"], arrays["clock"] = (
+        np.append(receipts.runs["boot"], 0)[receipts.present(num_arrays)],
+        NO_ROW,
+    )
+    arrays["placement"] = renumbering(stations["placed"])[rows]
+    running = np.flatnonzero(
+        (clocks["placement"] == arrays["placement"][clocks["array"]])
+        & (clocks["boot"] == arrays["boot"][clocks["array"]])
+    )
+    arrays["clock"][clocks["array"][running]] = running
+    timed, tied = arrays["clock"] != NO_ROW, np.append(~np.isnan(stations["fix_m"][:, 0]), False)[rows]
+    arrays["state"] = np.select([timed, tied], [State.CALIBRATED, State.SUSPECT], State.CALIBRATING)
+    arrays["reason"] = np.select([timed, tied], [Reason.NONE, Reason.RESIDUALS], Reason.UNLINKED)
+    arrays["refusal"] = np.where(~timed & (rows != NO_ROW), Refusal.FEW_SPOTS, Refusal.NONE)
+    return arrays
+
+
+def regions_of(evidence: Evidence, count: int, told_speed_mps: float, now_s: float) -> Table:
+    """Return so many `REGION` rows, each with the site's usual air."""
+    regions, spreads = np.zeros(count, REGION), evidence.spreads
+    regions["number"], regions["air_time_s"] = np.arange(1, count + 1), now_s
+    regions["speed_mps"], regions["wind_mps"] = told_speed_mps + spreads.air_mps[0], spreads.air_mps[1:]
+    regions["speed_sigma_mps"] = spreads.air_sigma_mps[0]
+    regions["wind_sigma_mps"] = np.sqrt(np.square(spreads.air_sigma_mps[1:]).mean())
+    return regions

@@ -1,0 +1,163 @@
+"""The map that starts from the ties: each array has a place, no heading, and a clock from its receipts.
+
+It can locate a site's first shot by times alone. Each sound that it locates then sharpens the headings, the
+clocks and the places of the arrays that heard it, and places those that have no tie. A tie's heading and true
+clocks are only tighter priors. The evidence is kept in the epochs, and has no age limit.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.publishing.straying import Straying
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.tied import known_sounds, tables
+from soundfix.calibrate.tied.evidence import Evidence
+from soundfix.calibrate.tied.fit_stations import fit_stations
+from soundfix.calibrate.tied.habits import Habits
+from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
+from soundfix.calibrate.tied.learner import Learner
+from soundfix.calibrate.tied.plan import Plan, is_from_ties
+from soundfix.calibrate.tied.receipts import Receipts
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.known_sound import KnownSound
+from soundfix.model.noise import Noise
+from soundfix.model.report import Roster
+from soundfix.model.sightings import KEPT_SOUND, SIGHTING
+from soundfix.model.tables import joined, recast
+from soundfix.model.tie import Tie
+
+_ROUTINE_GAP_S = 1700.0  # A clock's line stays good for half an hour.
+_LEARNED_GAP_S = 5.0
+_URGENT_SHARE = 0.1  # While this share of the arrays wait for a clock, epochs come every `_URGENT_GAP_S`.
+_URGENT_GAP_S = 30.0
+_STATION_OBSERVATIONS = 30  # A station's clock costs as much to fit as so many observations.
+_FIRST_ONSET_SIGMAS_S = {"gunshot": 0.008, "chainsaw": 0.04}  # A shot's onset is sharp, and a saw's blurred.
+_FIRST_ECHO_SHARE = 0.6  # Echoes are first taken to be as common as among cliffs. That only costs a wait.
+
+
+class TiedMap:
+    """Give it the ties and the reports, and call `update`."""
+
+    def __init__(
+        self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int] = ()
+    ) -> None:
+        """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`."""
+        self._roster, self._plan = roster, Plan(roster, previous, options.frame_floor, refuted)
+        self._last = previous = previous if is_from_ties(previous) else Calibration()
+        self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
+        self._habits = Habits(options)
+        self._evidence = Evidence(previous.noise if previous.frames else _first_noise(roster))
+        if options.true_clocks:
+            self._evidence.spreads.lag_sigma_s = 0.0
+        self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits)
+        self._test_sounds: Sequence[KnownSound] = ()
+        self._unread, self._waiting = list[Table](), set[int]()
+        """The arrays that have begun a boot since the last epoch."""
+        self._is_told = True
+        """There are new ties or test sounds."""
+        self._has_learned, self._published_s = False, -math.inf
+
+    @property
+    def placed(self) -> Ints:
+        """The arrays that have a present place."""
+        return np.flatnonzero(self._last.arrays["placement"] != NO_ROW)
+
+    def set_ties(self, ties: Sequence[Tie]) -> None:
+        """Replace the ties."""
+        self._plan.set_ties(ties)
+        self._is_told = True
+
+    def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
+        """Replace the test sounds."""
+        self._test_sounds, self._is_told = sounds, True
+
+    def observe(self, reports: Table) -> None:
+        """Take `REPORT` rows, without repeats and in order of id."""
+        if len(reports):
+            self._waiting.update(self._receipts.observe(reports))
+            self._learner.observe(reports)
+            self._unread.append(reports)
+
+    def update(self, now_s: float, effort: Effort) -> Calibration | None:
+        """Return a new calibration, if one is worth its epoch."""
+        if is_due := self._is_due(now_s):
+            self._refresh(now_s, effort)
+        if has_lesson := self._learner.has_lesson(now_s):
+            if self._unread:
+                self._refresh(now_s, effort)
+            self._has_learned |= self._learner.learn(self._calibration(now_s), now_s, effort)
+        if (is_due or has_lesson) and self._test_sounds and self._evidence.stations["placed"].any():
+            self._has_learned |= self._learner.use_test_sounds(self._calibration(now_s), now_s, effort)
+        if self._has_learned and (is_due or now_s - self._published_s >= _LEARNED_GAP_S):
+            self._refresh(now_s, effort)
+        elif not is_due:
+            return None
+        self._has_learned, self._published_s, self._waiting = False, now_s, set()
+        self._last = self._straying.noted(self._calibration(now_s))
+        return self._last
+
+    def _is_due(self, now_s: float) -> bool:
+        """Return whether new ties, a new boot or the age of the clocks' lines call for an epoch."""
+        waited_s, waiting = now_s - self._published_s, list(self._waiting)
+        if self._is_told or self._receipts.true_clocks:
+            return self._is_told or bool(waiting)
+        if self._unread and waited_s >= _ROUTINE_GAP_S:
+            return True
+        if waited_s >= _URGENT_GAP_S and len(waiting) >= max(
+            FEWEST_ARRAYS, _URGENT_SHARE * len(self._receipts.heard)
+        ):
+            return True
+        return bool(waiting) and np.isin(self._learner.unsettled["array"], waiting).sum() >= FEWEST_ARRAYS
+
+    def _refresh(self, now_s: float, effort: Effort) -> None:
+        """Bring the clocks and the stations up to the newest reports and ties."""
+        evidence, habits = self._evidence, self._habits
+        if self._unread:
+            habits.observe(joined(*self._unread))
+        self._receipts.fit(now_s)
+        is_unfitted = self._plan.lay_out(evidence, self._receipts.heard)
+        if self._is_told and (origin := self._plan.frames[0].origin_lat_lon):
+            self._learner.tests = known_sounds.noted(self._test_sounds, origin)
+        self._unread, self._is_told = [], False
+        habits.count(now_s, 0, 0)
+        evidence.noise, evidence.told_sigma_mps = habits.with_rates(evidence.noise), habits.told_speed()[1]
+        if not len(evidence.sounds):
+            evidence.spreads.air_sigma_mps[0] = evidence.told_sigma_mps
+        if len(placed := np.flatnonzero(evidence.stations["placed"])):
+            habits.note_sensing(evidence.stations)
+            if is_unfitted:
+                self._learner.fit_all(effort)
+            rows = fit_stations(evidence, self._receipts, placed)
+            effort.spend(Task.SOLVE_OBSERVATION, len(rows) + _STATION_OBSERVATIONS * len(placed))
+
+    def _calibration(self, now_s: float) -> Calibration:
+        evidence, receipts, plan = self._evidence, self._receipts, self._plan
+        clocks, (ties, rejected) = (
+            tables.clocks_of(evidence.stations, receipts),
+            plan.verdicts(evidence.stations),
+        )
+        num_regions = int(plan.tied["region"].max(initial=0)) + 1
+        return Calibration(
+            plan.frames,
+            tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
+            tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays)),
+            tables.placements_of(evidence.stations),
+            clocks,
+            evidence.noise,
+            rejected,
+            last_numbers=dict(plan.numbers),
+            ties=ties,
+            kept_sounds=recast(evidence.sounds, KEPT_SOUND),
+            sightings=recast(evidence.seen, SIGHTING),
+        )
+
+
+def _first_noise(roster: Roster) -> Noise:
+    noise = Noise(echo_share=_FIRST_ECHO_SHARE)
+    for kind, sigma_s in _FIRST_ONSET_SIGMAS_S.items():
+        noise.onset_sigma_s[roster.kinds.index[kind]] = sigma_s
+    return noise

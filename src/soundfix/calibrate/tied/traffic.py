@@ -1,0 +1,61 @@
+"""How busy a site is, and its newest reports, from which a map from ties can begin at any time."""
+
+import numpy as np
+
+from soundfix.calibrate.link import MAX_SPAN_S
+from soundfix.calibrate.tied.plan import is_from_ties
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.tables import Recent
+
+_BUSY_HZ = 1 / 60  # An array that reports sounds this often keeps its clock sharp by them alone.
+_BUSY_SPAN_S = 300.0
+_LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
+_REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
+_MOST_REPORTS = 400_000
+_TALLY_S = 60.0
+
+
+class Traffic:
+    """Give it every report."""
+
+    def __init__(self, previous: Calibration) -> None:
+        self.heard = set(previous.clocks["array"].tolist() if is_from_ties(previous) else ())
+        """The arrays that have reported."""
+        self._recent, self._first_s, self._num_beats = Recent(REPORT), np.inf, 0
+        self._sounded: dict[int, int] = {}
+        """By the minute of their receipt: the reports that are no heartbeats."""
+
+    @property
+    def recent(self) -> Table:
+        return self._recent.rows.copy()
+
+    def observe(self, reports: Table) -> None:
+        if not len(reports):
+            return
+        self.heard.update(reports["array"].tolist())
+        self._recent.append(reports, min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
+        self._first_s = min(self._first_s, float(reports["received_s"][0]))
+        sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
+        self._num_beats += len(reports) - len(sounded_s)
+        if len(sounded_s):
+            minutes, counts = np.unique(sounded_s // _TALLY_S, return_counts=True)
+            for minute, count in zip(minutes.astype(int).tolist(), counts.tolist(), strict=True):
+                self._sounded[minute] = self._sounded.get(minute, 0) + count
+            oldest = minutes[-1] - MAX_SPAN_S / _TALLY_S
+            while next(iter(self._sounded)) < oldest:
+                del self._sounded[next(iter(self._sounded))]
+
+    def is_busy(self, now_s: float) -> bool:
+        """Return whether sounds are frequent. At first they are if they outnumber heartbeats."""
+        count = self._count_since(now_s - _BUSY_SPAN_S)
+        is_new = now_s - self._first_s < _TALLY_S
+        return count > (self._num_beats if is_new else _BUSY_HZ * _BUSY_SPAN_S * len(self.heard))
+
+    def can_link(self, now_s: float) -> bool:
+        """Return whether sounds alone might give a map."""
+        return self._count_since(now_s - MAX_SPAN_S) >= _LINKABLE_REPORTS * len(self.heard)
+
+    def _count_since(self, since_s: float) -> int:
+        return sum(count for minute, count in self._sounded.items() if minute >= since_s // _TALLY_S)

@@ -1,0 +1,30 @@
+"""The evidence that a map from ties keeps in its epochs, so that no sound is forgotten with a restart."""
+
+import numpy as np
+
+# A sound that the map has learned from. Oldest first.
+KEPT_SOUND = np.dtype(
+    [
+        ("time_s", "f8"),  # site time, as if every report had come with the median delay and that were none
+        ("position_m", "f8", 3),
+        ("air_mps", "f4", 3),  # the speed of sound, and the wind along x and y
+        ("told_speed_mps", "f4"),  # the speed that the thermometers or the settings gave at that time
+        ("kind", "i4"),
+    ],
+    align=True,
+)
+
+# One array's report of such a sound. In order of sound.
+SIGHTING = np.dtype(
+    [
+        ("array", "i4"),
+        ("sound", "i4"),  # index into Calibration.kept_sounds
+        ("boot", "i8"),
+        ("array_time_s", "f8"),
+        ("lead_s", "f8"),  # the array's clock less the service's at that time, as its receipts showed it
+        ("lead_sigma_s", "f4"),
+        ("doa", "f4", 3),
+        ("reliability", "f4"),
+    ],
+    align=True,
+)
