@@ -37,6 +37,9 @@ _SYNONYMS = {
     "horizontal_accuracy": "accuracy_m",
     "horizontal_accuracy_m": "accuracy_m",
     "altitude_m": "alt_m",
+    "x_m": "x",
+    "y_m": "y",
+    "z_m": "z",
     "ns": "lat_ref",
     "n_s": "lat_ref",
     "latitude_ref": "lat_ref",
@@ -73,15 +76,10 @@ class Fix(NamedTuple):
 
 def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]], _Row]) -> dict[str, _Row]:
     """Return what `make` gives for each row and its cells, by the row's place, such as "line 3"."""
-    try:
-        text = data.decode(json.detect_encoding(data))  # by its byte-order mark; UTF-8 without one
-    except UnicodeDecodeError as error:
-        raise InputError(
-            f"the {kind.noun}s are not UTF-8 text (byte {error.start}): save them as CSV UTF-8"
-        ) from None
+    text = decode_text(data, kind)
     is_xml = text.lstrip().startswith("<")
     rows: dict[str, _Row] = {}
-    for place, cells in read_waypoints(text) if is_xml else _rows(text, kind):
+    for place, cells in read_waypoints(text) if is_xml else csv_rows(text, kind):
         try:
             if len(rows) == MAX_FIXES:
                 raise InputError(f"more than {MAX_FIXES} {kind.noun}s")
@@ -93,6 +91,16 @@ def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]],
     return rows
 
 
+def decode_text(data: bytes, kind: Columns) -> str:
+    """Return a file's text, by its byte-order mark or else as UTF-8."""
+    try:
+        return data.decode(json.detect_encoding(data))
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"the {kind.noun}s are not UTF-8 text (byte {error.start}): save them as CSV UTF-8"
+        ) from None
+
+
 def optional_number(cells: dict[str, str], name: str, unit: str, limits: tuple[float, float]) -> float | None:
     """Return a cell's number, which its unit may follow, or None if the cell is empty."""
     if not cells.get(name):
@@ -102,7 +110,7 @@ def optional_number(cells: dict[str, str], name: str, unit: str, limits: tuple[f
     return number
 
 
-def _rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
+def csv_rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
     """Yield each row that is not blank, with its line and its cells by column."""
     lines = io.StringIO(text, newline="").readlines()
     header_end, delimiter, columns = _find_header(lines, kind)

@@ -1,0 +1,1 @@
+"""Rendered and recorded audio, for `soundfix detect`."""

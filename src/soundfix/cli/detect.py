@@ -1,0 +1,226 @@
+"""`soundfix detect`: an array's audio, turned into reports."""
+
+import asyncio
+import pkgutil
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+import soundfile
+
+from soundfix.cli.logs import log_to_stderr
+from soundfix.cli.remote import ca_option, plain, trusting
+from soundfix.client import Client, ClientOptions, Refused
+from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOptions
+from soundfix.detect.directions import spans
+from soundfix.formats.microphones import parse_microphones
+from soundfix.formats.times import parse_time
+from soundfix.model.arrays import Floats
+from soundfix.model.errors import InputError
+from soundfix.model.report import Report
+
+_RAW_FORMATS = {"s16le": "PCM_16", "s24le": "PCM_24", "s32le": "PCM_32", "f32le": "FLOAT"}
+_USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
+
+
+@click.command()
+@click.argument("audio", type=click.Path(exists=True, dir_okay=False, allow_dash=True, path_type=Path))
+@click.option(
+    "--geometry",
+    required=True,
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="CSV of x,y,z in metres, a row for each channel.",
+)
+@click.option("--array", required=True, help="The array's name in its reports.")
+@click.option(
+    "--raw", type=click.Choice(list(_RAW_FORMATS)), help="The audio has no header. Give --rate too."
+)
+@click.option("--rate", type=click.IntRange(1), help="Samples a second, with --raw.")
+@click.option(
+    "--start", help="The time of the first sample. Default: now for a stream, or by the file's date."
+)
+@click.option("--boot", type=click.IntRange(0, 2**63 - 1), help="Default: the start in Unix seconds.")
+@click.option("--kind", default=_USUAL.kind, show_default=True, help="The label of every sound.")
+@click.option("--lasting-kind", help="Another label for sounds that go on, such as chainsaw.")
+@click.option("--classifier", metavar="MODULE:FUNCTION", help="Your function from audio and rate to a label.")
+@click.option(
+    "--threshold-db",
+    type=click.FloatRange(6, 80),
+    default=_USUAL.threshold_db,
+    show_default=True,
+    help="How far a bang must stand above the background.",
+)
+@click.option(
+    "--full-scale-db",
+    type=click.FloatRange(0, 200),
+    default=_USUAL.full_scale_db,
+    show_default=True,
+    help="The sound pressure level of a sine at full scale.",
+)
+@click.option("--temperature", "temperature_c", type=click.FloatRange(-60, 60), help="The air's usual °C.")
+@click.option(
+    "--lasting-every",
+    "lasting_every_s",
+    type=click.FloatRange(0.5),
+    default=_USUAL.lasting_every_s,
+    show_default=True,
+    help="Seconds between the reports of a sound that goes on.",
+)
+@click.option(
+    "--heartbeat",
+    "heartbeat_s",
+    type=click.FloatRange(0),
+    default=_USUAL.heartbeat_s,
+    show_default=True,
+    help="Seconds between heartbeats; 0 for none.",
+)
+@click.option(
+    "--to", "urls", multiple=True, help="Send to this node; repeat for more. Default: standard output."
+)
+@click.option("--token", envvar="SOUNDFIX_TOKEN", show_envvar=True, help="A device token, with --to.")
+@ca_option
+def detect(
+    audio: Path,
+    geometry: Path,
+    raw: str | None,
+    rate: int | None,
+    start: str | None,
+    boot: int | None,
+    lasting_kind: str | None,
+    classifier: str | None,
+    urls: tuple[str, ...],
+    token: str | None,
+    ca: Path | None,
+    **chosen: Any,
+) -> None:
+    """Find the sounds in AUDIO, a WAV or FLAC file or - for a live stream, and report each."""
+    if (raw is None) != (rate is None):
+        raise click.UsageError("--raw and --rate go together")
+    if urls and not token:
+        raise click.UsageError("--to needs a device token, in --token or SOUNDFIX_TOKEN")
+    microphones_m = _read_geometry(geometry)
+    options = replace(_USUAL, lasting_kind=lasting_kind or chosen["kind"], **chosen)
+    options = replace(options, classifier=_load_classifier(classifier) if classifier else None)
+    for kind in (options.kind, options.lasting_kind):
+        _check_names(options.array, kind)
+    with _open(audio, raw, rate, len(microphones_m)) as file:
+        if start:
+            start_s = parse_time(start)
+        elif audio.is_file():
+            # A recorder closes its file as the audio ends. The same file then always gives the same reports.
+            start_s = audio.stat().st_mtime - file.frames / file.samplerate
+        else:
+            start_s = time.time()
+        options = replace(options, start_s=start_s, boot=max(int(start_s), 0) if boot is None else boot)
+        batches = _detect(file, Detector(microphones_m, file.samplerate, options))
+        if urls and token:
+            log_to_stderr("detect")
+            asyncio.run(_send(batches, urls, token, ClientOptions(tls=trusting(ca))))
+        else:
+            for batch in batches:
+                click.echo(msgspec.json.Encoder().encode_lines(batch), nl=False)
+
+
+def _read_geometry(path: Path) -> Floats:
+    try:
+        microphones_m = parse_microphones(path.read_bytes())
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+    if not len(microphones_m):
+        raise InputError(f"{path} lists no microphone")
+    if spans(microphones_m) < 2:
+        click.echo(
+            "Directions need three microphones that are not in a line, so there will be none.", err=True
+        )
+    return microphones_m
+
+
+def _check_names(array: str, kind: object) -> None:
+    try:
+        msgspec.convert(
+            {"array": array, "boot": 0, "seq": 0, "time": 0, "reliability": 0, "kind": kind}, Report
+        )
+    except msgspec.ValidationError as error:
+        raise InputError(f"the array {array!r} cannot report the kind {kind!r}: {error}") from None
+
+
+def _load_classifier(name: str) -> Classifier:
+    sys.path.append(str(Path.cwd()))
+    try:
+        classify = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(f"--classifier {name} cannot be loaded: {error}") from None
+    if not callable(classify):
+        raise InputError(f"--classifier {name} is not a function: give it as MODULE:FUNCTION")
+
+    def checked(samples: Floats, rate_hz: int) -> str | None:
+        if (label := classify(samples, rate_hz)) is None:
+            return None
+        _check_names("array", str(label))
+        return str(label)
+
+    return checked
+
+
+def _open(path: Path, raw: str | None, rate_hz: int | None, num_channels: int) -> soundfile.SoundFile:
+    layout = (rate_hz, num_channels, _RAW_FORMATS[raw], "LITTLE", "RAW") if raw else ()
+    try:
+        file = soundfile.SoundFile(sys.stdin.fileno() if str(path) == "-" else path, "r", *layout)
+    except soundfile.LibsndfileError as error:
+        raise InputError(
+            f"{path} cannot be read as audio: {error.error_string} With no header, give --raw."
+        ) from None
+    except TypeError:
+        raise InputError(f"{path} has no header: give --raw and --rate") from None
+    if file.channels != num_channels:
+        file.close()
+        raise InputError(
+            f"{path} has {file.channels} channels, but --geometry has {num_channels} microphones"
+        )
+    return file
+
+
+def _detect(file: soundfile.SoundFile, detector: Detector) -> Iterator[list[Report]]:
+    try:
+        while len(samples := file.read(round(BLOCK_S * file.samplerate), "float32", always_2d=True)):
+            if reports := detector.take(samples):
+                yield reports
+    except soundfile.LibsndfileError as error:
+        raise InputError(f"the audio is damaged: {error.error_string}") from None
+    yield detector.finish()
+
+
+async def _send(
+    batches: Iterator[list[Report]], urls: tuple[str, ...], token: str, options: ClientOptions
+) -> None:
+    """The audio is read on a thread of its own, so that none is lost while the site cannot be reached."""
+    loop, queue = asyncio.get_running_loop(), asyncio.Queue[list[Report] | Exception | None]()
+
+    def read() -> None:
+        try:
+            for batch in batches:
+                loop.call_soon_threadsafe(queue.put_nowait, batch)
+            loop.call_soon_threadsafe(queue.put_nowait, None)
+        except Exception as error:  # It is raised again below, once the reports before it are sent.
+            loop.call_soon_threadsafe(queue.put_nowait, error)
+
+    threading.Thread(target=read, daemon=True).start()
+    async with Client(urls, token, options) as client:
+        while True:
+            items = [await queue.get(), *(queue.get_nowait() for _ in range(queue.qsize()))]
+            reports = [report for item in items if isinstance(item, list) for report in item]
+            try:
+                for rejection in await client.send(reports):
+                    click.echo(f"A report was refused: {plain(rejection.error)}", err=True)
+            except Refused as error:
+                raise click.ClickException(plain(str(error))) from error
+            if isinstance(items[-1], Exception):
+                raise items[-1]
+            if items[-1] is None:
+                return

@@ -1,0 +1,59 @@
+"""Compiled code is reused exactly when nothing that went into it has changed."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from soundfix.cluster.compiling import compile_locator
+from soundfix.compiler.cache import is_cached
+from soundfix.site.warm import ENTRY_POINTS
+
+STEPS = """
+from soundfix.locate.kernel import kernel
+SCALE = 2
+
+@kernel
+def inner(x):
+    # A comment.
+    return SCALE * x + 1
+"""
+ENTRY = """
+from soundfix.model.jit import compiled
+from steps import inner
+
+@compiled
+def outer(x):
+    return inner(x)
+
+print(outer(10), "loaded" if outer.stats.cache_hits else "compiled")
+"""
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "then"),
+    [("A comment.", "Another.\n", "21 loaded"), ("+ 1", "+ 5", "25 compiled"), ("= 2", "= 3", "31 compiled")],
+)
+def test_a_change_in_a_called_kernel_or_its_constant_is_noticed_and_a_comment_is_not(
+    tmp_path, old, new, then
+):
+    def run(steps):
+        (tmp_path / "steps.py").write_text(steps)
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+        return subprocess.check_output(
+            [sys.executable, "-B", "entry.py"], cwd=tmp_path, env=environment, text=True
+        )
+
+    (tmp_path / "entry.py").write_text(ENTRY)
+    assert run(STEPS) == "21 compiled\n"
+    assert run(STEPS.replace(old, new)) == then + "\n"
+
+
+def test_the_helpers_compile_all_that_the_locator_needs_and_only_once():
+    compile_locator(print)
+    assert all(map(is_cached, ENTRY_POINTS.values()))
+    assert not compile_locator(pytest.fail)
+    count = "from soundfix.site.warm import *; warm_up()"
+    count += "; print(sum(len(e.stats.cache_misses) for e in ENTRY_POINTS.values()))"
+    assert subprocess.check_output([sys.executable, "-c", count], text=True) == "0\n"
