@@ -88,7 +88,7 @@ def measure(folder: Path, scenario: str, seed: int) -> Iterator[tuple[str, float
         yield "`backup`", timed("backup", folder / "backup", "--dir", site)
     with running(site) as taken_s:
         yield "`up` again, until ready", taken_s
-    yield "`restore`", timed("restore", folder / "backup", "--dir", folder / "restored")
+    yield "`restore`", timed("restore", folder / "backup", "--dir", folder / "restored", "--trial")
 
 
 def main() -> None:

@@ -117,7 +117,17 @@ def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str,
     if len(cores) < _CORES * (num_nodes + 1):
         sys.exit(f"--apart needs {_CORES} cores for each node, and {_CORES} for the recorder")
     hosts = [f"10.1.{number}.2" for number in range(num_nodes)]
-    command = [sys.executable, "-m", "soundfix", "init", folder, *hosts, "--listen=0.0.0.0", "--data=disk"]
+    command = [
+        sys.executable,
+        "-m",
+        "soundfix",
+        "init",
+        folder,
+        *hosts,
+        "--listen=0.0.0.0",
+        "--plain-http",
+        "--data=disk",
+    ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     settings = folder / "soundfix.toml"
     settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', settings.read_text()))

@@ -195,7 +195,7 @@ def try_restores(folder: Path, backup: Path, backup_s: float) -> bool:
     old, all_well = record.Record(folder), True
     for num_nodes in (1, 3):
         site_folder = folder / f"restored-{num_nodes}/site"
-        _soundfix("restore", backup, "--dir", site_folder)
+        _soundfix("restore", backup, "--dir", site_folder, "--real", "--no-other-changes")
         with site_running(site_folder, num_nodes) as (site, _):
             backup = site_folder.parent / "backup.soundfix"
             _soundfix("backup", backup, "--dir", site_folder)

@@ -8,14 +8,8 @@
   last archive: nothing holds them.
 - **Test:** `test_no_token_that_can_read_returns_unless_an_archive_shows_that_it_may` in
   `tests/cluster/test_restoring.py`.
-- **Still open:** The lost limit, if no replica's disk survives on any machine. The restore's inputs are then the same whether or not
-  the change was made, so no rule can bring it back. Withholding device tokens would cut every gateway off, and radio servers do not resend.
-  Limiting each to the arrays that it had reported for is no closer to the unknown limit, and refuses arrays that were
-  added since. `test_a_gateways_limit_outlasts_the_loss_of_every_archive` in `tests/cluster/test_lineage.py` is expected to fail.
-- **Why the case that first showed it still fails.** It passes only if the limit holds, or if `restore` refuses. Take two sites with one
-  backup, in one of which a gateway is then limited to one array, and lose every data folder of both. The restores get the same
-  bytes, so they treat that token alike. To refuse the limited token's other arrays is to cut off the other site's gateway, and to
-  refuse the command is to refuse every restore after the loss of a single node's disk. Both are promised not to happen.
-  A copy of the limits beside the keys would pass the case, which deletes only the data folder. But on a deployed machine a node
-  may not write that folder, and under `up` it is on the same disk. What does survive is used: every replica's disk, and a
-  [running worker's](restore-overlooks-histories.md).
+- **Second fix:** If no disk survives, the restore's inputs are the same whether or not a gateway was limited after the backup. So a real restore
+  now refuses until the operator has given such changes, and the word that there were no others (`cluster/later_changes.py`). Withholding device tokens lost,
+  since it cuts every gateway off, and radio servers do not resend. So did limiting each to the arrays that it had reported for, which is no closer to the
+  unknown limit. A copy of the limits beside the keys would be on the same disk.
+- **Its test:** `test_a_restore_with_no_archive_left_needs_the_changes_since_or_the_word_that_there_were_none` in `tests/cluster/test_lineage.py`.

@@ -15,7 +15,9 @@
   - Yielding when another client takes the session would also make a real restore yield to an old machine that comes back.
 - **A trial's changes.** `--trial` also marks the history, in a setting that every copy of it has, and `--real` takes the mark off. A real restore of the same
   backup then leaves out the trial's limits, withdrawals and retirements. The rule that goes by when a copy began stays, for copies with no mark.
-- **Left.** A backup with no broker and no tools needs neither option, and a trial of it that is given none has no mark. A trial that is turned into the real
+- **Third fix.** A backup with no broker and no tools needed neither option, so a trial of it had no mark. Every restore now needs one
+  (`test_a_drill_changes_nothing_of_the_backup_that_it_used`).
+- **Left.** A trial that is turned into the real
   site by editing its settings keeps the mark, so a restore of a backup from before it would leave out its limits and its revocations of gateways.
 - **Tests.** `test_a_restore_changes_nothing_until_it_is_told_whether_it_is_a_trial` in `tests/cluster/test_backups.py`, and
   `test_only_a_real_restore_s_changes_enter_another_of_the_same_backup` in `tests/cluster/test_other_machines.py`.

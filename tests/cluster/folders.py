@@ -20,6 +20,8 @@ from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
 from soundfix.store.sqlite_log import SqliteLog
 from tests.store.ledgers import Store, report
 
+RESTORE_REAL = ("restore", "--real", "--no-other-changes")
+
 
 def invoke(*arguments):
     return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)

@@ -54,7 +54,7 @@ def _fill(site, world):
     for incident, verdict in ((first, "seen"), (first, "confirmed"), (second, "false")):
         _ask(site, f"/v1/incidents/{incident}/mark", {"verdict": verdict, "note": "a note"}, "PUT")
     _ask(site, "/v1/tokens", {"role": "device", "label": "north", "arrays": ["a0001"], "max_unplaced": 9})
-    stolen = _ask(site, "/v1/tokens", {"role": "device", "label": "stolen"})
+    stolen = _ask(site, "/v1/tokens", {"role": "device", "label": "stolen", "arrays": None})
     site.tokens["stolen"] = stolen["token"]
     _report(site, "forged", "stolen")
     site.call(node, f"/v1/tokens/{stolen['id']}", "admin", None, "DELETE")

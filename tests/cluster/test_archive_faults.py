@@ -16,7 +16,7 @@ from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import check_archive
 from soundfix.store.blocks import ArchiveDamaged
-from tests.cluster.folders import add_reports, refusal, soundfix
+from tests.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
 from tests.cluster.logs import within_deadline
 from tests.cluster.sites import eventually
 
@@ -97,7 +97,7 @@ def test_an_archive_with_a_damaged_old_block_can_be_copied(tmp_path):
 
 
 def test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored(tmp_path):
-    soundfix("restore", back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
+    soundfix(*RESTORE_REAL, back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
 
 
 def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):

@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import json
-import shlex
 import shutil
 import stat
 import time
@@ -19,6 +18,7 @@ from soundfix.cluster.serving import archiver
 from soundfix.cluster.tasks import running
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive, read_state
 from tests.cluster.folders import (
+    RESTORE_REAL,
     add_reports,
     leave_in_log,
     make_site,
@@ -91,7 +91,7 @@ def test_a_site_restored_on_a_new_machine_alerts_the_same_tool(tmp_path, old, to
     new = tmp_path / "new"
     if settings_come == "before":
         init(new)
-    assert "The site will alert room." in soundfix("restore", backup, "--dir", new, "--real")
+    assert "The site will alert room." in soundfix(*RESTORE_REAL, backup, "--dir", new)
     if settings_come == "after":
         init(new)
     settings = load_settings(new / SETTINGS_FILE)
@@ -145,8 +145,11 @@ def test_a_restore_changes_nothing_until_it_is_told_whether_it_is_a_trial(tmp_pa
     before = contents(tmp_path)
     said = refusal("restore", backup, "--dir", new, "--keep-tokens", "--replace")
     assert "not both" in refusal("restore", backup, "--dir", new, "--real", "--trial")
-    assert "alerts `room`, mqtt `forest`" in said and contents(tmp_path) == before
-    real, trial = (shlex.split(line)[1:] for line in said.splitlines() if line.startswith("  soundfix "))
+    assert "--real" in said and "--trial" in said and contents(tmp_path) == before
+    trial, real = (
+        ("restore", backup, "--dir", new, "--trial"),
+        (*RESTORE_REAL, backup, "--dir", new, "--replace"),
+    )
     assert "This is a trial" in soundfix(*trial)
     if settings_come == "after":
         init(new)
@@ -172,7 +175,7 @@ def test_a_tool_that_was_removed_since_the_backup_stays_removed_and_the_restore_
     if keys == "new":
         shutil.rmtree(old / "keys")
         soundfix("init", old)
-    said = soundfix("restore", backup, "--dir", old, "--replace", "--real")
+    said = soundfix(*RESTORE_REAL, backup, "--dir", old, "--replace")
     assert "alerts `room`, but" in said and "ALERT NOBODY" in said
     assert (old / SETTINGS_FILE).read_text() == text
 
@@ -181,7 +184,7 @@ def test_a_backup_of_an_earlier_release_says_that_it_has_no_settings(tmp_path, o
     with node_of(old):
         pass
     export_archive(old / "n1" / "archive.sqlite", backup := tmp_path / "backup")
-    said = soundfix("restore", backup, "--dir", tmp_path / "new")
+    said = soundfix(*RESTORE_REAL, backup, "--dir", tmp_path / "new")
     assert "has no settings" in said and "ALERT NOBODY" in said
 
 
@@ -197,12 +200,12 @@ def test_a_restore_keeps_what_an_admin_took_away_or_names_the_tokens_that_return
         node.ask("POST", "/v1/withdrawals", json.dumps({"token": stolen["id"], "since": 0}))
     if history == "is lost":
         shutil.rmtree(old / "n1")
-    said = soundfix("restore", backup, "--dir", old, "--replace", "--real")
+    said = soundfix(*RESTORE_REAL, backup, "--dir", old, "--replace")
     assert narrowed["id"] in said
     assert ("stolen gateway" in said) == (history == "is lost")
     if history == "is lost":
         assert "stolen" not in soundfix(
-            "restore", backup, "--dir", old, "--replace", "--real", "--revoke", stolen["id"]
+            *RESTORE_REAL, backup, "--dir", old, "--replace", "--revoke", stolen["id"]
         )
     with node_of(old, True) as node:
         assert node.ask("POST", "/v1/reports", "", token=stolen["token"]).status == 401
@@ -245,7 +248,7 @@ def test_a_backup_never_takes_a_history_that_was_replaced(tmp_path, ports):
     add_reports(site / "n3", 2)
     soundfix("backup", tmp_path / "first", "--dir", site, "--incomplete")
     add_reports(site / "n3", 5)
-    soundfix("restore", tmp_path / "first", "--dir", site, "--replace", "--name", "n1")
+    soundfix(*RESTORE_REAL, tmp_path / "first", "--dir", site, "--replace", "--name", "n1")
     assert "without that node" in refusal("backup", tmp_path / "second", "--dir", site, "--name", "n3")
     assert "2 reports" in soundfix("backup", tmp_path / "second", "--dir", site)
 
@@ -264,6 +267,6 @@ def test_a_rebuilt_machine_gets_the_files_that_its_settings_name(tmp_path, old):
     assert (old / "machines/n1/https.key").read_text() == "https.key"
     for path in files:
         path.unlink()
-    said = soundfix("restore", tmp_path / "backup", "--dir", old, "--replace", "--real")
+    said = soundfix(*RESTORE_REAL, tmp_path / "backup", "--dir", old, "--replace")
     assert "basemap.geojson is MISSING" in said
     assert {path: path.read_text() for path in files} == files

@@ -10,6 +10,7 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
 from soundfix.store.records import Put
+from tests.cluster.folders import RESTORE_REAL
 from tests.cluster.test_guarded_writes import cluster, together, unstarted  # noqa: F401
 from tests.cluster.test_lineage import history_of, one, soundfix, writing  # noqa: F401
 from tests.store.ledgers import START_S, Store
@@ -52,7 +53,7 @@ def test_a_restore_brings_back_the_backup_s_and_keeps_the_later(one, tmp_path, r
     soundfix("backup", backup := tmp_path / "tuesday", "--dir", one.dir)
     with writing(one.n1) as store:
         put(store, register, later)
-    soundfix("restore", backup, "--dir", one.dir, "--replace")
+    soundfix(*RESTORE_REAL, backup, "--dir", one.dir, "--replace")
     settings = history_of(one.n1).settings
     sets = [register.rows(settings, each.pieces) for each in register.history(settings)]
     assert sets[:2] == [saved, later]

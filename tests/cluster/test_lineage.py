@@ -23,8 +23,10 @@ from soundfix.formats.ties import parse_ties
 from soundfix.store.archive_files import read_state
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
-from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token, new_token, token_id_of
 from tests.cluster.folders import (
+    RESTORE_REAL,
     add_reports,
     history_of,
     leave_in_log,
@@ -46,7 +48,7 @@ def backed_up(tmp_path, ports, count):
     soundfix("backup", site.backup, "--dir", site.dir, "--incomplete")
     for number in range(2, count + 1):
         shutil.copytree(site.n1, site.dir / f"n{number}")
-    site.restore = ("restore", site.backup, "--dir", site.dir, "--replace")
+    site.restore = (*RESTORE_REAL, site.backup, "--dir", site.dir, "--replace")
     site.recover = ("recover", "--settings", site.dir / SETTINGS_FILE, "--from-archive")
     return site
 
@@ -77,12 +79,12 @@ def gateways_arrays(node_dir):
 
 @pytest.mark.parametrize("real", ["the same backup", "a later one"])
 def test_a_trial_does_not_vouch_for_a_token(one, tmp_path, real):
-    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--keep-tokens")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare := tmp_path / "spare", "--keep-tokens")
     if real == "a later one":
         add_reports(one.n1, 3)
         one.backup.unlink()
         soundfix("backup", one.backup, "--dir", one.dir)
-    soundfix("restore", one.backup, "--dir", spare, "--replace")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     assert not works(spare / "n1", "chief") and works(spare / "n1", "gateway")
 
 
@@ -98,13 +100,24 @@ def test_the_history_in_service_outranks_one_that_it_replaced(one, tmp_path, com
     assert gateways_arrays(one.n1) == {"new"}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="The limit died with the last archive, and a gateway must not be cut off."
-)
-def test_a_gateways_limit_outlasts_the_loss_of_every_archive(one):
+def test_a_restore_with_no_archive_left_needs_the_changes_since_or_the_word_that_there_were_none(one):
     limit_gateway(one.n1, "oak")
     shutil.rmtree(one.n1)
-    soundfix(*one.restore)
+    restore = ("restore", one.backup, "--dir", one.dir, "--real")
+    limit = ("--limit", token_id_of(hash_token("gateway")), "oak")
+    assert "--no-other-changes" in refusal(*restore, *limit) and not (one.n1 / ARCHIVE_FILE).exists()
+    restore += ("--no-other-changes",)
+    assert "no device token" in refusal(*restore, "--limit", "mistyped", "oak")
+    assert "--places" in refusal(*restore, "--withdraw-array", "a1", "0")
+    assert "no report of a7" in refusal(*restore, "--withdraw-array", "a7", "0", "--places", "keep")
+    soundfix(*restore, *limit, "--withdraw-array", "a1", "0", "--places", "keep")
+    (withdrawal,) = read_all(history_of(one.n1).settings, WITHDRAWAL_PREFIX, Withdrawal)
+    assert gateways_arrays(one.n1) == {"oak"} and (withdrawal.array, withdrawal.since) == ("a1", 0)
+
+
+def test_a_restore_over_the_sites_own_archive_needs_no_such_word(one):
+    limit_gateway(one.n1, "oak")
+    soundfix("restore", one.backup, "--dir", one.dir, "--real", "--replace")
     assert gateways_arrays(one.n1) == {"oak"}
 
 
@@ -138,7 +151,7 @@ def test_repeats_do_not_lift_the_counters_above_a_later_restore_elsewhere(one, t
         soundfix(*command)
         epochs.append(history_of(one.n1).state.epoch)
         now_s += 10
-    soundfix("restore", one.backup, "--dir", tmp_path / "spare")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", tmp_path / "spare")
     assert epochs[0] < epochs[1] < epochs[2] < history_of(tmp_path / "spare/n1").state.epoch
 
 
@@ -174,7 +187,7 @@ def test_a_setting_of_the_backup_that_contradicts_the_new_sites_is_left_out(one,
         path.write_text(path.read_text().replace("[calibration]\n", f"[calibration]\n{lines}\n"))
     soundfix("backup", tmp_path / "second", "--dir", one.dir)
     (new / "cluster.json").unlink()  # As on a machine of the site.
-    assert "where you run `soundfix init`" in soundfix("restore", tmp_path / "second", "--dir", new)
+    assert "where you run `soundfix init`" in soundfix(*RESTORE_REAL, tmp_path / "second", "--dir", new)
     found = load_settings(new / SETTINGS_FILE).calibration
     assert (found.temperature_c, found.speed_of_sound_mps, found.humidity_percent) == (None, 341, 70)
 
@@ -207,7 +220,7 @@ def fork(site, tmp_path, limits):
     soundfix("backup", later := tmp_path / "tuesday", "--dir", site.dir)
     shutil.rmtree(site.n1)
     soundfix(*site.restore)
-    return ties, ("restore", later, "--dir", site.dir, "--replace")
+    return ties, (*RESTORE_REAL, later, "--dir", site.dir, "--replace")
 
 
 def test_ties_that_two_histories_gave_one_version_are_both_kept(one, tmp_path):
@@ -247,7 +260,7 @@ def test_a_gateways_token_outlasts_the_mistaken_restore_of_another_sites_backup(
         store.state.cursor_base = store.state.cursor = store.state.cursor + 2**40
     set_tokens(one.n1, {"new gateway": "device", "stolen": "device", "new chief": "admin"})
     set_tokens(one.n1, {"stolen": None})
-    soundfix("restore", stranger / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    soundfix(*RESTORE_REAL, stranger / ARCHIVE_FILE, "--dir", one.dir, "--replace")
     soundfix(*one.restore)
     assert [works(one.n1, each) for each in ("new gateway", "stolen", "new chief")] == [True, False, False]
 
@@ -261,4 +274,4 @@ def test_what_an_earlier_release_set_aside_is_older_than_all_that_this_one_has(o
 
 def test_the_folder_above_a_replicas_data_is_not_taken_for_a_new_site(one, tmp_path):
     (tmp_path / "data/n2/etcd").mkdir(parents=True)
-    assert "no node would use" in refusal("restore", one.backup, "--dir", tmp_path / "data")
+    assert "no node would use" in refusal(*RESTORE_REAL, one.backup, "--dir", tmp_path / "data")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import secrets
 import shutil
 import sqlite3
 import threading
@@ -29,6 +30,8 @@ from soundfix.cluster.quorum.backing import Replicated, open_backing
 from soundfix.cluster.quorum.channel import Peers, answering
 from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
+from soundfix.cluster.serving.feed import CursorGone, FeedTail
+from soundfix.cluster.stopped import WITHHELD_PREFIX
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
@@ -37,6 +40,7 @@ from soundfix.store.records import Put
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
 from tests.cluster.folders import (
+    RESTORE_REAL,
     add_reports,
     history_of,
     leave_in_log,
@@ -71,7 +75,7 @@ def apart(tmp_path, ports):
         replace(with_new_ports(each, ports), dir=getattr(site, each.name)) for each in site.settings.nodes
     ]
     site.settings = replace(site.settings, nodes=nodes)
-    site.restore = ("restore", site.backup, "--dir", site.n1.parent, "--replace")
+    site.restore = (*RESTORE_REAL, site.backup, "--dir", site.n1.parent, "--replace")
     return site
 
 
@@ -172,7 +176,7 @@ def test_a_replica_that_was_removed_before_a_restore_stays_out(apart):
 
 @pytest.mark.parametrize("was_carried_out", [False, True])
 def test_a_copy_of_a_disk_from_just_after_an_earlier_restore_rejoins(apart, was_carried_out):
-    soundfix("restore", apart.backup, "--dir", apart.n2.parent, "--replace")
+    soundfix(*RESTORE_REAL, apart.backup, "--dir", apart.n2.parent, "--replace")
     if was_carried_out:
         NodeFolder(apart.n1).join(load_origin(apart.n2))
     origin.adopt_origin(apart.n1, Origin(load_origin(apart.n2).generation + 1, 1))
@@ -207,9 +211,9 @@ def test_a_set_of_ties_that_only_another_machine_has_keeps_its_version(apart):
 def test_a_history_that_a_slow_clock_began_is_no_trial_of_its_own_backup(one, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         set_clock(patch, -600)
-        soundfix("restore", one.backup, "--dir", new := tmp_path / "new")
+        soundfix(*RESTORE_REAL, one.backup, "--dir", new := tmp_path / "new")
     set_tokens(new / "n1", {"gateway": None})
-    soundfix("restore", one.backup, "--dir", new, "--replace")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", new, "--replace")
     assert not works(new / "n1", "gateway")
 
 
@@ -217,7 +221,7 @@ def restore_by_a_fast_clock(site, machine, monkeypatch):
     """Returns the state of that history, which has then served."""
     with monkeypatch.context() as patch:
         set_clock(patch, DAY_S)
-        soundfix("restore", site.backup, "--dir", machine, "--replace")
+        soundfix(*RESTORE_REAL, site.backup, "--dir", machine, "--replace")
     (node_dir,) = machine.glob("n?")
     add_reports(node_dir, 1)
     return history_of(node_dir).state
@@ -234,12 +238,35 @@ def test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were(apar
     assert state.revision_floor > seen.revision_floor
 
 
-@pytest.mark.xfail(strict=True, reason="with no disk of the first left, only clocks can order two restores")
-def test_counters_pass_those_of_a_lost_history_that_a_fast_clock_began(one, monkeypatch):
+def is_refused(cursor, node_dir):
+    """Whether the node would answer 410, even once it had published ten thousand lines."""
+    state = history_of(node_dir).state
+    state.cursor += 10_000
+    try:
+        FeedTail.resolve(SimpleNamespace(_state=state), str(cursor))
+    except CursorGone:
+        return True
+    return False
+
+
+def test_a_cursor_of_a_lost_history_that_a_fast_clock_began_is_refused(one, monkeypatch):
     seen = restore_by_a_fast_clock(one, one.dir, monkeypatch)
     shutil.rmtree(one.n1)
     soundfix(*one.restore)
-    assert history_of(one.n1).state.cursor > seen.cursor
+    assert is_refused(seen.cursor + 1, one.n1)
+
+
+@pytest.mark.parametrize("behind_s", [600, DAY_S])
+def test_two_restores_by_a_clock_that_is_before_the_backup_share_no_cursor(one, monkeypatch, behind_s):
+    set_clock(monkeypatch, -behind_s)
+    draws = iter([0.2, 0.2, 0.7, 0.7])
+    monkeypatch.setattr(secrets.SystemRandom, "random", lambda _: next(draws))
+    cursors = []
+    for _ in range(2):
+        shutil.rmtree(one.n1)
+        soundfix(*one.restore, "--trust-clock")
+        cursors.append(history_of(one.n1).state.cursor)
+    assert is_refused(cursors[0] + 1, one.n1)
 
 
 @pytest.mark.parametrize("clock", ["stays fast", "is set right", "is set right by a reboot"])
@@ -264,9 +291,9 @@ def test_a_backup_that_a_fast_clock_took_can_be_restored(one, tmp_path, monkeypa
         soundfix("backup", tmp_path / "ahead", "--dir", one.dir)
         add_reports(one.n1, 1)
         soundfix("backup", tmp_path / "served ahead", "--dir", one.dir)
-    soundfix("restore", tmp_path / "ahead", "--dir", tmp_path / "new")
+    soundfix(*RESTORE_REAL, tmp_path / "ahead", "--dir", tmp_path / "new")
     for command in (
-        ("restore", tmp_path / "served ahead", "--dir", tmp_path / "other"),
+        (*RESTORE_REAL, tmp_path / "served ahead", "--dir", tmp_path / "other"),
         (*one.recover, "n1"),
     ):
         assert "Set the clock" in refusal(*command)
@@ -275,14 +302,14 @@ def test_a_backup_that_a_fast_clock_took_can_be_restored(one, tmp_path, monkeypa
 
 def test_a_drill_changes_nothing_of_a_later_backup(one, tmp_path, monkeypatch):
     set_tokens(one.n1, {"south": "device"})
-    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare := tmp_path / "spare")
     limit_gateway(spare / "n1", "drill")
     retire(spare / "n1")
     set_tokens(spare / "n1", {"south": None, "drill": "device"})
     set_clock(monkeypatch, DAY_S)
     add_reports(one.n1, 1)
     soundfix("backup", friday := tmp_path / "friday", "--dir", one.dir)
-    soundfix("restore", friday, "--dir", spare, "--replace")
+    soundfix(*RESTORE_REAL, friday, "--dir", spare, "--replace")
     assert gateways_arrays(spare / "n1") is None
     assert works(spare / "n1", "south") and not works(spare / "n1", "drill")
     assert RETIREMENT_PREFIX + "1" not in history_of(spare / "n1").settings
@@ -293,7 +320,7 @@ def test_a_restore_by_a_slow_clock_is_not_taken_for_a_drill_when_it_is_undone(on
         set_clock(patch, -600)
         soundfix(*one.restore)
     limit_gateway(one.n1, "oak")
-    soundfix("restore", one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    soundfix(*RESTORE_REAL, one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
     assert gateways_arrays(one.n1) == {"oak"}
 
 
@@ -302,11 +329,11 @@ def test_only_a_real_restore_s_changes_enter_another_of_the_same_backup(one, tmp
     soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", first)
     limit_gateway(spare / "n1", "oak")
     retire(spare / "n1")
-    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     assert gateways_arrays(spare / "n1") == (None if first == "--trial" else {"oak"})
     assert (RETIREMENT_PREFIX + "1" in history_of(spare / "n1").settings) == (first == "--real")
     limit_gateway(spare / "n1", "elm")
-    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     assert gateways_arrays(spare / "n1") == {"elm"}
 
 
@@ -314,9 +341,9 @@ def test_a_trial_s_history_that_is_restored_as_real_is_no_trial(one, tmp_path):
     soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--trial")
     soundfix("init", spare, "127.0.0.1", "--data", spare)
     soundfix("backup", second := tmp_path / "second", "--dir", spare)
-    soundfix("restore", second, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, second, "--dir", spare, "--replace")
     limit_gateway(spare / "n1", "oak")
-    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     assert gateways_arrays(spare / "n1") == {"oak"}
 
 
@@ -330,7 +357,7 @@ def test_a_withdrawal_from_another_log_reaches_the_reports_that_have_other_ids_h
     withdrawal = Withdrawal(id="1", array="a1", since=1.0, time=2.0, by="chief", first_report=first_report)
     with writing(one.n1) as store:
         store.apply(Put(WITHDRAWAL_PREFIX + "1", 0, msgspec.msgpack.encode(withdrawal)))
-    soundfix("restore", second, "--dir", one.dir, "--replace")
+    soundfix(*RESTORE_REAL, second, "--dir", one.dir, "--replace")
     (kept,) = read_all(history_of(one.n1).settings, WITHDRAWAL_PREFIX, Withdrawal)
     assert kept.first_report <= num_shared
 
@@ -358,26 +385,52 @@ def assert_both_histories_changes_stand(node_dir):
 
 def test_a_trial_that_is_kept_takes_what_the_real_site_s_admins_did_since_its_backup(one, tmp_path):
     change_as_admin(one.n1)
-    soundfix("restore", backup_of_a_trial(one, tmp_path / "spare"), "--dir", one.dir, "--replace", "--real")
+    soundfix(*RESTORE_REAL, backup_of_a_trial(one, tmp_path / "spare"), "--dir", one.dir, "--replace")
     assert_both_histories_changes_stand(one.n1)
+
+
+@pytest.mark.parametrize("trial_kept_them", [True, False], ids=["this release", "release 0.5.0"])
+def test_a_trial_that_is_kept_leaves_the_real_site_its_admins_and_rangers(one, tmp_path, trial_kept_them):
+    set_tokens(one.n1, {"ranger": "viewer", "left": "viewer"})
+    one.backup.unlink()
+    soundfix("backup", one.backup, "--dir", one.dir)
+    set_tokens(one.n1, {"left": None})
+    backup = backup_of_a_trial(one, spare := tmp_path / "spare")
+    assert not works(spare / "n1", "ranger")
+    if not trial_kept_them:
+        with writing(spare / "n1") as store:
+            for key in [key for key in store.ledger.settings if key.startswith(WITHHELD_PREFIX)]:
+                store.apply(Put(key, 1, b""))
+        backup.unlink()
+        soundfix("backup", backup, "--dir", spare)
+    assert "DO NOT WORK" not in soundfix("restore", backup, "--dir", one.dir, "--replace", "--real")
+    assert [works(one.n1, each) for each in ("chief", "ranger", "left")] == [True, True, False]
+
+
+def test_a_trial_that_is_kept_after_the_real_disk_is_lost_names_the_tokens_that_it_left_out(one, tmp_path):
+    backup = backup_of_a_trial(one, tmp_path / "spare")
+    shutil.rmtree(one.n1)
+    assert "chief" in soundfix(*RESTORE_REAL, backup, "--dir", one.dir).partition("DO NOT WORK")[2]
+    soundfix(*RESTORE_REAL, backup, "--dir", one.dir, "--replace", "--keep-tokens")
+    assert works(one.n1, "chief")
 
 
 def test_a_trial_s_backup_does_not_become_the_real_site_unasked(one, tmp_path):
     backup = backup_of_a_trial(one, tmp_path / "spare")
-    assert "is of a trial" in refusal("restore", backup, "--dir", one.dir, "--replace")
+    assert "say which this is" in refusal("restore", backup, "--dir", one.dir, "--replace")
 
 
 def test_a_trial_that_is_kept_takes_that_from_the_other_machines_too(apart, tmp_path):
     change_as_admin(apart.n3)
     backup = backup_of_a_trial(apart, tmp_path / "spare")
-    soundfix("restore", backup, "--dir", apart.n1.parent, "--replace", "--real")
+    soundfix(*RESTORE_REAL, backup, "--dir", apart.n1.parent, "--replace")
     take_up_the_restore(apart)
     assert_both_histories_changes_stand(apart.n1)
 
 
 def test_a_trial_that_is_kept_knows_no_more_of_the_real_site_than_its_backup_did(one, tmp_path, monkeypatch):
     def advice(*words):
-        return next(line for line in soundfix("restore", *words).splitlines() if "Make again" in line)
+        return next(line for line in soundfix(*RESTORE_REAL, *words).splitlines() if "Make again" in line)
 
     first = advice(one.backup, "--dir", spare := tmp_path / "spare", "--trial")
     set_clock(monkeypatch, DAY_S)
@@ -390,18 +443,19 @@ def test_a_trial_that_is_kept_knows_no_more_of_the_real_site_than_its_backup_did
 def test_a_trial_cuts_no_gateway_off_however_often_the_real_site_is_restored(one, tmp_path):
     soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", "--trial")
     set_tokens(spare / "n1", {"gateway": None})
-    soundfix("restore", one.backup, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     soundfix("init", spare, "127.0.0.1", "--data", spare)
     soundfix("backup", second := tmp_path / "second", "--dir", spare)
-    soundfix("restore", second, "--dir", spare, "--replace", "--real")
+    soundfix(*RESTORE_REAL, second, "--dir", spare, "--replace")
     assert works(spare / "n1", "gateway")
 
 
-@pytest.mark.xfail(strict=True, reason="a drill that is not given --trial cannot be told from a real restore")
 def test_a_drill_changes_nothing_of_the_backup_that_it_used(one, tmp_path):
-    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare")
+    spare = tmp_path / "spare"
+    assert "--trial" in refusal("restore", one.backup, "--dir", spare)
+    soundfix("restore", one.backup, "--dir", spare, "--trial")
     limit_gateway(spare / "n1", "drill")
-    soundfix("restore", one.backup, "--dir", spare, "--replace")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
     assert gateways_arrays(spare / "n1") is None
 
 
@@ -414,13 +468,13 @@ def test_a_trial_can_be_kept_from_the_broker_before_it_first_starts(one, tmp_pat
         file.write(BROKER)
     soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
     new = tmp_path / "new"
-    assert "take the uplinks of forest" in soundfix("restore", second, "--dir", new, "--real")
+    assert "take the uplinks of forest" in soundfix(*RESTORE_REAL, second, "--dir", new)
     assert list(tomllib.loads((new / SETTINGS_FILE).read_text())) == ["mqtt"]
     if is_trial:
         (new / SETTINGS_FILE).write_text("")
     soundfix("init", new, "127.0.0.1", "--data", new)
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == (not is_trial)
-    soundfix("restore", second, "--dir", new, "--replace", "--real")
+    soundfix(*RESTORE_REAL, second, "--dir", new, "--replace")
     assert len(load_settings(new / SETTINGS_FILE).mqtt) == 1, "a real restore kept a trial's settings"
 
 
@@ -428,7 +482,7 @@ def test_a_trial_whose_nodes_are_written_by_hand_does_not_get_the_broker_back(on
     own = (one.dir / SETTINGS_FILE).read_text()
     (one.dir / SETTINGS_FILE).write_text(own + BROKER)
     soundfix("backup", second := tmp_path / "second", "--dir", one.dir)
-    soundfix("restore", second, "--dir", new := tmp_path / "new", "--real")
+    soundfix(*RESTORE_REAL, second, "--dir", new := tmp_path / "new")
     (new / SETTINGS_FILE).write_text(own)
     soundfix("init", new)
     assert not load_settings(new / SETTINGS_FILE).mqtt
@@ -460,7 +514,7 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
     make_site(new := tmp_path / "new", ports)
     machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")
     start = ("node", "--settings", machine / SETTINGS_FILE, "--name", "n1")
-    soundfix("restore", with_broker, "--dir", machine, "--real")
+    soundfix(*RESTORE_REAL, with_broker, "--dir", machine)
     soundfix(*start)
     copy_out()
     assert "lacks mqtt `forest`" in refusal(*start)
@@ -479,7 +533,7 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
 
 
 def test_a_trial_is_refused_where_a_broker_waits_for_the_first_start(with_broker, tmp_path):
-    soundfix("restore", with_broker, "--dir", new := tmp_path / "new", "--real")
+    soundfix(*RESTORE_REAL, with_broker, "--dir", new := tmp_path / "new")
     bare = shutil.copy(new / "n1" / ARCHIVE_FILE, tmp_path / "with no settings")
     assert "has [[mqtt]]" in refusal("restore", bare, "--dir", new, "--replace", "--trial")
 
@@ -572,5 +626,5 @@ def test_of_two_backups_to_one_file_the_second_is_refused(one, tmp_path, monkeyp
 
 def test_a_backup_is_restored_whatever_lies_beside_it(one, tmp_path):
     (tmp_path / "backups/origin").mkdir(parents=True)
-    soundfix("restore", shutil.copy(one.backup, tmp_path / "backups"), "--dir", tmp_path / "new")
+    soundfix(*RESTORE_REAL, shutil.copy(one.backup, tmp_path / "backups"), "--dir", tmp_path / "new")
     assert (tmp_path / "new/n1" / ARCHIVE_FILE).exists()

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.folders import soundfix
+from tests.cluster.folders import RESTORE_REAL, soundfix
 from tests.cluster.sites import LOOPBACK_ONLY, eventually
 
 
@@ -59,7 +59,7 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     given = json.loads((site.folder / "given.json").read_text())
     if is_backup:
         shutil.rmtree(site.nodes[0]["dir"])
-        soundfix("restore", site.folder / "backup.soundfix", "--dir", site.folder, "--keep-tokens")
+        soundfix(*RESTORE_REAL, site.folder / "backup.soundfix", "--dir", site.folder, "--keep-tokens")
     site.up()
     (node,), site.tokens = site.nodes, given["tokens"]
 

@@ -39,6 +39,7 @@ from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
 from tests.cluster.folders import (
+    RESTORE_REAL,
     add_reports,
     first_tokens,
     history_of,
@@ -68,7 +69,7 @@ def one(tmp_path, ports):
     soundfix("backup", site.backup, "--dir", site.dir)
     add_reports(site.n1, 2)
     leave_in_log(site.n1, lambda store: reports_for(store, 1))
-    site.restore = ("restore", site.backup, "--dir", site.dir, "--replace")
+    site.restore = (*RESTORE_REAL, site.backup, "--dir", site.dir, "--replace")
     site.recover = ("recover", "--settings", site.dir / SETTINGS_FILE, "--from-archive", "n1")
     return site
 
@@ -83,7 +84,7 @@ def four(tmp_path, ports):
     export_archive(site.dir / "n1" / ARCHIVE_FILE, site.backup)
     for name in ("n2", "n3", "n4"):
         shutil.copytree(site.dir / "n1", site.dir / name)
-    site.restore = ("restore", site.backup, "--dir", site.dir)
+    site.restore = (*RESTORE_REAL, site.backup, "--dir", site.dir)
     site.recover = ("recover", "--settings", site.dir / SETTINGS_FILE, "--from-archive")
     return site
 
@@ -167,7 +168,7 @@ def test_a_disk_that_fails_from_any_step_on_leaves_the_old_history_or_the_new(on
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
         with before_each_step(fail):
-            result = invoke("restore", one.backup, "--dir", copy, "--replace")
+            result = invoke(*RESTORE_REAL, one.backup, "--dir", copy, "--replace")
         outcomes.add((result.exit_code, outcome_in(copy / "n1", 3)))
         if next(steps) <= num_good:
             break
@@ -246,13 +247,13 @@ def test_nothing_begins_anew_while_a_node_runs_on_another_machine(four):
 
 def test_a_machine_restores_to_its_own_node(four):
     machine = four.dir / "machines/n3"
-    assert "not the machine of n1" in refusal("restore", four.backup, "--dir", machine, "--name", "n1")
-    soundfix("restore", four.backup, "--dir", machine)
+    assert "not the machine of n1" in refusal(*RESTORE_REAL, four.backup, "--dir", machine, "--name", "n1")
+    soundfix(*RESTORE_REAL, four.backup, "--dir", machine)
     assert [path.parent.name for path in machine.rglob(ARCHIVE_FILE)] == ["n3"]
 
 
 def test_init_does_not_leave_a_restored_history_behind(one, tmp_path):
-    soundfix("restore", one.backup, "--dir", new := tmp_path / "new")
+    soundfix(*RESTORE_REAL, one.backup, "--dir", new := tmp_path / "new")
     assert "holds a restored history" in refusal("init", new, "127.0.0.1", "--data", tmp_path / "data")
     soundfix("init", new, "127.0.0.1", "--data", new)
 
@@ -298,7 +299,7 @@ def test_counters_rise_from_each_new_log_to_the_next(one, tmp_path, monkeypatch,
         set_clock(monkeypatch, 3600 if disk == "is lost" else -1)
         if backup and disk == "is lost":
             shutil.rmtree(one.n1)
-        soundfix(*(("restore", backup, "--dir", one.dir, "--replace") if backup else one.recover))
+        soundfix(*((*RESTORE_REAL, backup, "--dir", one.dir, "--replace") if backup else one.recover))
         state = history_of(one.n1).state
         seen.append((state.cursor, state.epoch, state.revision_floor))
     for counters in zip(*seen, strict=True):
@@ -358,7 +359,7 @@ def test_tokens_that_were_replaced_since_the_backup_leave_an_admin_and_the_gatew
 def test_restores_on_several_machines_at_one_moment_begin_different_logs(four, monkeypatch):
     set_clock(monkeypatch, 0)
     for name in ("n1", "n2"):
-        soundfix("restore", four.backup, "--dir", four.dir / "machines" / name)
+        soundfix(*RESTORE_REAL, four.backup, "--dir", four.dir / "machines" / name)
     assert load_origin(four.dir / "machines/n1/n1") != load_origin(four.dir / "machines/n2/n2")
 
 
@@ -386,7 +387,7 @@ def test_a_restore_gives_no_version_of_the_ties_again_and_keeps_the_later_sets(o
 
 def test_a_restore_is_undone_by_restoring_what_it_set_aside(one):
     soundfix(*one.restore)
-    soundfix("restore", one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
+    soundfix(*RESTORE_REAL, one.n1 / "set-aside/0001-replaced" / ARCHIVE_FILE, "--dir", one.dir, "--replace")
     assert history_of(one.n1).state.next_report_id == 6 and works(one.n1, "chief")
 
 

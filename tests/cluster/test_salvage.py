@@ -20,7 +20,16 @@ from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
 from soundfix.store.senders import Sender
-from tests.cluster.folders import history_of, leave_in_log, put_token, refusal, reports_for, soundfix, writing
+from tests.cluster.folders import (
+    RESTORE_REAL,
+    history_of,
+    leave_in_log,
+    put_token,
+    refusal,
+    reports_for,
+    soundfix,
+    writing,
+)
 from tests.cluster.simulation import Cluster
 from tests.cluster.test_copies import at_level, bring, withdraw
 from tests.cluster.test_service import stored_reports
@@ -66,7 +75,7 @@ def spoil(site, table, where):
 def salvaged(site):
     """Returns what `backup` said, and the archive of a site beside it that is restored from that."""
     said = soundfix("backup", backup := site.parent / "backup", "--dir", site, "--incomplete")
-    soundfix("restore", backup, "--dir", site.parent, "--trust-clock", "--replace")
+    soundfix(*RESTORE_REAL, backup, "--dir", site.parent, "--trust-clock", "--replace")
     check_archive(path := site.parent / "n1" / ARCHIVE_FILE, whole=True)
     backup.unlink()
     return said, contextlib.closing(Archive(path))

@@ -161,10 +161,29 @@ def test_only_the_sites_own_certificates_open_a_nodes_private_ports(tmp_path):
 EXPOSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r50-r51-exposure.md")
 
 
-@EXPOSED
-def test_a_site_that_listens_beyond_its_machine_takes_no_token_in_clear(tmp_path):
-    if run("init", tmp_path, *HOSTS, "--listen", "0.0.0.0").exit_code == 0:
-        assert load_settings(tmp_path / "soundfix.toml").http.certificate
+def test_a_site_that_listens_beyond_its_machine_takes_tokens_in_clear_only_if_told_to(tmp_path):
+    init = ("init", tmp_path / "site", *HOSTS, "--listen", "0.0.0.0")
+    assert "--plain-http" in run(*init).output and not list((tmp_path / "site").iterdir())
+    assert run(*init, "--plain-http").exit_code == 0
+    assert load_settings(tmp_path / "site/machines/n1/soundfix.toml").http.chosen().plain
+
+
+def test_a_new_site_is_given_its_https_files_by_init(tmp_path):
+    for name in ("certificate", "key"):
+        (tmp_path / name).write_text(name)
+    https = ("--https", tmp_path / "certificate", tmp_path / "key")
+    assert run("init", tmp_path / "site", *HOSTS, "--listen", "0.0.0.0", *https).exit_code == 0
+    http = load_settings(tmp_path / "site/machines/n2/soundfix.toml").http.chosen()
+    assert (http.certificate.read_text(), http.key.read_text(), http.plain) == ("certificate", "key", False)
+
+
+@pytest.mark.parametrize("command", ["up", "node"])
+def test_an_existing_site_that_would_take_tokens_in_clear_names_the_step(tmp_path, command):
+    assert run("init", tmp_path, "127.0.0.1", "--data", tmp_path).exit_code == 0
+    path = tmp_path / "soundfix.toml"
+    path.write_text(path.read_text().replace('listen = "127.0.0.1"', 'listen = "0.0.0.0"'))
+    result = run(command, *(["--dir", tmp_path] if command == "up" else ["--settings", path, "--name", "n1"]))
+    assert result.exit_code == 1 and "`plain = true`" in result.output
 
 
 @EXPOSED

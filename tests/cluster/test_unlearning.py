@@ -137,10 +137,23 @@ def test_a_lone_shot_is_located_after_a_withdrawal_that_reaches_back_to_the_inst
     assert line.time == pytest.approx(START_S + LATER_S + 10, abs=0.5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r48-place-from-withdrawn-reports.md"
-)
-def test_a_map_that_rests_on_withdrawn_reports_is_given_up(site):
+def forgetting(site, arrays, since_s):
+    withdrawals = (site.withdrawn(array, since_s, LATER_S) for array in arrays)
+    return [msgspec.structs.replace(each, forgets=each.name) for each in withdrawals]
+
+
+def test_a_map_that_rests_on_withdrawn_reports_is_given_up_if_the_admin_says_so_and_learned_again(site):
+    site.plain.sounds(LATER_S + 5, 2 * LATER_S, 1.0)
     site.until(LATER_S)
-    site.restart([site.withdrawn(array, 0, LATER_S) for array in range(NUM_ARRAYS)])
-    assert not count_calibrated(site.until(LATER_S + 1))
+    site.restart(withdrawals := forgetting(site, range(NUM_ARRAYS), 0))
+    assert not len(site.until(LATER_S + 1).placements)
+    assert (count := count_calibrated(site.until(2 * LATER_S + 10))) > 20
+    site.restart(withdrawals, reread=False)
+    assert count_calibrated(site.until(2 * LATER_S + 11)) >= count
+
+
+def test_only_the_places_that_were_learned_from_withdrawn_reports_are_forgotten(site):
+    before = site.until(LATER_S).arrays["placement"]
+    site.restart([*forgetting(site, [3], 0), *forgetting(site, [4], LATER_S - 10)])
+    after = site.until(LATER_S + 1).arrays["placement"]
+    assert np.flatnonzero((before >= 0) & (after < 0)).tolist() == [site.number(3)]

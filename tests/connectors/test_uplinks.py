@@ -149,13 +149,15 @@ def test_an_uplink_that_neither_the_log_nor_the_disk_has_is_not_answered_as_take
 
 def test_an_uplink_whose_reports_are_refused_is_answered_with_the_cause(node, monkeypatch):
     monkeypatch.setattr("soundfix.web.radios._PATIENCE_S", DEADLINE_S)
-    token = node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "max_unplaced": 0})).json["token"]
+    token = node.ask(
+        "POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None, "max_unplaced": 0})
+    ).json["token"]
     answer = node.ask("POST", "/v1/uplinks/chirpstack", chirpstack(frame(1)), token=token)
     assert (answer.status, "max_unplaced" in answer.json["error"]) == (400, True)
 
 
 def test_a_held_uplink_is_stored_as_withdrawn_if_its_token_is_revoked_meanwhile(node, monkeypatch):
-    issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"})).json
+    issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None})).json
     with monkeypatch.context() as patch:
         patch.setattr(node.service, "submit", refuse)
         answer = node.ask("POST", "/v1/uplinks/chirpstack", chirpstack(frame(1)), token=issued["token"])

@@ -194,7 +194,7 @@ def test_ties_are_replaced_whole_or_not_at_all(node):
 
 
 def test_a_secret_is_shown_once_and_the_last_admin_stays(node):
-    issued = node.ask("POST", "/v1/tokens", '{"role":"device"}').json
+    issued = node.ask("POST", "/v1/tokens", '{"role":"device","arrays":null}').json
     listed = node.ask("GET", "/v1/tokens")
     assert issued["id"] in listed.body.decode()
     assert issued["token"] not in listed.body.decode()

@@ -60,7 +60,7 @@ def test_a_command_whose_answer_is_lost_acts_once_and_succeeds(node, first_answe
 
 def test_a_late_copy_does_not_undo_what_came_after_its_request(node):
     node.ask("POST", "/v1/reports", report(1, array="oak"))
-    device = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"})).json["id"]
+    device = node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None})).json["id"]
     requests = [
         keyed(node, "PUT", "/v1/ties", ties_file("a1")),
         keyed(node, "PUT", "/v1/ties", ties_file("a1")),  # which changes nothing

@@ -22,7 +22,7 @@ from tests.web.test_api import report
 
 
 def issue(node, **limits):
-    return node.ask("POST", "/v1/tokens", json.dumps({"role": "device", **limits})).json
+    return node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None, **limits})).json
 
 
 def bring(node, issued, names, seq=1):
@@ -220,7 +220,7 @@ def test_an_event_that_stands_without_a_withdrawn_array_is_located_again_without
         nearest = node.fire(0)[0]["array"]
         wait_for(lambda: [each["heard_by"] for each in node.events()] == [8])
         (before,) = node.events()
-        withdraw(node, array=nearest, since="2020-01-01T00:00Z")
+        withdraw(node, array=nearest, since="2020-01-01T00:00Z", places="keep")
         (after,) = node.events()
     assert (after["event"], after["revision"]) == (before["event"], before["revision"] + 1)
     assert after["reports"] == [each for each in before["reports"] if each[0] != nearest]
@@ -262,7 +262,22 @@ def test_a_withdrawal_that_would_take_back_nothing_is_refused_with_the_cause(nod
     assert (answer.status, cause in answer.json["error"]) == (400, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r48-any-token-any-array.md")
-def test_a_new_token_cannot_speak_for_another_gateways_array(node):
-    assert bring(node, issue(node), ["oak"]) == {}
-    assert bring(node, issue(node), ["oak"], seq=2).keys() == {"oak"}
+def test_a_device_token_speaks_for_any_array_only_if_the_admin_says_so(node):
+    answer = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"}))
+    assert answer.status == 400 and "null for any" in answer.json["error"]
+    unsaid = CliRunner().invoke(main, ["token", "issue", "device", "--url", node.url, "--token", "admin"])
+    assert unsaid.exit_code == 2 and "--any-array" in unsaid.output
+    secret = command(node, "token", "issue", "device", "--any-array").strip()
+    assert bring(node, {"token": secret}, ["oak", "elm"]) == {}
+
+
+def test_a_withdrawal_that_places_rest_on_waits_for_the_admin_to_keep_or_forget_them(tmp_path):
+    with LocatingNode(tmp_path) as node:
+        nearest = node.fire(0)[0]["array"]
+        answer = node.ask("POST", "/v1/withdrawals", json.dumps({"array": nearest, "since": 0}))
+        assert answer.status == 400 and f"places of 1 arrays, such as {nearest}" in answer.json["error"]
+        assert node.ask("GET", "/v1/withdrawals").json["withdrawals"] == []
+        kept = withdraw(node, array=nearest, since=0, places="keep")
+        assert [each.forgets for each in node.service.census.withdrawals] == [""]
+        command(node, "withdraw", "--of-array", nearest, "--since", "0", "--places", "forget")
+        assert [each.forgets for each in node.service.census.withdrawals] == [kept["id"]]

@@ -81,7 +81,10 @@ def demo(
     # The calibrator's code is compiled on another core while the arrays hear their first sounds.
     compiling = sample_replaying() if is_first_start else contextlib.nullcontext()
     with compiling, tempfile.TemporaryDirectory(prefix="soundfix-demo-") as folder:
-        run_until_signalled(_run(Plan(Path(folder), nodes, None, host, port), forest, seed, ties))
+        # Its tokens guard only a simulated forest, so they may travel in clear.
+        run_until_signalled(
+            _run(Plan(Path(folder), nodes, None, host, port, plain_http=True), forest, seed, ties)
+        )
 
 
 async def _run(plan: Plan, forest: Scenario, seed: int, ties: bool) -> None:

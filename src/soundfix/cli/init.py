@@ -4,10 +4,19 @@ from pathlib import Path
 
 import click
 
+from soundfix.cli import options
 from soundfix.cluster.files import site_folder
 from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, NodeSettings, has_nodes
+from soundfix.cluster.files.settings import (
+    LOOPBACK,
+    SETTINGS_FILE,
+    HttpSettings,
+    NodeSettings,
+    has_nodes,
+)
 from soundfix.model.errors import InputError
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.command()
@@ -22,7 +31,22 @@ from soundfix.model.errors import InputError
     show_default=True,
     help="The folder, on each machine, in which its node's data folder is made.",
 )
-def init(site_dir: Path, hosts: tuple[str, ...], replicas: int | None, listen: str, data: Path) -> None:
+@click.option(
+    "--https",
+    type=(_FILE, _FILE),
+    metavar="CERTIFICATE KEY",
+    help="PEM files, with which clients use HTTPS. They are copied to each machine.",
+)
+@options.plain_http
+def init(
+    site_dir: Path,
+    hosts: tuple[str, ...],
+    replicas: int | None,
+    listen: str,
+    data: Path,
+    https: tuple[Path, Path] | None,
+    plain_http: bool,
+) -> None:
     """Make the files for a site with a node on each HOST, named n1, n2 and so on.
 
     Copy DIR/machines/NAME to that node's machine. Keep DIR itself private: it has the first tokens, and
@@ -31,13 +55,16 @@ def init(site_dir: Path, hosts: tuple[str, ...], replicas: int | None, listen: s
     site_dir = site_dir.absolute()
     with locked(site_dir):
         exists = has_nodes(site_dir)
-        if exists and hosts:
-            raise InputError(f"{site_dir} has a site already: edit its {SETTINGS_FILE}, and give no HOST")
+        if exists and (hosts or https or plain_http):
+            raise InputError(
+                f"{site_dir} has a site already: edit its {SETTINGS_FILE}, and give no HOST or option"
+            )
         if not exists and not hosts:
             raise click.UsageError("a new site needs a HOST for each node")
         if hosts:
             num_replicas = site_folder.count_replicas(len(hosts), replicas)
-            site_folder.create_settings(site_dir, _lay_out(hosts, num_replicas, data), listen)
+            http = HttpSettings(listen, *https or ()).chosen(plain=plain_http)
+            site_folder.create_settings(site_dir, _lay_out(hosts, num_replicas, data), http)
         settings, cluster = site_folder.prepare_site(site_dir)
         cluster.nodes = [
             site_folder.NodeEntry(node.name, settings.http.url(node.host, node.port))

@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from soundfix.cli import options
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.carried import check_added
@@ -25,6 +26,7 @@ from soundfix.web.front import WebFront
 @click.option("--name", required=True, help="Which of the settings' nodes this is.")
 @click.option("--host", help="In place of `http.listen`.")
 @click.option("--port", type=click.IntRange(1, 65535), help="In place of the node's `port`.")
+@options.plain_http
 @click.option("--etcd", help="In place of `log.etcd`.")
 @click.option("--port-fd", type=int, hidden=True, help="The port, as `up` has opened it.")
 @click.option("--site-url", "urls", multiple=True, hidden=True, help="Of each node, as `up` has chosen it.")
@@ -33,6 +35,7 @@ def node(
     name: str,
     host: str | None,
     port: int | None,
+    plain_http: bool,
     etcd: str | None,
     port_fd: int | None,
     urls: tuple[str, ...],
@@ -46,7 +49,7 @@ def node(
     own = settings.node(name)
     settings = replace(
         settings,
-        http=replace(settings.http, listen=host or settings.http.listen),
+        http=settings.http.chosen(host, plain_http),
         log=replace(settings.log, etcd=etcd or settings.log.etcd),
     )
     log_to_stderr(name)

@@ -1,7 +1,9 @@
 """`soundfix restore`: a site from a backup, on one node or many."""
 
-import shlex
+from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -11,8 +13,10 @@ from soundfix.cluster import restoring
 from soundfix.cluster.files.carried import RESTORED_FOLDER
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
-from soundfix.formats.times import format_time
+from soundfix.cluster.later_changes import LaterChanges
+from soundfix.formats.times import format_time, parse_time
 from soundfix.model.errors import InputError
+from soundfix.store.senders import Places
 from soundfix.store.settings import Token
 
 
@@ -33,6 +37,29 @@ from soundfix.store.settings import Token
     "--revoke", metavar="ID", multiple=True, help="A token that is not to come back; repeat for more."
 )
 @click.option(
+    "--limit",
+    type=(str, str),
+    metavar="ID ARRAY",
+    multiple=True,
+    help="A device token was limited since the backup, and this is one of its arrays; repeat for more.",
+)
+@click.option(
+    "--withdraw-token",
+    type=(str, str),
+    metavar="ID SINCE",
+    multiple=True,
+    help="This token's reports were withdrawn since the backup; repeat for more.",
+)
+@click.option("--withdraw-array", type=(str, str), metavar="NAME SINCE", multiple=True, help="Likewise.")
+@click.option(
+    "--places", type=click.Choice(["keep", "forget"]), help="As for `withdraw`. Needed with those two."
+)
+@click.option(
+    "--no-other-changes",
+    is_flag=True,
+    help="No other gateway was revoked or limited since the backup, and no other reports were withdrawn.",
+)
+@click.option(
     "--keep-tokens", is_flag=True, help="Keep every viewer and admin token that is not known to be revoked."
 )
 @click.option(
@@ -45,44 +72,63 @@ def restore(
     trial: bool,
     name: str | None,
     replace: bool,
-    revoke: tuple[str, ...],
     keep_tokens: bool,
     trust_clock: bool,
+    **changes: Any,
 ) -> None:
     """Make the backup in FILE a site's history. Stop every node first, and start them all afterwards.
 
-    The site may have any number of nodes, whatever the backup's had. Epochs, revisions and cursors jump
-    past any that clients may have seen. A new site gets the backup's settings. If those have brokers or
-    alerts, --real or --trial must be given.
-    Device tokens go on working. A viewer or admin token does only if an archive of the site survives on this
-    machine, to show that it has not been revoked.
+    Give --real or --trial. The site may have any number of nodes, whatever the backup's had. Epochs,
+    revisions and cursors jump past any that clients may have seen. A new site gets the backup's settings.
+
+    If no archive of the site survives on this machine, nothing shows what admins have taken away since the
+    backup. A real restore then needs those changes, and --no-other-changes. Device tokens go on working, but
+    viewer and admin tokens only with --keep-tokens.
     """
-    if real and trial:
-        raise InputError("give --real or --trial, not both")
-    purpose: restoring.Purpose | None = "real" if real else "trial" if trial else None
-    ids = list(map(id_of, revoke))
-    try:
-        restored = restoring.restore(file, site_dir, name, replace, ids, keep_tokens, trust_clock, purpose)
-    except restoring.PurposeUnknown as error:
-        flags = {"--replace": replace, "--keep-tokens": keep_tokens, "--trust-clock": trust_clock}
-        words = [
-            "soundfix",
-            "restore",
-            str(file),
-            "--dir",
-            str(site_dir),
-            *(["--name", name] if name else []),
-        ]
-        words += [*(f"--revoke={each}" for each in ids), *(flag for flag, given in flags.items() if given)]
+    if real == trial:
         raise InputError(
-            f"{error}. Nothing has been changed. Say which this is.\n"
-            f"The real site, which takes the uplinks and alerts the rangers:\n  {shlex.join(words)} --real\n"
-            f"A trial, which does neither:\n  {shlex.join(words)} --trial"
+            "give --real or --trial, not both"
+            if real
+            else "say which this is. Nothing has been changed.\n"
+            "  --real   The real site. It takes the backup's uplinks, and alerts its rangers.\n"
+            "  --trial  A trial. It does neither, and its changes enter no later restore of the real site."
+        )
+    purpose: restoring.Purpose = "real" if real else "trial"
+    try:
+        restored = restoring.restore(
+            file, site_dir, purpose, _later_changes(**changes), name, replace, keep_tokens, trust_clock
+        )
+    except restoring.ChangesUnknown as error:
+        raise InputError(
+            f"no archive on this machine shows what admins took away after {error}, so nothing was changed. "
+            "A gateway that was revoked or limited since would be trusted again, and withdrawn reports would "
+            "count. Give any such change with --revoke, --limit, --withdraw-token or --withdraw-array, and "
+            "then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
     click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored, trial)
     _tell_of_tokens(site_dir, restored)
     click.echo("\nStart every node.")
+
+
+def _later_changes(
+    revoke: Sequence[str],
+    limit: Sequence[tuple[str, str]],
+    withdraw_token: Sequence[tuple[str, str]],
+    withdraw_array: Sequence[tuple[str, str]],
+    places: Places | None,
+    no_other_changes: bool,
+) -> LaterChanges:
+    limits = defaultdict(list)
+    for token, array in limit:
+        limits[id_of(token)].append(array)
+    withdrawn = [
+        *((id_of(token), None, parse_time(since)) for token, since in withdraw_token),
+        *((None, array, parse_time(since)) for array, since in withdraw_array),
+    ]
+    if withdrawn and not places:
+        raise InputError("give --places, to keep or forget any places that were learned from those reports")
+    return LaterChanges(list(map(id_of, revoke)), limits, withdrawn, places, no_other_changes)
 
 
 def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bool) -> None:

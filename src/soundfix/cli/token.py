@@ -25,6 +25,7 @@ def _limit_options(command: Callable[..., None]) -> Callable[..., None]:
         type=click.IntRange(0),
         help=f"How many of its arrays may have no place yet. For a new token, {MAX_UNPLACED:,}.",
     )(command)
+    command = click.option("--any-array", is_flag=True, help="Let it report for any array.")(command)
     return click.option(
         "--array",
         "arrays",
@@ -33,9 +34,11 @@ def _limit_options(command: Callable[..., None]) -> Callable[..., None]:
     )(command)
 
 
-def _limits(arrays: tuple[str, ...], max_unplaced: int | None) -> dict[str, Any]:
-    given = {"arrays": arrays or None, "max_unplaced": max_unplaced}
-    return {name: value for name, value in given.items() if value is not None}
+def _limits(arrays: tuple[str, ...], any_array: bool, max_unplaced: int | None) -> dict[str, Any]:
+    if any_array and arrays:
+        raise click.UsageError("give --array or --any-array, not both")
+    limits: dict[str, Any] = {} if max_unplaced is None else {"max_unplaced": max_unplaced}
+    return limits | ({"arrays": arrays or None} if arrays or any_array else {})
 
 
 def id_of(name: str) -> str:
@@ -49,8 +52,13 @@ def id_of(name: str) -> str:
 @_limit_options
 @with_client("admin")
 async def issue(client: Client, role: str, label: str, **limits: Any) -> None:
-    """Print a new token. It cannot be shown again."""
-    body = msgspec.json.encode({"role": role, "label": label, **_limits(**limits)})
+    """Print a new token. It cannot be shown again. A device's needs --array or --any-array."""
+    if "arrays" not in (wish := _limits(**limits)) and role == "device":
+        raise click.UsageError(
+            "give --array for each array that it may report for, or --any-array. "
+            "A token for any array can forge a gunshot anywhere"
+        )
+    body = msgspec.json.encode({"role": role, "label": label, **wish})
     issued = await client.call("POST", "/v1/tokens", body=body)
     click.echo(f"Issued the {role} token with the id {issued['id']}:", err=True)
     click.echo(issued["token"])
@@ -59,13 +67,10 @@ async def issue(client: Client, role: str, label: str, **limits: Any) -> None:
 @token.command()
 @click.argument("name", metavar="ID")
 @_limit_options
-@click.option("--any-array", is_flag=True, help="Let it report for any array again.")
 @with_client("admin")
-async def limit(client: Client, name: str, any_array: bool, **limits: Any) -> None:
+async def limit(client: Client, name: str, **limits: Any) -> None:
     """Change what a device token may report. The arrays that you give replace those that it had."""
-    if any_array and limits["arrays"]:
-        raise click.UsageError("give --array or --any-array, not both")
-    if not (wish := _limits(**limits) | ({"arrays": None} if any_array else {})):
+    if not (wish := _limits(**limits)):
         raise click.UsageError("give --array, --any-array or --max-unplaced")
     path = f"/v1/tokens/{quote(id_of(name), safe='')}"
     _print([await client.call("PATCH", path, body=msgspec.json.encode(wish))])

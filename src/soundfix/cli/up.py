@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from soundfix.cli import options
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
@@ -32,14 +33,22 @@ _MAX_NODES = 64
     type=click.IntRange(1, 65535 - _MAX_NODES),
     help="The first node's port; the others follow it. By default the first free ones from 8401.",
 )
-def up(site_dir: Path, nodes: int | None, replicas: int | None, host: str | None, port: int | None) -> None:
+@options.plain_http
+def up(
+    site_dir: Path,
+    nodes: int | None,
+    replicas: int | None,
+    host: str | None,
+    port: int | None,
+    plain_http: bool,
+) -> None:
     """Run a site on this machine, in the foreground, until Ctrl-C or SIGTERM.
 
     When every node is ready, DIR/cluster.json holds their addresses and the first tokens.
     """
 
     async def run() -> None:
-        async with site_running(Plan(site_dir, nodes, replicas, host, port)) as cluster:
+        async with site_running(Plan(site_dir, nodes, replicas, host, port, plain_http)) as cluster:
             for node in cluster.nodes:
                 click.echo(f"{node.name} is ready at {node.url}")
             click.echo(f"The tokens are in {site_dir / CLUSTER_FILE}")

@@ -22,6 +22,11 @@ _WORKING_S = 300.0
 @click.option("--since", help="Received from then on: Unix seconds, or ISO 8601 with a zone.")
 @click.option("--until", help="Likewise. Without it, reports that are yet to come are withdrawn too.")
 @click.option(
+    "--places",
+    type=click.Choice(["keep", "forget"]),
+    help="What becomes of arrays' places that were learned from those reports. Needed if there are any.",
+)
+@click.option(
     "--cancel", metavar="ID", help="Cancel this withdrawal instead, so that its reports count again."
 )
 @with_client("admin", _WORKING_S)

@@ -22,6 +22,7 @@ from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import (
     LOOPBACK,
     SETTINGS_FILE,
+    HttpSettings,
     LogSettings,
     NodeSettings,
     Settings,
@@ -58,6 +59,7 @@ class Plan:
     num_replicas: int | None = None
     host: str | None = None
     port: int | None = None
+    plain_http: bool = False
 
 
 @contextlib.asynccontextmanager
@@ -71,14 +73,14 @@ async def site_running(plan: Plan) -> AsyncIterator[ClusterFile]:
             # First, so that a refusal leaves the folder free for another number of nodes.
             if len(nodes) > 1:
                 find_etcd(LogSettings())
-            create_settings(site_dir, nodes, LOOPBACK)
+            create_settings(site_dir, nodes, HttpSettings())
         settings, cluster = prepare_site(site_dir)
         _check_plan(plan, settings)
+        host = settings.http.chosen(plan.host, plan.plain_http).listen
         if not is_new and not settings.embedded:
             _claim_private_ports(settings, ports)
         async with contextlib.AsyncExitStack() as stack:
             async with running(_explain_delay()):
-                host = plan.host or settings.http.listen
                 cluster.nodes = _entries(plan, site_dir, settings, host, ports, cluster.nodes)
                 processes = await stack.enter_async_context(_processes(cluster.nodes, host))
                 await _until_ready(cluster.nodes, processes)
@@ -144,6 +146,7 @@ def _entries(
         command = [sys.executable, "-P", "-m", "soundfix", "node"]
         command += ["--settings", str(site_dir / SETTINGS_FILE)]
         command += ["--name", node.name, "--host", host, "--port", str(port), *etcd]
+        command += ["--plain-http"] * plan.plain_http
         entries.append(
             NodeEntry(node.name, settings.http.url(reached_at, port), None, str(node.dir), command)
         )

@@ -5,6 +5,7 @@ log survives, as far as the backup or further, and still has it. Gateways' token
 would be lost.
 """
 
+import dataclasses
 import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,14 +13,11 @@ from typing import get_args
 
 import msgspec
 
-from soundfix.cluster.stopped import TRIAL_KEY, History
+from soundfix.cluster.stopped import TRIAL_KEY, WITHHELD_PREFIX, History
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, token_id_of
 from soundfix.store.state import Setting
-
-WITHHELD_PREFIX = "withheld/"
-"""Before a token's key: a restore left that token out, and no admin revoked it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,6 +30,8 @@ class Outlasting:
     """The ids to revoke that no token has."""
     known_until_s: float
     """Whatever an admin took away after this is not known."""
+    has_witness: bool
+    """Whether a history at hand has gone on from the source, and so knows what was taken away since."""
 
 
 def outlast(
@@ -40,29 +40,52 @@ def outlast(
     set_aside: Sequence[History],
     revoke: Collection[str] = (),
     keep_tokens: bool = False,
+    is_trial: bool = False,
 ) -> Outlasting:
     """`revoke` has ids of tokens. `keep_tokens` is the operator's word that no others have been revoked."""
-    settings = _with_later(source, present, set_aside, get_args(Role) if keep_tokens else ("device",))
     histories, newer = [*present, *set_aside], _newer(source, present)
+    source = _with_withheld(source, histories)
+    settings = _with_later(source, present, set_aside, get_args(Role) if keep_tokens else ("device",))
     keys = {_id_of(key): key for key in settings if key.startswith(TOKEN_PREFIX)}
     _revoke(settings, revoke)
     # A restored copy may be a trial, which never heard of a revocation. It is a witness only on a machine
     # that also has the backup's own log. That alone, if it was set aside, says nothing of the time since.
     witnesses = newer if any(each.covers(source) for each in histories) else []
-    withheld = {}
+    # The real site that went on beside a trial is one too, though not of the tokens that the trial issued.
+    real = [
+        each
+        for each in filter(source.is_declared_trial_of, present)
+        if _known_until_s(each) >= _known_until_s(source)
+    ]
+    witnesses, withheld = witnesses or real, {}
     for key in keys.values():
-        token = _token(settings[key])
-        is_shown = witnesses and all(each.settings.get(key, settings[key]).value for each in witnesses)
+        token, unknown = _token(settings[key]), Setting(key) if real else settings[key]
+        is_shown = witnesses and all(each.settings.get(key, unknown).value for each in witnesses)
         if token and token.role != "device" and not (keep_tokens or is_shown):
             withheld[key] = token
-            _delete(settings, key)
-            settings[WITHHELD_PREFIX + key] = Setting(WITHHELD_PREFIX + key, 1, b"")
+            _put(settings, WITHHELD_PREFIX + key, settings[key].value if is_trial else b"")
+            _put(settings, key, None)
     return Outlasting(
         settings,
         withheld,
         [each for each in revoke if each not in keys],
         max(map(_known_until_s, (source, *witnesses))),
+        bool(witnesses),
     )
+
+
+def _with_withheld(source: History, histories: Sequence[History]) -> History:
+    """Return a trial with the tokens that it left out, so that they are judged afresh.
+
+    A trial of release 0.5.0 did not keep them, but the real site may still have them.
+    """
+    settings, real = dict(source.settings), list(filter(source.is_declared_trial_of, histories))
+    for key in filter(source.has_withheld, source.settings) if source.is_trial() else ():
+        kept = [settings[WITHHELD_PREFIX + key], *(each.settings.get(key, Setting(key)) for each in real)]
+        if value := next((each.value for each in kept if each.value), None):
+            _put(settings, key, value)
+            _put(settings, WITHHELD_PREFIX + key, None)
+    return dataclasses.replace(source, settings=settings)
 
 
 def outlast_others(
@@ -83,7 +106,7 @@ def outlast_others(
 
 def _revoke(settings: dict[str, Setting], ids: Collection[str]) -> None:
     for key in [key for key in settings if key.startswith(TOKEN_PREFIX) and _id_of(key) in ids]:
-        _delete(settings, key)
+        _put(settings, key, None)
 
 
 def _newer(source: History, histories: Sequence[History]) -> list[History]:
@@ -120,7 +143,7 @@ def _with_later(
                 settings.setdefault(key, setting)
     for other in histories:
         for key, setting in other.settings.items():
-            is_revoked = not setting.value and WITHHELD_PREFIX + key not in other.settings
+            is_revoked = not setting.value and not other.has_withheld(key)
             if key.startswith(TOKEN_PREFIX) and is_revoked:
                 # Even a trial's word keeps a reader out, but it must not cut a real gateway off.
                 token = _token(settings.get(key, setting))
@@ -221,5 +244,5 @@ def _id_of(key: str) -> str:
     return token_id_of(key.removeprefix(TOKEN_PREFIX))
 
 
-def _delete(settings: dict[str, Setting], key: str) -> None:
-    settings[key] = Setting(key, settings[key].version + 1)
+def _put(settings: dict[str, Setting], key: str, value: bytes | None) -> None:
+    settings[key] = Setting(key, settings.get(key, Setting(key)).version + 1, value)

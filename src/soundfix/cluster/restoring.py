@@ -35,6 +35,7 @@ from soundfix.cluster.files.origin import (
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
+from soundfix.cluster.later_changes import LaterChanges
 from soundfix.cluster.outlasting import Outlasting, outlast, tokens_in_force
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.stopped import (
@@ -50,6 +51,7 @@ from soundfix.cluster.stopped import (
 )
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
 from soundfix.store.archive_files import (
     CLOCK_ALLOWANCE_S,
     RESTORED_POSITION,
@@ -58,14 +60,15 @@ from soundfix.store.archive_files import (
     restore_archive,
 )
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.senders import SENDER_PREFIX, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
 from soundfix.store.state import Setting, State
 
 Purpose = Literal["real", "trial"]
 
 
-class PurposeUnknown(InputError):
-    """The backup is a trial's, or has brokers or tools, which the real site must get and a trial not."""
+class ChangesUnknown(InputError):
+    """Nothing at hand shows what admins took away after the backup."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,16 +148,16 @@ class _StoppedSite:
 def restore(
     backup: Path,
     site_dir: Path,
-    name: str | None,
-    replace: bool,
-    revoke: Collection[str] = (),
+    purpose: Purpose,
+    later: LaterChanges,
+    name: str | None = None,
+    replace: bool = False,
     keep_tokens: bool = False,
     trust_clock: bool = False,
-    purpose: Purpose | None = None,
 ) -> Restored:
     """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
 
-    `revoke` has the ids of tokens that are not to come back. `keep_tokens` brings back all the others.
+    `keep_tokens` brings back every viewer and admin that is not known to be revoked.
     """
     settings = settings_in(site_dir)
     target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
@@ -175,10 +178,6 @@ def restore(
                 "real site's uplinks, or alert its rangers: give --dir a new folder, or take them out"
             )
         carried = carried and carried.for_trial()
-    elif not purpose and carried and carried.connectors():
-        raise PurposeUnknown(f"the backup has {', '.join(carried.connectors())}")
-    elif not purpose and source.is_trial():
-        raise PurposeUnknown("the backup is of a trial")
     if not trust_clock:
         # One machine's clock may have been ahead, and the service's is the majority's.
         _check_clock(backup, min(source.state.active_s, carried.taken_s if carried else math.inf))
@@ -198,15 +197,19 @@ def restore(
                 each.path.parent for each in (*site.present, *site.set_aside) if each.shares_log(source)
             ]
             source = _furthest_from(backup.parent, fellows)
-        kept = outlast(source, site.present, site.set_aside, revoke, keep_tokens)
+        kept = outlast(source, site.present, site.set_aside, later.revoked, keep_tokens, purpose == "trial")
         if kept.unknown and not (settings and len(site.present) < len(settings.replicas) > 1):
             raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
-        secrets = _issue_lacking_tokens(settings, kept, source.state.active_s)
-        if purpose and source.is_trial() != (purpose == "trial"):
+        if purpose == "real" and not (kept.has_witness or later.are_all):
+            raise ChangesUnknown(format_time(kept.known_until_s))
+        _check_withdrawn(source, later)
+        later.apply(kept.settings, max(time.time(), source.state.active_s))
+        secrets = _issue_lacking_tokens(settings, kept, source)
+        if source.is_trial() != (purpose == "trial"):
             version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
             mark = str(kept.known_until_s).encode() if purpose == "trial" else None
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
-        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, revoke) as state:
+        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later.revoked) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
@@ -255,6 +258,15 @@ def _furthest_from(folder: Path, folders: list[Path]) -> History:
         return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, []))
     except UNREADABLE as error:
         raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _check_withdrawn(source: History, later: LaterChanges) -> None:
+    """A mistyped name would leave the reports that were meant counting."""
+    with contextlib.closing(Archive(source.path)) as archive:
+        known = {*archive.roster().arrays.names, *read_all(source.settings, SENDER_PREFIX, str)}
+    for sender, array, _ in later.withdrawn:
+        if (sender or array) not in known:
+            raise InputError(f"the backup has no report of {sender or array}, so there is none to withdraw")
 
 
 def _check_clock(path: Path, served_s: float) -> None:
@@ -340,18 +352,26 @@ def _can_run_here(settings: Settings, node: NodeSettings) -> bool:
     return identity_of(settings.keys, node.name).key.exists() or not settings.keys.exists()
 
 
-def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, now_s: float) -> dict[Role, str]:
+def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, source: History) -> dict[Role, str]:
     """Add a token for each first token that was withheld, and an admin's if there would be none."""
     if settings is None or not (settings.keys / FIRST_TOKENS_FILE).exists():
         return {}  # `up` or `init` will make first tokens.
     first = {TOKEN_PREFIX + digest: role for digest, role in load_first_tokens(settings.keys).items()}
-    lacking = {role for key, role in first.items() if key in kept.withheld}
+    # A trial, which ran in another folder, may have left out some that cannot be brought back.
+    left_out = {
+        key
+        for key in first
+        if source.is_trial() and source.has_withheld(key) and not kept.settings[key].value
+    }
+    lacking = {first[key] for key in first.keys() & {*kept.withheld, *left_out}}
     to_come = [role for key, role in first.items() if key not in kept.settings]
     if "admin" not in (*to_come, *(token.role for token in tokens_in_force(kept.settings))):
         lacking.add("admin")
     secrets = {role: new_secret() for role in sorted(lacking)}
     for role, secret in secrets.items():
-        token = new_token(digest := hash_token(secret), role, f"{role} token after a restore", now_s)
+        token = new_token(
+            digest := hash_token(secret), role, f"{role} token after a restore", source.state.active_s
+        )
         kept.settings[TOKEN_PREFIX + digest] = Setting(
             TOKEN_PREFIX + digest, 1, msgspec.msgpack.encode(token)
         )

@@ -35,6 +35,8 @@ TRIAL_KEY = "trial"
 
 Its value is the time until which the trial knows what the real site's admins did.
 """
+WITHHELD_PREFIX = "withheld/"
+"""Before a token's key: a restore left it out, and no admin revoked it. In a trial this holds the token."""
 UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
 """What reading a history raises if its archive or its log is missing or damaged."""
 
@@ -80,6 +82,10 @@ class History:
     def is_trial(self) -> bool:
         """Return whether it comes from `restore --trial`."""
         return self.is_promoted or bool(self.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).value)
+
+    def has_withheld(self, key: str) -> bool:
+        """Return whether a restore left out the token with this key."""
+        return self.settings.get(WITHHELD_PREFIX + key, Setting(key)).value is not None
 
     def has_served(self) -> bool:
         """Return whether the history in a node's folder has gone past its origin."""

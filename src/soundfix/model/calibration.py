@@ -72,7 +72,7 @@ class Refusal(IntEnum):
     UNCHECKED = 7
     """It was matched with a part of the map that was still rough, and waits for the next solve."""
     WHOLE_SECONDS = 8
-    """Its times are cut to whole seconds. Releases up to 0.4.0 fail on this one."""
+    """Its times are cut to whole seconds."""
     CLOCK_RESTARTS = 9
     """Its clock starts again every few reports, as if at each wake from sleep."""
 
@@ -286,6 +286,8 @@ class Calibration:
     back of all the clocks was a slower link."""
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
+    forgotten: tuple[str, ...] = ()
+    """The ids of the withdrawals whose places have been forgotten."""
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

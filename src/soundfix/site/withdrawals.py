@@ -47,6 +47,8 @@ class Withdrawn(msgspec.Struct, frozen=True):
 
     It is set if another sender's copy counts, or for a reserve that counts in the place of one of these.
     """
+    forgets: str = ""
+    """Its id, if the places that were learned from its reports are to be forgotten."""
 
     def spares(self, ids: Ints) -> Mask:
         """Return which of these reports count all the same."""

@@ -5,6 +5,7 @@ import functools
 import math
 import operator
 import os
+import secrets
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -268,7 +269,7 @@ def amend_restored(path: Path, kept: Iterable[Setting], others: Iterable[State])
         for each in others:
             is_passed = all(map(operator.lt, _counters_after(each, _SHARE_IN_USE * _UNSEEN_S), own))
             if each.cursor_base == old.cursor_base and not is_passed:
-                bounds.append(_counters_after(each, _SHARE_IN_USE * CLOCK_ALLOWANCE_S))
+                bounds.append(_counters_after(each, _SHARE_IN_USE * _drawn(CLOCK_ALLOWANCE_S)))
         changes = _jumping(archive, old, _past(old, old.position, bounds)) if bounds[1:] else Changes(old)
     changes.settings = {setting.key: setting for setting in kept}
     with contextlib.closing(ArchiveWriter(path)) as writer:
@@ -332,10 +333,20 @@ def _counters_after(start: State, span_s: float) -> tuple[int, int, int]:
     )
 
 
+def _drawn(least_s: float) -> float:
+    """Return a span up to twice as long, at random.
+
+    Two histories must not share cursors, though neither knows of the other. Where the clock sets the jump,
+    its microseconds tell them apart. Everywhere else this does.
+    """
+    return least_s * (1 + secrets.SystemRandom().random())
+
+
 def _jump(
     old: State, position: int, now_s: float, began_s: float, known: Iterable[tuple[State, float]]
 ) -> State:
-    level = _counters_after(State(cursor=old.cursor_base), max(0.0, now_s - began_s) + CLOCK_ALLOWANCE_S)
+    site_age_s = now_s - began_s if now_s > began_s else _drawn(CLOCK_ALLOWANCE_S)
+    level = _counters_after(State(cursor=old.cursor_base), site_age_s + CLOCK_ALLOWANCE_S)
     bounds = [level]
     for each, as_of_s in known:
         age_s = now_s - as_of_s
@@ -344,7 +355,7 @@ def _jump(
         if each.cursor_base == old.cursor_base and not is_passed:
             is_known = as_of_s and age_s > -CLOCK_ALLOWANCE_S
             span_s = max(age_s, 0.0) + CLOCK_ALLOWANCE_S if is_known else _UNKNOWN_AGE_S
-            bounds.append(_counters_after(each, _SHARE_IN_USE * span_s))
+            bounds.append(_counters_after(each, _SHARE_IN_USE * _drawn(span_s)))
     return _past(old, position, bounds)
 
 

@@ -4,9 +4,10 @@ A sender is a token, known by its id, or a broker, known as `mqtt/NAME`. Withdra
 settings of the ledger, each under a key of its own, so that two admins never overwrite each other's.
 """
 
+import hashlib
 import re
 from collections.abc import Iterable, Mapping
-from typing import Annotated, NamedTuple, TypeVar
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -35,12 +36,14 @@ MAX_NAMED_ARRAYS = 10_000
 
 ArrayName = Annotated[str, Meta(min_length=1, max_length=64)]
 ArrayNames = Annotated[list[ArrayName], Meta(min_length=1, max_length=MAX_NAMED_ARRAYS)]
+Places = Literal["keep", "forget"]
 Quota = Annotated[int, Meta(ge=0, le=MAX_ARRAYS)]
 
 REVOKED = "the token is unknown or has been revoked"
 NOT_ITS_ARRAY = "this token may not report for that array"
 
 _EUI = re.compile(r"[0-9A-Fa-f]{16}")
+_ID_BYTES = 6
 _Value = TypeVar("_Value")
 
 
@@ -68,6 +71,8 @@ class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     cancelled: bool = False
     first_report: int
     """The number of reports that the site had received before `since`."""
+    places: Places | None = None
+    """What becomes of the places that were learned from those reports, if the admin has said."""
 
 
 class Retirement(msgspec.Struct, frozen=True):
@@ -75,6 +80,14 @@ class Retirement(msgspec.Struct, frozen=True):
 
     arrays: list[str]
     time: float
+
+
+def withdrawal_id(
+    token: str | None, array: str | None, since_s: float, until_s: float | None, num_cancelled: int = 0
+) -> str:
+    """Return an id that follows from what is withdrawn, so that copies of a request meet at one key."""
+    wish = msgspec.msgpack.encode([token, array, since_s, until_s, num_cancelled])
+    return hashlib.sha256(wish).digest()[:_ID_BYTES].hex()
 
 
 def over_quota(max_unplaced: int) -> str:

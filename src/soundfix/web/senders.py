@@ -9,7 +9,7 @@ from msgspec import UNSET, UnsetType
 
 from soundfix.formats.times import parse_end, parse_time
 from soundfix.model.errors import InputError
-from soundfix.store.senders import ArrayName, ArrayNames, Quota, Withdrawal, permitted
+from soundfix.store.senders import ArrayName, ArrayNames, Places, Quota, Withdrawal, permitted
 from soundfix.store.settings import Role, Token
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 
@@ -31,7 +31,7 @@ class TokenLimits(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
 
 
 class NewToken(TokenLimits, kw_only=True):
-    """A request for a token. The label says whose it is."""
+    """A request for a token. The label says whose it is. A device's must give `arrays`."""
 
     role: Role
     label: Annotated[str, msgspec.Meta(max_length=64)] = ""
@@ -70,6 +70,8 @@ class NewWithdrawal(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     array: ArrayName | None = None
     since: float | str
     until: float | str | None = None
+    places: Places | None = None
+    """Whether to keep or forget places that were learned from those reports. Needed if there are any."""
 
 
 class ListedWithdrawal(Withdrawal, frozen=True, omit_defaults=True, kw_only=True):
@@ -112,6 +114,11 @@ async def post_token(request: web.Request) -> web.Response:
     """Issue a token."""
     wish = await read_json(request, NewToken)
     _check_limits(wish.role, wish)
+    if wish.role == "device" and wish.arrays is UNSET:
+        raise InputError(
+            "a device token needs `arrays`: the names that it may report for, or null for any. "
+            "One that may report for any array can forge a gunshot anywhere"
+        )
     token, secret = await request.app[SERVICE].issue_token(
         wish.role, wish.label, request[CALLER], **wish.given()
     )
@@ -161,7 +168,9 @@ async def post_withdrawal(request: web.Request) -> web.Response:
     if until_s is not None and since_s >= until_s:
         raise InputError("`since` must be before `until`")
     service, by = request.app[SERVICE], request[TOKEN].label
-    withdrawal = await service.withdraw(wish.token, wish.array, since_s, until_s, by, request[CALLER])
+    withdrawal = await service.withdraw(
+        wish.token, wish.array, since_s, until_s, by, request[CALLER], wish.places
+    )
     return reply(_listed(withdrawal, False))
 
 

@@ -55,10 +55,6 @@ class Carried(msgspec.Struct):
         """Return the names of the `alerts` or of the `mqtt` brokers."""
         return [each["name"] for each in self.table.get(connector, ())]
 
-    def connectors(self) -> list[str]:
-        """Return the brokers and the tools, as messages name them."""
-        return [f"{connector} `{name}`" for connector in _CONNECTORS for name in self.names(connector)]
-
     def for_trial(self) -> "Carried":
         """Return them without the brokers and the tools, which are the real site's."""
         return replace(self, table={key: each for key, each in self.table.items() if key not in _CONNECTORS})

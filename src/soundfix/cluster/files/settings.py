@@ -22,6 +22,8 @@ SETTINGS_FILE = "soundfix.toml"
 WAITING_FILE = "restored/settings.msgpack"
 """What a restore has brought to a folder that has no nodes yet."""
 LOOPBACK = "127.0.0.1"
+HTTPS_FILES = ("https.pem", "https.key")
+"""Where a new site keeps the certificate and the key that it is given."""
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Name = Annotated[str, Meta(pattern=r"^[a-z][a-z0-9-]{0,31}\Z")]
@@ -60,11 +62,24 @@ class HttpSettings(Section, frozen=True):
     listen: Host = LOOPBACK
     certificate: Path | None = None
     key: Path | None = None
+    plain: bool = False
     basemap: Path | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate is None) != (self.key is None):
             raise ValueError("`certificate` and `key` must be given together")
+
+    def chosen(self, listen: str | None = None, plain: bool = False) -> "HttpSettings":
+        """Returns them with a command's options. Raises InputError for plain HTTP that was not chosen."""
+        http = msgspec.structs.replace(self, listen=listen or self.listen, plain=plain or self.plain)
+        if not (http.certificate or http.plain or _is_loopback(http.listen)):
+            raise InputError(
+                f"on {http.listen}, tokens and arrays' positions would cross the network in clear. If the "
+                "network is private, or a proxy adds TLS, give --plain-http, or set `plain = true` under "
+                f"[http] in {SETTINGS_FILE}. For HTTPS, set `certificate` and `key` there, or give a new "
+                "site's `init` --https"
+            )
+        return http
 
     def url(self, host: str, port: int) -> str:
         return f"{'https' if self.certificate else 'http'}://{join_address(host, port)}"
@@ -220,9 +235,10 @@ def settings_in(site_dir: Path) -> Settings | None:
     return load_settings(site_dir / SETTINGS_FILE) if has_nodes(site_dir) else None
 
 
-def render_settings(nodes: list[NodeSettings], listen: str = LOOPBACK) -> str:
+def render_settings(nodes: list[NodeSettings], http: HttpSettings | None = None) -> str:
     """Returns a settings file for these nodes, with every default shown and explained."""
-    log = LogSettings()
+    log, http = LogSettings(), http or HttpSettings()
+    unless_https, unless_plain = ("" if is_set else "# " for is_set in (http.certificate, http.plain))
     head = f"""\
 # Settings of one soundfix site. Every node reads the same file, when it starts.
 # A path is relative to this file. A line that is commented out shows the default.
@@ -232,10 +248,12 @@ def render_settings(nodes: list[NodeSettings], listen: str = LOOPBACK) -> str:
 
 [http]
 # The address on which nodes answer clients. "0.0.0.0" is every IPv4 address of the machine.
-listen = {_toml(listen)}
+listen = {_toml(http.listen)}
 # PEM files. With them clients use HTTPS, and without them HTTP.
-# certificate = "https.pem"
-# key = "https.key"
+{unless_https}certificate = "{HTTPS_FILES[0]}"
+{unless_https}key = "{HTTPS_FILES[1]}"
+# Whether HTTP without TLS may be served beyond this machine. Tokens then cross the network in clear.
+{unless_plain}plain = {_toml(http.plain)}
 # A GeoJSON file of tracks, rivers and borders, drawn under the map page.
 # basemap = "basemap.geojson"
 
@@ -301,6 +319,13 @@ def render_table(table: dict[str, Any]) -> str:
         else:
             plain.append(f"{name} = {_toml(content)}\n")
     return "".join(plain + sections)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def join_address(host: str, port: int) -> str:

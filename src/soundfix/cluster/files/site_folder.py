@@ -12,7 +12,9 @@ from soundfix.cluster.files.carried import named_files, note_edits, put_back_wai
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, write_durably
 from soundfix.cluster.files.settings import (
+    HTTPS_FILES,
     SETTINGS_FILE,
+    HttpSettings,
     NodeSettings,
     Settings,
     load_settings,
@@ -52,7 +54,7 @@ def count_replicas(num_nodes: int, asked: int | None) -> int:
     return replicas
 
 
-def create_settings(site_dir: Path, nodes: list[NodeSettings], listen: str) -> None:
+def create_settings(site_dir: Path, nodes: list[NodeSettings], http: HttpSettings) -> None:
     path, restored = site_dir / SETTINGS_FILE, site_dir / FIRST_NODE
     is_used = any((site_dir / node.dir).resolve() == restored.resolve() for node in nodes if node.replica)
     if not is_used and any(restored.rglob(ARCHIVE_FILE)):
@@ -68,7 +70,10 @@ def create_settings(site_dir: Path, nodes: list[NodeSettings], listen: str) -> N
             f"{site_dir} has the data of a site of more nodes, but no {SETTINGS_FILE}. Put that file back, "
             "or ask for as many nodes as the site had: fewer would start without what only the others hold"
         )
-    text = render_settings(nodes, listen)
+    if http.certificate and http.key:
+        for name, given in zip(HTTPS_FILES, (http.certificate, http.key), strict=True):
+            write_durably(site_dir / name, given.read_bytes())
+    text = render_settings(nodes, http)
     note_edits(site_dir, {"nodes": tomllib.loads(text)["nodes"]})
     write_durably(path, text.encode())
     try:

@@ -15,7 +15,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
-from soundfix.site.withdrawals import names_of
+from soundfix.site.withdrawals import Withdrawn, names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
@@ -100,7 +100,7 @@ class CalibratorRole:
         self, worker: Worker, tenure: Tenure, exclude: Exclude, return_wait_s: float
     ) -> Calibrated:
         """Return the last result once another calibrator must start: one cannot unlearn, or read back."""
-        names, begun_s = names_of(exclude.withdrawals), time.monotonic()
+        names, begun_s = _changes_with(exclude.withdrawals), time.monotonic()
         while True:
             result = await self._run_round(worker, tenure)
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
@@ -108,7 +108,7 @@ class CalibratorRole:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(result.pause_s):
                     await self._fixes_changed.wait()
-            if names_of(self._census.withdrawals) != names:
+            if _changes_with(self._census.withdrawals) != names:
                 return result
 
     async def _run_round(self, worker: Worker, tenure: Tenure) -> Calibrated:
@@ -134,3 +134,8 @@ class CalibratorRole:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Put) and record.key in (TIES_KEY, TEST_SOUNDS_KEY):
             self._fixes_changed.set()
+
+
+def _changes_with(withdrawals: list[Withdrawn]) -> object:
+    """Return what differs whenever a calibrator must start again."""
+    return names_of(withdrawals), [each.forgets for each in withdrawals]

@@ -16,6 +16,7 @@ from soundfix.calibrate.signs import Signs
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.unfit import describe_unfit
 from soundfix.cluster.roles.absentees import Absentees, crowd
+from soundfix.cluster.roles.forgetting import with_places_forgotten
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
@@ -70,15 +71,17 @@ class CalibratorHost:
         if not prepare.resumes:
             self._progress.discard()
         saved: _Work | None = self._progress.load(self._workers) if prepare.reread else None
+        remaining = with_places_forgotten(stored, self._archive, prepare.exclude.withdrawals)
         if (
             saved
+            and remaining is stored
             and 0 <= state.next_report_id - saved.next_id <= _MOST_REREAD
             and _is_among(stored, saved.newest, saved.committed)
         ):
             self._work, self._unsent = saved, not _is_among(stored, saved.newest)
             self._workers.roster = saved.shortlist.roster
         else:
-            self._work, self._unsent = self._begin(stored, prepare.exclude), False
+            self._work, self._unsent = self._begin(remaining, prepare.exclude), remaining is not stored
         self._base: Calibration | None = None
         self._unfit = set[tuple[str, Refusal]]()
         self._num_packed, self._unsaved_s = 0, 0.0
@@ -162,7 +165,8 @@ class CalibratorHost:
             _logger.warning("%s", warning)
         self._unfit.update(outcome.unfit)
         if outcome.calibration is not None:
-            work.newest = work.shortlist.for_site(outcome.calibration)
+            found = work.shortlist.for_site(outcome.calibration)
+            work.newest = dataclasses.replace(found, forgotten=work.newest.forgotten)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):
             work.grew_s = request.now_s
         self._unsaved_s += outcome.delay_s

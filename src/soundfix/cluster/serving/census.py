@@ -110,6 +110,12 @@ class Census:
             self._read_ahead.clear()
             await self._read_ahead.wait()
 
+    def as_it_would_be(self, withdrawal: Withdrawal) -> Withdrawn:
+        """Return one that is about to be stored, with the reports that it spares. Give notice of it first."""
+        sparing = self._sparing_with(withdrawal)
+        sparing.read_rest(self._ledger.state.next_report_id)
+        return next(each for each in sparing.withdrawals if each.name.startswith(withdrawal.id))
+
     def _sparing_with(self, withdrawal: Withdrawal) -> Sparing:
         stored = {each.id: each for each in read_all(self._ledger.settings, WITHDRAWAL_PREFIX, Withdrawal)}
         return self._sparing_of([*(stored | {withdrawal.id: withdrawal}).values()])
@@ -312,6 +318,7 @@ def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
         until_s=math.inf if withdrawal.until is None else withdrawal.until,
         first_id=withdrawal.first_report,
         cancelled=withdrawal.cancelled,
+        forgets=withdrawal.id if withdrawal.places == "forget" and not withdrawal.cancelled else "",
     )
 
 

@@ -62,7 +62,9 @@ class FeedTail:
             raise CursorGone("the cursor is not one that this service gave")
         cursor = int(text) or state.cursor_base
         if not state.cursor_base <= cursor <= state.cursor:
-            raise CursorGone("the cursor comes from another site")
+            raise CursorGone(
+                "the cursor comes from another site, or from a history that a restore has replaced"
+            )
         if any(start < cursor < stop for start, stop in state.gaps):
             raise CursorGone("the site was restored from a backup that is older than the cursor")
         if any(start < cursor < stop for start, stop in state.lost_lines):

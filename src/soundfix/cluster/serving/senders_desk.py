@@ -1,6 +1,5 @@
 """What an admin may do about those who bring reports: limit a token, withdraw reports, retire arrays."""
 
-import hashlib
 import itertools
 from collections.abc import Sequence
 
@@ -19,13 +18,17 @@ from soundfix.store.senders import (
     NOTICE_KEY,
     RETIREMENT_PREFIX,
     WITHDRAWAL_PREFIX,
+    Places,
     Retirement,
     Withdrawal,
     read_all,
+    withdrawal_id,
 )
 from soundfix.store.settings import Token
+from soundfix.store.unfounded import unfounded_arrays
 
 _ID_BYTES = 6
+_NAMES_SHOWN = 5
 
 _encode = msgspec.msgpack.encode
 
@@ -63,10 +66,12 @@ class SendersDesk(SettingsDesk):
         until_s: float | None,
         by: str,
         caller: Caller = SERVICE_ITSELF,
+        places: Places | None = None,
     ) -> Withdrawal:
         """Withdraw a sender's or an array's reports. The leader then puts right what rested on them.
 
-        One that repeats a withdrawal in force is that withdrawal.
+        One that repeats a withdrawal in force is that withdrawal, though it may come to forget its places.
+        Raises `InputError` if places were learned from those reports, and `places` is not given.
         """
         await self._replica.barrier()
         roster, archiver = self._replica.ledger.roster, self._replica.archiver
@@ -80,12 +85,14 @@ class SendersDesk(SettingsDesk):
         first_report = await archiver.search(Archive.first_id_since, since_s, archiver.stored.next_report_id)
 
         def decide() -> Change | str:
-            # The id follows from what is withdrawn, so that copies on different nodes meet at one key.
             for num_cancelled in itertools.count():
-                wish = _encode([token, array, since_s, until_s, num_cancelled])
-                name = hashlib.sha256(wish).digest()[:_ID_BYTES].hex()
+                name = withdrawal_id(token, array, since_s, until_s, num_cancelled)
                 if (earlier := self._read(WITHDRAWAL_PREFIX + name, Withdrawal)) is None:
                     break
+                if not earlier.cancelled and places == "forget" != earlier.places:
+                    return Change(
+                        WITHDRAWAL_PREFIX + name, _encode(msgspec.structs.replace(earlier, places=places))
+                    )
                 if not earlier.cancelled:
                     return WITHDRAWAL_PREFIX + name
             new = Withdrawal(
@@ -97,18 +104,34 @@ class SendersDesk(SettingsDesk):
                 time=round(now_s, 3),
                 by=by,
                 first_report=first_report,
+                places=places,
             )
             return Change(WITHDRAWAL_PREFIX + name, _encode(new))
 
-        await self._give_notice(decide(), caller)
+        await self._give_notice(change := decide(), caller)
+        if places is None and isinstance(change, Change) and change.value:
+            await self._refuse_if_places_rest_on(msgspec.msgpack.decode(change.value, type=Withdrawal))
         withdrawal = self._read((await write(self._replica, caller, decide)).key, Withdrawal)
         assert withdrawal is not None, "no withdrawal is ever deleted"
         return withdrawal
 
-    async def cancel_withdrawal(self, withdrawal_id: str, caller: Caller = SERVICE_ITSELF) -> bool:
+    async def _refuse_if_places_rest_on(self, withdrawal: Withdrawal) -> None:
+        withdrawn = self.census.as_it_would_be(withdrawal)
+        if arrays := await self._replica.archiver.search(unfounded_arrays, withdrawn):
+            names = ", ".join(
+                self._replica.ledger.roster.arrays.names[each] for each in arrays[:_NAMES_SHOWN]
+            )
+            raise InputError(
+                f"the places of {len(arrays)} arrays, such as {names}, were learned from these reports, so "
+                "nothing was withdrawn. If the reports may be forged, set `places` to `forget`: those arrays "
+                "then locate nothing until new sounds place them, even if the withdrawal is cancelled. If "
+                "the places are right, set it to `keep`. The command's option is --places"
+            )
+
+    async def cancel_withdrawal(self, name: str, caller: Caller = SERVICE_ITSELF) -> bool:
         """Make a withdrawal's reports count again. Return whether there is such a withdrawal."""
         await self._replica.barrier()
-        if withdrawal := self._read(key := WITHDRAWAL_PREFIX + withdrawal_id, Withdrawal):
+        if withdrawal := self._read(key := WITHDRAWAL_PREFIX + name, Withdrawal):
             cancelled = _encode(msgspec.structs.replace(withdrawal, cancelled=True))
             await self._give_notice(Change(key, cancelled), caller)
             await write(self._replica, caller, lambda: Change(key, cancelled))

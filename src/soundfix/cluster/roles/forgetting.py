@@ -1,0 +1,45 @@
+"""Takes out of a calibration the places that an admin has chosen to forget with a withdrawal.
+
+Each withdrawal is acted on once, and the epoch records that, so a place that is learned again stays.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.calibrate.state.gaps import Gaps
+from soundfix.model.arrays import Mask
+from soundfix.model.calibration import NO_ROW, Calibration, Reason, State
+from soundfix.model.tables import renumbering
+from soundfix.site.withdrawals import Withdrawn
+from soundfix.store.archive import Archive
+from soundfix.store.unfounded import unfounded
+
+
+def with_places_forgotten(
+    stored: Calibration, archive: Archive, withdrawals: Sequence[Withdrawn]
+) -> Calibration:
+    """Return the calibration once those withdrawals are acted on. It is the same one if they all were."""
+    news = [each for each in withdrawals if each.forgets not in ("", *stored.forgotten)]
+    if not news:
+        return stored
+    dropped = np.any([unfounded(archive, stored, each) for each in news], axis=0)
+    return replace(_without(stored, dropped), forgotten=(*stored.forgotten, *(each.forgets for each in news)))
+
+
+def _without(stored: Calibration, dropped: Mask) -> Calibration:
+    """Remove some placements with their clocks. An array that stood in one is unlinked."""
+    arrays, gaps = stored.arrays.copy(), Gaps(stored.gaps)
+    lost = np.append(dropped, False)[arrays["placement"]]
+    gaps.know_arrays(len(arrays))
+    gaps.reopen(stored.placements[arrays["placement"][lost]])
+    kept = ~dropped[stored.clocks["placement"]]
+    clocks = stored.clocks[kept]
+    clocks["placement"] = renumbering(~dropped)[clocks["placement"]]
+    arrays["placement"] = renumbering(~dropped)[arrays["placement"]]
+    arrays["clock"] = np.where(lost, NO_ROW, renumbering(kept)[arrays["clock"]])
+    arrays["state"][lost], arrays["reason"][lost] = State.CALIBRATING, Reason.UNLINKED
+    return replace(
+        stored, arrays=arrays, placements=stored.placements[~dropped], clocks=clocks, gaps=gaps.table
+    )
