@@ -77,6 +77,7 @@ class LiveSpans:
         self.radio = Radio(calibration.radio_delays_s)
         if not self._has_epoch:
             clocks = calibration.clocks[~calibration.clocks["rough"]]
+            clocks = clocks[clocks["array"] < len(self._arrays)]
             shown_s = np.minimum(clocks["reference_array_time_s"], clocks["until_array_time_s"])
             heard_s = site_time_s(clocks, shown_s) + self.radio.usual_s
             order = np.argsort(heard_s)
