@@ -39,7 +39,9 @@ def bring(cluster, sender, reports):
 
 def withdraw(cluster, sender, since_s=0.0, until_s=None):
     node = cluster.nodes[0]
-    withdrawal = cluster.call(node, node.service.withdraw(sender.name, None, since_s, until_s, "Ada"))
+    withdrawal = cluster.call(
+        node, node.service.withdraw(sender.name, None, since_s, until_s, "Ada", places="keep")
+    )
     cluster.until(lambda: all(done for _, done in cluster.call(node, node.service.withdrawals())))
     return withdrawal
 
@@ -256,7 +258,7 @@ def test_a_shot_returns_however_soon_the_withdrawal_of_its_copies_is_cancelled(c
     withdraw(cluster, ROGUE)
     cluster.run(60 + phase_s)
     service = (node := cluster.nodes[0]).service
-    withdrawal = cluster.call(node, service.withdraw(HONEST.name, None, since_s, None, "Ada"))
+    withdrawal = cluster.call(node, service.withdraw(HONEST.name, None, since_s, None, "Ada", places="keep"))
     cursor = service._state.cursor
     cluster.until(lambda: service._state.cursor > cursor)
     cluster.call(node, service.cancel_withdrawal(withdrawal.id))
@@ -300,7 +302,7 @@ def test_copies_are_read_a_chunk_at_a_time_and_only_if_a_withdrawal_bears_on_the
     monkeypatch.setattr(RecentCopies, "of", note)
     withdraw(cluster, ROGUE)
     assert (max(sizes), sum(sizes)) == (CHUNK_REPORTS, 3 * 9000)
-    cluster.call(node, node.service.withdraw(None, "a1", cluster.wall_s - 1, None, "Ada"))
+    cluster.call(node, node.service.withdraw(None, "a1", cluster.wall_s - 1, None, "Ada", places="keep"))
     cluster.run(2)
     assert sum(sizes) == 3 * 9000
 
@@ -326,7 +328,7 @@ def test_what_comes_while_the_nodes_read_ahead_counts_as_it_would_have(cluster, 
             await asyncio.sleep(0.01)
         await asyncio.sleep(1.5)
         await service.submit([reports[1], reports[-1]], HONEST)
-        await service.withdraw(None, "a1", 0.0, 1.0, "Ada")
+        await service.withdraw(None, "a1", 0.0, 1.0, "Ada", places="keep")
         assert len(service.census.withdrawals) == 1
 
     monkeypatch.setattr("soundfix.cluster.serving.sparing._SLICE_CHUNKS", 1)
@@ -335,7 +337,11 @@ def test_what_comes_while_the_nodes_read_ahead_counts_as_it_would_have(cluster, 
     bring(cluster, ROGUE, reports)
     bring(cluster, HONEST, reports[::3])
     cluster.run(2)
-    together(cluster, (node, service.withdraw(ROGUE.name, None, 0.0, None, "Ada")), (node, meanwhile()))
+    together(
+        cluster,
+        (node, service.withdraw(ROGUE.name, None, 0.0, None, "Ada", places="keep")),
+        (node, meanwhile()),
+    )
     assert counted(cluster) == sorted([1, 8999, *range(0, 9000, 3)])
     withdrawals = service.census.withdrawals
     restart(cluster)

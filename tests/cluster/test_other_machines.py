@@ -326,7 +326,7 @@ def test_a_restore_by_a_slow_clock_is_not_taken_for_a_drill_when_it_is_undone(on
 
 @pytest.mark.parametrize("first", ["--trial", "--real"])
 def test_only_a_real_restore_s_changes_enter_another_of_the_same_backup(one, tmp_path, first):
-    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", first)
+    soundfix("restore", one.backup, "--dir", spare := tmp_path / "spare", first, "--no-other-changes")
     limit_gateway(spare / "n1", "oak")
     retire(spare / "n1")
     soundfix(*RESTORE_REAL, one.backup, "--dir", spare, "--replace")
@@ -430,7 +430,11 @@ def test_a_trial_that_is_kept_takes_that_from_the_other_machines_too(apart, tmp_
 
 def test_a_trial_that_is_kept_knows_no_more_of_the_real_site_than_its_backup_did(one, tmp_path, monkeypatch):
     def advice(*words):
-        return next(line for line in soundfix(*RESTORE_REAL, *words).splitlines() if "Make again" in line)
+        return next(
+            line
+            for line in soundfix("restore", "--no-other-changes", *words).splitlines()
+            if "Make again" in line
+        )
 
     first = advice(one.backup, "--dir", spare := tmp_path / "spare", "--trial")
     set_clock(monkeypatch, DAY_S)

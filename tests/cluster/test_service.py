@@ -17,6 +17,7 @@ from aiohttp import web
 from soundfix.cluster import restoring
 from soundfix.cluster.connections import Port
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
+from soundfix.cluster.later_changes import LaterChanges
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving.seats import Tenure
@@ -34,6 +35,8 @@ from soundfix.store.records import LEADER, Feed, decode_entry
 from soundfix.store.settings import hash_token
 from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
+
+NONE_SINCE = LaterChanges(are_all=True)
 
 
 @pytest.fixture
@@ -259,11 +262,11 @@ def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_c
     export_archive(store.path, backup := tmp_path / "backup")
     store.close()
     with pytest.raises(InputError, match="--replace"):
-        restoring.restore(backup, tmp_path / "old", None, replace=False, trust_clock=True)
+        restoring.restore(backup, tmp_path / "old", "real", NONE_SINCE, trust_clock=True)
     with pytest.raises(InputError, match="not a sound backup"):
-        restoring.restore(Path(__file__), tmp_path, None, replace=False)
+        restoring.restore(Path(__file__), tmp_path, "real", NONE_SINCE)
     assert not (tmp_path / "n1").exists()
-    jumped = restoring.restore(backup, tmp_path, None, replace=False, trust_clock=True).state
+    jumped = restoring.restore(backup, tmp_path, "real", NONE_SINCE, trust_clock=True).state
     with new_cluster(num_nodes=1, base=RESTORED_POSITION) as cluster:
         cluster.start()
         (node,) = cluster.nodes

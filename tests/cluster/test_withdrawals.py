@@ -40,7 +40,7 @@ def test_a_withdrawal_is_finished_whatever_happens_to_its_leader(monkeypatch, tm
         leader = cluster.leader()
         assert live_events(leader)[1] == [-300] * 12 + [300] * 12
         cursor = leader.service.cursor
-        cluster.call(leader, leader.service.withdraw("rogue", None, 0.0, None, "Ada"))
+        cluster.call(leader, leader.service.withdraw("rogue", None, 0.0, None, "Ada", places="keep"))
         cluster.until(lambda: leader.service.cursor > cursor)
         assert leader.service.cursor < cursor + 12, "the fault comes too late to test anything"
         struck = [leader] if fault == "takeover" else cluster.nodes
@@ -71,7 +71,7 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
         for seq, sender in enumerate([HONEST, ROGUE, HONEST]):
             cluster.call(node, node.service.submit([report(seq=seq, time=START_S + seq)], sender))
         cluster.until(lambda: prepared)
-        cluster.call(node, node.service.withdraw("rogue", None, 0.0, None, "Ada"))
+        cluster.call(node, node.service.withdraw("rogue", None, 0.0, None, "Ada", places="keep"))
         cluster.until(lambda: len(prepared) == 2)
     host = calibrator_process.CalibratorHost(prepared[1])
     monkeypatch.setattr(
