@@ -19,7 +19,7 @@
   - *`mountains`.* The [cover for an unfolded ridge](r11-r12-r22-steep-ground.md) is new since 0.4.0. Here its median sigma is 22 m,
     before the ties' share, from crest shifts of 14 m. The shots' median error is 6.0 m in both releases, so this map does not
     need it. Others do, and missed 5 to 7% without it.
-- **Fix.** None. In `camps`, making that array's review due as soon as it was shown changed nothing: at 461 s it was still
+- **Fix.** In `camps` the array is now `unconfirmed` for all that time, since it misses the sounds round its false place ([evidence-for-states.md](../evidence-for-states.md)). Before that, making that array's review due as soon as it was shown changed nothing: at 461 s it was still
   shown in the wrong place. Asking for more sounds before showing an array would slow every cold start, and was not tried.
 - **Test.** `tests/calibrate/test_limits.py`: `test_a_world_that_release_0_4_0_got_right_is_still_right` is expected to fail
   on `offpeak` and `mountains`. The other three are too near their limits, or too long. Whether `offpeak` fails

@@ -1,4 +1,4 @@
-# Without heartbeats, an outage of the whole site is not marked (open)
+# Without heartbeats, an outage of the whole site was not marked (now `unconfirmed`)
 
 - **Found by:** The project's own records.
 - **How it shows:** The map shows a deaf site as healthy. Its backlog is still located, and marked `delayed`.
@@ -8,6 +8,7 @@
   fading birds alone. But it also marked `test_a_quiet_forest_is_not_an_outage`, whose forest falls silent all at once.
   The two inputs are the same, so no rule passes both, and nothing promises that a detector's false reports go on.
   The rule was taken out again. Heartbeats are the cure.
+- **Fix.** Both inputs now give the state `unconfirmed` after 20 s, which is true of both: [evidence-for-states.md](../evidence-for-states.md).
 - **The first seconds.** A faint sound whose onset is noticed late seems younger than it is, and may go unmarked until the arrays near
   it are known to be unreachable. Tried: marking any line whose nearest arrays are not among its reports. With the true calibration,
   `churn` seeds 101 to 103 of the second generator have 83,257 first lines of bangs, outages or not, of which 69 are late and unmarked.
@@ -21,5 +22,5 @@
   | three such are | 2 | 501 |
   | four are, within earshot and nearer than its farthest | 11 | 2,545 |
 - **Tests:** `test_the_outage_of_a_whole_site_without_heartbeats_is_marked` and
-  `test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked` in `tests/site/test_reachability.py`. Both are
-  expected to fail.
+  `test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked` in `tests/site/test_reachability.py`. The second is
+  expected to fail: 69 of 83,257 lines is within the 1% that may be late.

@@ -48,7 +48,6 @@ def test_no_moved_array_is_ever_called_calibrated_at_its_old_place(tmp_path):
     assert run_trial(tmp_path, "churn", 6211, num_arrays=60, duration_s=400).figures["arrays.ever_wrong"] == 0
 
 
-@known("r34-r38-slight-and-fresh-changes")
 def test_an_array_that_is_carried_out_of_earshot_is_set_aside_within_two_minutes():
     plain = Plain(1)
     plain.put(range(25), plain.grid())

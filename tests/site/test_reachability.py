@@ -61,16 +61,57 @@ def test_reports_that_are_hidden_from_the_locator_do_not_pass_for_heartbeats(tmp
     store.close()
     stage = Stage(hidden)
     stage.until(60)
-    assert not stage.feed and [state for _, state in stage.states] == ["healthy"]
+    assert not stage.feed and [state for _, state in stage.states] == ["healthy", "unconfirmed"]
 
 
-@pytest.mark.xfail(strict=True, reason="its reports are those of a forest that has fallen silent")
 def test_the_outage_of_a_whole_site_without_heartbeats_is_marked():
     reports = numbered(*(hear(GROVE, 0.0, 0.0, time_s, count=1) for time_s in np.arange(0, 60, 0.2)))
     reports["array"] = np.random.default_rng(0).integers(0, 49, len(reports))
     stage = Stage(reports, calibration=changed(GROVE, "placements", clutter_hz=0.1))
     stage.until(90)
-    assert [state for _, state in stage.states] == ["healthy", "degraded"]
+    assert [state for _, state in stage.states] == ["healthy", "unconfirmed"]
+
+
+def chatter(arrays, since_s, until_s, gap_s):
+    """False reports from some arrays, at random moments."""
+    rng, count = np.random.default_rng(0), round(len(arrays) * (until_s - since_s) / gap_s)
+    reports = np.repeat(hear(GROVE, 0.0, 0.0, count=1), count)
+    reports["array"], reports["doa"] = rng.choice(arrays, count), [0.0, 0.0, 1.0]
+    reports["array_time_s"] = reports["received_s"] = START_S + rng.uniform(since_s, until_s, count)
+    return reports
+
+
+def test_a_region_is_unconfirmed_while_all_but_one_array_are_silent_even_across_a_restart():
+    stage = Stage(chatter(range(49), 0, 60, 2), chatter([0], 60, 200, 2), chatter(range(49), 200, 240, 2))
+    stage.until(120)
+    stage.restart()
+    stage.until(240)
+    (_, first), (marked_s, marked), (cleared_s, cleared) = stage.states
+    assert (first, marked, cleared) == ("healthy", "unconfirmed", "healthy")
+    assert 60 < marked_s < 90 and 200 < cleared_s < 205
+
+
+def test_a_region_whose_arrays_seldom_report_stays_healthy_once_that_is_their_habit():
+    stage = Stage(chatter(range(49), 0, 4000, 100))
+    stage.until(2500, step_s=2.0)
+    stage.restart()
+    stage.until(4000, step_s=2.0)
+    assert stage.states[-1][1] == "healthy" and stage.states[-1][0] < 600
+
+
+def test_a_region_whose_arrays_deliver_but_have_no_clocks_is_degraded():
+    stage = Stage(heartbeats(np.arange(1, 30, 2.0)), calibration=replace(GROVE, clocks=GROVE.clocks[:20]))
+    stage.until(10)
+    assert [(each.state, each.reason) for each in stage.history.head().regions] == [("degraded", "unusable")]
+
+
+def test_a_cold_start_in_which_nearly_all_arrays_die_says_so():
+    stage = Stage(chatter(range(49), 0, 30, 2), chatter([0, 1], 30, 90, 2), calibration=Calibration())
+    for until_s, reason in ((30, "unplaced"), (60, "quiet")):
+        stage.until(until_s)
+        assert [(each.state, each.reason) for each in stage.history.head().regions] == [
+            ("calibrating", reason)
+        ]
 
 
 @pytest.mark.xfail(

@@ -17,6 +17,7 @@ import numpy as np
 
 from soundfix.calibrate.checking.bearings import Bearings
 from soundfix.calibrate.checking.checker import Checker
+from soundfix.calibrate.checking.confirmation import Confirmation
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
@@ -108,6 +109,7 @@ class Calibrator:
         self._upkeep = Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
         self._checker = Checker(chart, intake, evidence, self._upkeep)
         self._bearings = Bearings(chart, intake)
+        self._confirmation = Confirmation(chart)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
         self._merger = Merger(chart, intake, evidence)
@@ -171,6 +173,7 @@ class Calibrator:
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         doubt_headings(self._chart)
         self._bearings.judge(now_s - self._tracker.wait_s, effort)
+        self._confirmation.restate()
         unfit = self._name_unfit()
         calibration = self._publisher.publish(now_s, hidden, self._bearings.refuted())
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
@@ -186,6 +189,7 @@ class Calibrator:
             hearings = self._tracker.advance(now_s, effort)
             for heard in (each.trusted() for each in hearings):
                 self._chart.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
+                self._confirmation.note(heard)
             self._checker.note(hearings, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:

@@ -40,6 +40,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Report
 from soundfix.site.incidents import Incident
 from soundfix.site.leader import Checkpoint
+from soundfix.site.reachability import Verdicts
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import find_unannounced, read_incident, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents, list_incidents_between
@@ -211,10 +212,9 @@ class Service(SendersDesk):
         """Return every node of the site, and any other that has been heard lately."""
         return self._presence.peers.health(time.monotonic(), self._presence.nodes)
 
-    def last_heard(self) -> tuple[Floats, list[int]]:
-        """Return when each array last reported, and those that the leader last found unreachable."""
-        unreachable = Checkpoint.decode(self._state.checkpoint).unreachable
-        return self._replica.ledger.last_heard["received_s"], unreachable
+    def last_heard(self) -> tuple[Floats, Verdicts]:
+        """Return when each array last reported, and what the leader last made of their silences."""
+        return self._replica.ledger.last_heard["received_s"], Checkpoint.decode(self._state.checkpoint)
 
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""

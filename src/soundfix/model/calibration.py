@@ -30,6 +30,8 @@ class State(IntEnum):
     CALIBRATED = 1
     SUSPECT = 2
     SILENT = 3
+    UNCONFIRMED = 4
+    """It is in use, but too few sounds bear its place out, or it has lately missed those round it."""
 
 
 class Reason(IntEnum):
@@ -116,6 +118,7 @@ PLACEMENT = np.dtype(
         ("clutter_hz", "f4"),  # its reports that belong to no located sound
         ("sensing", "i4"),  # a `measurement.Sensing`: what it measures of a direction
         ("provisional", "?"),  # too few distinct spots have borne it out yet
+        ("unproven", "?"),  # its array has rebooted, and nothing has shown that it still stands here
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it

@@ -105,6 +105,12 @@ class RegionReason(StrEnum):
     """Its arrays have no place yet."""
     UNREACHABLE = "unreachable"
     """Most of its arrays cannot deliver."""
+    UNUSABLE = "unusable"
+    """Most of its arrays cannot be used, since their clocks or their places are lost."""
+    QUIET = "quiet"
+    """Most of its arrays send no heartbeats, and have been silent for far longer than usual."""
+    REBOOTED = "rebooted"
+    """Most of its arrays have rebooted, and no sound has shown that they still stand where they stood."""
     DEAFENED = "deafened"
     """Most of its arrays are swamped by false reports, as in heavy rain."""
     DETACHED = "detached"
@@ -119,7 +125,8 @@ class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True)
     """One region's state. Before the first calibration there is a single region, with no frame."""
 
     region: str
-    state: Literal["calibrating", "healthy", "degraded"]
+    state: Literal["calibrating", "healthy", "unconfirmed", "degraded"]
+    """An `unconfirmed` region has no known fault, but nothing recent shows that it works."""
     reason: str | None = None
     """Why it is not healthy: a word of `RegionReason`, or one that a later release has added."""
     reachable: float

@@ -55,10 +55,12 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     region: str | None = None
     array: str
     boot: int | None = None
-    """Absent if its clock runs on from boot to boot, so that the counter is ignored."""
+    """Absent if its clock runs on from boot to boot, or if the epoch of a live line does not know it."""
     state: str
     reason: str | None = None
     """Why the state is not `calibrated`."""
+    last_heard: float | None = None
+    """In live lines only: when its newest report or heartbeat was received."""
     refusal: str | None = None
     """Why the last attempt to place it or to find its clock was declined."""
     provisional: bool | None = None
@@ -112,6 +114,9 @@ def calibration_lines(
         for array in np.flatnonzero(arrays["second_name"]).tolist():
             lines[array].reason, lines[array].refusal = "second_name", None
     _add_placements(lines, Epoch(epoch, calibration), widened)
+    for array in np.flatnonzero(arrays["state"] == State.UNCONFIRMED).tolist():
+        line = lines[array]
+        line.reason = line.reason or ("few_sounds" if line.provisional else "misses_sounds")
     _add_clocks(lines, calibration, published_s)
     _add_changes(lines, calibration.changes)
     # A row with no boot only fills the place of a name that the calibrator was not told of.

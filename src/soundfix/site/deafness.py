@@ -81,14 +81,14 @@ class Deafness:
             self._listed_ids += proposal.report_ids
 
     def mark(self, states: list[RegionState], now_s: float, epoch: Epoch) -> list[RegionState]:
-        """Return the states, with the healthy ones degraded where deafened. Call it about once a second."""
+        """Return the states, with the other regions degraded where deafened. Call it about once a second."""
         if not (span_s := now_s - self._judged_s) < _LEAST_SPAN_S:
             if span_s > 0:
                 self._judge(span_s, epoch)
             self._reports, self._listed_ids, self._judged_s = [], [], now_s
         return [
             msgspec.structs.replace(state, state="degraded", reason=RegionReason.DEAFENED.value)
-            if state.state == "healthy" and state.region in self._deafened
+            if state.state != "degraded" and state.region in self._deafened
             else state
             for state in states
         ]

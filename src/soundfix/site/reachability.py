@@ -6,6 +6,9 @@ An array is unreachable when it has
 3. fallen unusually silent at the same moment as a patch of neighbours that did (2). Nothing is located
    inside a large outage, so only its rim can be caught out; this carries the verdict inward.
 It is reachable again with its next report.
+
+An array that sends no heartbeats is *overdue* once it has been silent for far longer than is its habit, or
+the whole site has. That is no proof of a fault, but nothing shows any more that it works.
 """
 
 import math
@@ -17,7 +20,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from soundfix.locate.proposal import Proposal
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epoch import Epoch
@@ -48,12 +51,17 @@ _UNUSUAL_GAPS = 2.5
 _GAP_MEMORY = 0.05  # weight of the newest gap in an array's running mean
 _FIRST_GAP_S = 3.0  # taken for an array's usual gap until it has shown its own
 _SPREAD_S = 5.0  # arrays cut off together were last heard within their usual gaps and this of each other
+_OVERDUE_GAPS = 5.0  # times the gap that a random moment falls in: e^-10 of steady traffic
+_LEAST_PATIENCE_S = 20.0  # a lull in busy traffic is shorter, and an outage must show within 30 s
+_MOST_PATIENCE_S = 3600.0  # an older report says little about the present, whatever the array's habit
 
 _ROW = np.dtype(
     [
         ("heard_s", "f8"),
         ("gap_s", "f8"),  # running means of the gap between its reports, and of its square
         ("gap_s2", "f8"),
+        ("num_gaps", "i8"),
+        ("told_patience_s", "f8"),  # another core's, which serves until those means have settled
         ("beat_s", "f8"),  # its last heartbeat, by its own clock and by receipt
         ("beat_received_s", "f8"),
         ("beat_gap_s", "f8"),  # the running mean of the gap between them, and how many it rests on
@@ -61,6 +69,7 @@ _ROW = np.dtype(
         ("last_id", "i8"),
         ("missed_nats", "f8"),
         ("unreachable", "?"),
+        ("overdue", "?"),
     ]
 )
 
@@ -73,6 +82,14 @@ class Verdicts(msgspec.Struct, frozen=True):
     """No report from this one on had been heard."""
     beat_gaps: bytes = b""
     """By array: a code for the usual gap between its heartbeats, or 0."""
+    patiences: bytes = b""
+    """By array: a code for the silence that makes it overdue, or 0 if that is the least."""
+    overdue: bytes = b""
+    """A bit for each array."""
+
+    def overdue_arrays(self) -> Ints:
+        """Return the arrays that were overdue."""
+        return np.flatnonzero(np.unpackbits(np.frombuffer(self.overdue, np.uint8)))
 
 
 @compiled
@@ -98,6 +115,10 @@ class Reachability:
 
     def __init__(self, believed: Verdicts | None = None) -> None:
         self._rows = np.zeros(0, _ROW)
+        self._site = np.zeros(0, _ROW)
+        """One row for all the arrays' reports together, whose end shows far sooner than any one array's."""
+        self.overdue = np.zeros(0, np.bool_)
+        """By array, as of the last `judge`."""
         self._believed = believed
         self._reports: list[Table] = []
         self._sounds: list[tuple[float, float, float, float]] = []
@@ -111,9 +132,15 @@ class Reachability:
 
     def verdicts(self, next_report_id: int) -> Verdicts:
         """Return those of the last `judge`, which had heard all reports before this one."""
-        codes = np.nan_to_num(1 + _CODES_AN_OCTAVE * np.log2(1 + self._rows["beat_gap_s"]))
-        gaps = codes.round().clip(0, 255).astype(np.uint8).tobytes().rstrip(b"\0")
-        return Verdicts(np.flatnonzero(self._rows["unreachable"]).tolist(), next_report_id, gaps)
+        rows, patience_s = self._rows, _patience_s(self._rows)
+        unusual = (patience_s > _LEAST_PATIENCE_S) & (patience_s < np.inf)
+        return Verdicts(
+            np.flatnonzero(rows["unreachable"]).tolist(),
+            next_report_id,
+            _encode(rows["beat_gap_s"]),
+            _encode(np.where(unusual, patience_s, np.nan)),
+            np.packbits(self.overdue).tobytes().rstrip(b"\0"),
+        )
 
     def outlook(self) -> tuple[float, Mask]:
         """Return the earliest time by which many more arrays can have missed their heartbeats.
@@ -129,6 +156,7 @@ class Reachability:
         """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
         if leap_s > _LEAST_SKIP_S:
             self._rows["heard_s"] += leap_s
+            self._site["heard_s"] += leap_s
 
     def hear(self, reports: Table) -> None:
         """Take new reports, heartbeats included."""
@@ -157,6 +185,9 @@ class Reachability:
             self._believed = None
         rows = self._rows
         rows["unreachable"] |= now_s > self._missed_s()
+        rows["overdue"] |= now_s - rows["heard_s"] > _patience_s(rows)
+        hushed = (now_s - self._site["heard_s"] > _patience_s(self._site)).any()
+        self.overdue = rows["overdue"] | (hushed & np.isnan(rows["beat_gap_s"]) & np.isnan(rows["beat_s"]))
         if len(epoch.placed) > _NEAREST_TO_SOUND:
             self._survey(epoch)
             self._count_misses(now_s, epoch)
@@ -172,32 +203,33 @@ class Reachability:
 
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
-            first = (now_s, _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2, np.nan, np.nan, np.nan, 0, -1, 0.0, False)
-            self._rows = np.concatenate(
-                [self._rows, np.full(num_arrays - len(self._rows), np.array(first, _ROW))]
-            )
+            new = np.zeros(num_arrays - len(self._rows), _ROW)
+            new["heard_s"], new["last_id"] = now_s, -1
+            new["gap_s"], new["gap_s2"] = _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2
+            new["beat_s"] = new["beat_received_s"] = new["beat_gap_s"] = np.nan
+            self._rows = np.concatenate([self._rows, new])
+            self._site = self._site if len(self._site) else new[:1]
 
     def _adopt(self, verdicts: Verdicts) -> None:
         rows = self._rows
-        said = [array for array in verdicts.unreachable if array < len(rows)]
-        rows["unreachable"][said] |= rows["last_id"][said] < verdicts.judged_id
-        codes = np.frombuffer(verdicts.beat_gaps[: len(rows)], np.uint8)
-        new = np.flatnonzero((codes > 0) & (rows["num_beat_gaps"][: len(codes)] < _FIRST_BEATS))
-        rows["beat_gap_s"][new] = 2 ** ((codes[new] - 1) / _CODES_AN_OCTAVE) - 1
+        for name, arrays in (("unreachable", verdicts.unreachable), ("overdue", verdicts.overdue_arrays())):
+            said = np.compress(np.less(arrays, len(rows)), arrays).astype(np.int64)
+            rows[name][said] |= rows["last_id"][said] < verdicts.judged_id
+        gaps_s = _decode(verdicts.beat_gaps[: len(rows)])
+        new = np.flatnonzero((gaps_s >= 0) & (rows["num_beat_gaps"][: len(gaps_s)] < _FIRST_BEATS))
+        rows["beat_gap_s"][new] = gaps_s[new]
+        patiences_s = _decode(verdicts.patiences[: len(rows)])
+        rows["told_patience_s"][: len(patiences_s)] = patiences_s
 
     def _take(self, reports: Table) -> None:
         rows = self._rows
         heard_s = rows["heard_s"].copy()
         np.maximum.at(heard_s, reports["array"], reports["received_s"])
-        # An outage's gap says nothing about the array's habits.
-        usual = (heard_s > rows["heard_s"]) & ~rows["unreachable"]
-        gap_s = (heard_s - rows["heard_s"])[usual]
-        rows["gap_s"][usual] += _GAP_MEMORY * (gap_s - rows["gap_s"][usual])
-        rows["gap_s2"][usual] += _GAP_MEMORY * (gap_s**2 - rows["gap_s2"][usual])
-        rows["heard_s"] = heard_s
+        _learn_gaps(rows, heard_s)
+        _learn_gaps(self._site, np.maximum(self._site["heard_s"], reports["received_s"].max()))
         rows["last_id"][reports["array"]] = reports["id"]
         rows["missed_nats"][reports["array"]] = 0.0
-        rows["unreachable"][reports["array"]] = False
+        rows["unreachable"][reports["array"]] = rows["overdue"][reports["array"]] = False
         _take_beats(reports, rows)
 
     def _survey(self, epoch: Epoch) -> None:
@@ -239,3 +271,35 @@ class Reachability:
             _, patches = connected_components(links, directed=False)
             caught |= np.isin(patches, patches[witnesses])
         self._rows["unreachable"][epoch.placed[caught]] = True
+
+
+def _learn_gaps(rows: Table, heard_s: Floats) -> None:
+    """Bring some rows up to these times of last hearing. An outage's gap says nothing about their habits."""
+    usual = (heard_s > rows["heard_s"]) & ~rows["unreachable"]
+    gap_s = (heard_s - rows["heard_s"])[usual]
+    rows["gap_s"][usual] += _GAP_MEMORY * (gap_s - rows["gap_s"][usual])
+    rows["gap_s2"][usual] += _GAP_MEMORY * (gap_s**2 - rows["gap_s2"][usual])
+    rows["num_gaps"] += usual
+    rows["heard_s"] = heard_s
+
+
+def _patience_s(rows: Table) -> Floats:
+    """Return the silence that makes each row overdue. Heartbeats have a rule of their own."""
+    told_s = rows["told_patience_s"] * (rows["num_gaps"] * _GAP_MEMORY < 1)
+    habit_s = np.maximum(_OVERDUE_GAPS * rows["gap_s2"] / rows["gap_s"], told_s)
+    return np.select(
+        [~np.isnan(rows["beat_gap_s"]), ~np.isnan(rows["beat_s"])],
+        [np.inf, _MOST_PATIENCE_S],
+        habit_s.clip(_LEAST_PATIENCE_S, _MOST_PATIENCE_S),
+    )
+
+
+def _encode(spans_s: Floats) -> bytes:
+    """Return a byte for each span of time, with 0 for NaN and none for the last of those."""
+    codes = np.nan_to_num(1 + _CODES_AN_OCTAVE * np.log2(1 + spans_s))
+    return bytes(codes.round().clip(0, 255).astype(np.uint8).tobytes().rstrip(b"\0"))
+
+
+def _decode(codes: bytes) -> Floats:
+    """Return the spans of time again. What was NaN is negative."""
+    return np.asarray(2 ** ((np.frombuffer(codes, np.uint8) - 1.0) / _CODES_AN_OCTAVE) - 1)

@@ -1,11 +1,14 @@
-"""Each region's published state, from the calibration and from which arrays are reachable."""
+"""Each region's published state, from the calibration and from which arrays are reachable.
+
+A region is `healthy` only while most of its arrays can deliver, can be used, and have lately shown both.
+"""
 
 from functools import lru_cache
 
 import numpy as np
 
 from soundfix.model.arrays import Floats, Mask
-from soundfix.model.calibration import Frame, Reason
+from soundfix.model.calibration import Frame, Reason, State
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.site.epoch import Epoch, geolocate
 
@@ -16,6 +19,7 @@ UNPLACED = "unplaced"
 # hear, and gives none of them away.
 _BOX_GRID_M = 500.0
 _NEWS_SHARE = 0.1  # a smaller change in the reachable share is not worth a line on every feed
+_DOUBTS = (RegionReason.REBOOTED, RegionReason.QUIET)  # these are a lack of evidence, and no known fault
 
 
 class Regions:
@@ -26,51 +30,76 @@ class Regions:
         calibration = epoch.calibration
         placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
         self._rows = placements["region"]
-        self._sizes = np.bincount(self._rows, minlength=len(calibration.regions))
+        arrays = calibration.arrays[epoch.placed]
+        # A rebooted array is given a clock as soon as it hears something, unless sounds have refuted it.
+        waiting = (arrays["reason"] == Reason.REBOOTED) & (arrays["state"] == State.CALIBRATING)
+        self._usable, self._unproven = epoch.usable[epoch.placed] | waiting, placements["unproven"]
         self._faults = [
-            RegionReason[Reason(fault).name].value if fault else None
-            for fault in calibration.regions["fault"]
+            RegionReason[Reason(fault).name] if fault else None for fault in calibration.regions["fault"]
         ]
         self._boxes = region_boxes(epoch)
 
-    def states(self, reachable: Mask, now_s: float, present: Mask) -> list[RegionState]:
-        """Return every region's state. It is degraded while most of its `present` arrays are unreachable."""
+    def states(self, reachable: Mask, overdue: Mask, now_s: float, present: Mask) -> list[RegionState]:
+        """Return every region's state, by its `present` arrays. The masks are by array."""
         epoch, reachable = self._epoch, reachable & present
-        sizes = np.bincount(self._rows[present[epoch.placed]], minlength=len(self._sizes))
-        counts = np.bincount(self._rows, reachable[epoch.placed], len(self._sizes))
-        reasons: list[str | None] = [
-            RegionReason.UNREACHABLE.value if 2 * count < size else fault
-            for count, size, fault in zip(counts, sizes, self._faults, strict=True)
-        ]
-        states = [
-            RegionState(
-                region=epoch.region_names[row],
-                state="degraded" if reasons[row] else "healthy",
-                reason=reasons[row],
-                reachable=round(float(counts[row] / sizes[row]), 2),
-                arrays=int(sizes[row]),
-                published=now_s,
-                frame=epoch.region_frames[row].name,
-                bbox_m=bbox_m,
-                bbox=bbox,
-            )
-            for row, (bbox_m, bbox) in self._boxes.items()
-            if sizes[row]
-        ]
-        num_unplaced = int(present.sum() - sizes.sum())
-        if num_unplaced >= sizes.sum():
-            share = round(float(reachable.sum() - counts.sum()) / num_unplaced, 2) if num_unplaced else 1.0
+        working, heard = reachable[epoch.placed] & self._usable, ~overdue[epoch.placed]
+        # Each test leaves fewer arrays, and the first that leaves under half gives the region its reason.
+        tests = {
+            RegionReason.UNREACHABLE: reachable[epoch.placed],
+            RegionReason.UNUSABLE: working,
+            RegionReason.REBOOTED: working & ~self._unproven,
+            RegionReason.QUIET: working & ~self._unproven & heard,
+        }
+        sizes, counts = self._count(present[epoch.placed]), {}
+        for reason, passed in tests.items():
+            counts[reason] = self._count(passed)
+        states = []
+        for row, (bbox_m, bbox) in self._boxes.items():
+            if not sizes[row]:
+                continue
+            failed = next((reason for reason in tests if 2 * counts[reason][row] < sizes[row]), None)
+            if failed != RegionReason.UNREACHABLE:
+                failed = self._faults[row] or failed
             states.append(
                 RegionState(
-                    region=UNPLACED,
-                    state="calibrating",
-                    reason=RegionReason.UNPLACED.value,
-                    reachable=share,
-                    arrays=num_unplaced,
+                    region=epoch.region_names[row],
+                    state="unconfirmed" if failed in _DOUBTS else "degraded" if failed else "healthy",
+                    reason=failed.value if failed else None,
+                    reachable=round(counts[RegionReason.UNREACHABLE][row] / sizes[row], 2),
+                    arrays=sizes[row],
                     published=now_s,
+                    frame=epoch.region_frames[row].name,
+                    bbox_m=bbox_m,
+                    bbox=bbox,
                 )
             )
+        unplaced = present.copy()
+        unplaced[epoch.placed] = False
+        if unplaced.sum() >= sum(sizes):
+            states.append(_unplaced_state(reachable[unplaced], overdue[unplaced], now_s))
         return states
+
+    def _count(self, chosen: Mask) -> list[int]:
+        """Return how many of some placed arrays each region has."""
+        counts: list[int] = np.bincount(self._rows[chosen], minlength=len(self._faults)).tolist()
+        return counts
+
+
+def _unplaced_state(reachable: Mask, overdue: Mask, now_s: float) -> RegionState:
+    """It is `calibrating` whatever happens, but its reason shows a start that can make no progress."""
+    reason = RegionReason.UNPLACED
+    if 2 * reachable.sum() < len(reachable):
+        reason = RegionReason.UNREACHABLE
+    elif 2 * (reachable & ~overdue).sum() < len(reachable):
+        reason = RegionReason.QUIET
+    return RegionState(
+        region=UNPLACED,
+        state="calibrating",
+        reason=reason.value,
+        reachable=round(float(reachable.mean()), 2) if len(reachable) else 1.0,
+        arrays=len(reachable),
+        published=now_s,
+    )
 
 
 def is_news(states: list[RegionState], published: list[RegionState]) -> bool:

@@ -289,7 +289,8 @@ class Site:
             del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
         present = ~widened(self._absent[: len(reachable)], len(reachable))
-        states = self._regions.states(reachable, now_s, present)
+        overdue = widened(self._reachability.overdue, len(reachable))
+        states = self._regions.states(reachable, overdue, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, self._epoch)
             self._parts.layouts.note_rain(self._deafness.raining, self._heard_s)

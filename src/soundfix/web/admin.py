@@ -7,8 +7,10 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from soundfix.model.errors import InputError
 from soundfix.model.report import Roster
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.calibration_lines import ArrayLine, calibration_lines
+from soundfix.site.live_lines import Present, live_lines
 from soundfix.store.epochs import StoredEpoch
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, read_json, reply
@@ -47,16 +49,36 @@ async def get_reports(request: web.Request) -> web.StreamResponse:
     return await download(request, pieces, _JSON_LINES, "reports.jsonl")
 
 
-@calls.add("GET /v1/calibration", "admin", gives=_JSON_LINES, query={"epoch": "By default the one in force."})
+_CALIBRATION_QUERY = {
+    "epoch": "By default the one in force.",
+    "live": "With `true`, every array's state as of now, and when it was last heard.",
+}
+
+
+@calls.add("GET /v1/calibration", "admin", gives=_JSON_LINES, query=_CALIBRATION_QUERY)
 async def get_calibration(request: web.Request) -> web.Response:
-    """Get one epoch, a line for each array. Epoch 0 has no lines."""
+    """Get one epoch, a line for each array. Epoch 0 has no lines, unless they are live."""
     service, shelf, number = request.app[SERVICE], request.app[SHELF], params.count_of(request, "epoch")
+    live = params.choice_of(request, "live", ("false", "true")) == "true"
+    if live and number is not None:
+        raise InputError("`live` is of the epoch in force, so leave `epoch` out")
     epoch = await service.calibration(number)
     if epoch is None:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
     if shelf.calibration[0] != epoch.number:
         shelf.calibration = epoch.number, await asyncio.to_thread(_encode_epoch, epoch, service.roster)
-    return web.Response(body=shelf.calibration[1], content_type=_JSON_LINES)
+    body = shelf.calibration[1]
+    if live:
+        heard_s, verdicts = service.last_heard()
+        present = ~service.census.absent()[: len(heard_s)]
+        now = Present(service.roster.arrays.names, heard_s.copy(), present, verdicts)
+        body = await asyncio.to_thread(_encode_live, epoch, body, now)
+    return web.Response(body=body, content_type=_JSON_LINES)
+
+
+def _encode_live(epoch: StoredEpoch, encoded: bytes, now: Present) -> bytes:
+    lines = msgspec.json.Decoder(ArrayLine).decode_lines(encoded)
+    return msgspec.json.Encoder().encode_lines(live_lines(epoch.number, epoch.published_s, lines, now))
 
 
 def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:

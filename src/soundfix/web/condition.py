@@ -1,4 +1,4 @@
-"""Which calibrated arrays are in fact reporting, now and over time.
+"""Which arrays are in fact reporting, now and over time.
 
 An epoch cannot say so. The calibrator notices an array's silence only against the others' reports, and in a
 whole site's outage it has none.
@@ -33,7 +33,7 @@ class Condition(msgspec.Struct):
 
     working: int
     silent: dict[str, float]
-    """The calibrated arrays that are not, or all if `all_quiet`, each with the time of its last report."""
+    """The arrays that are unreachable or overdue, placed or not, each with the time of its last report."""
     all_quiet: bool
     """Whether that is because no array at all has reported for a minute."""
     absent: list[str]
@@ -48,7 +48,7 @@ calls = Calls()
 
 @calls.add("GET /v1/condition", "admin", gives=Condition)
 async def get_condition(request: web.Request) -> web.Response:
-    """Get the calibrated arrays that have fallen silent, and the number that were working over time."""
+    """Get the arrays that have fallen silent, and the number that were working over time."""
     return reply(await _look(request.app))
 
 
@@ -88,11 +88,13 @@ def _note(past: deque[_Sample], now_s: float, working: int | None) -> None:
 async def _condition(service: Service) -> Condition:
     epoch = await service.calibration()
     assert epoch is not None
-    heard_s, unreachable = service.last_heard()
+    heard_s, verdicts = service.last_heard()
     arrays, absent = epoch.calibration.arrays[: len(heard_s)], service.census.absent()[: len(heard_s)]
     calibrated = np.flatnonzero((arrays["state"] == State.CALIBRATED) & ~absent[: len(arrays)])
     all_quiet = bool(len(heard_s) and service.now_s() - heard_s.max() > ALL_QUIET_S)
-    silent = np.flatnonzero(~absent) if all_quiet else np.intersect1d(calibrated, unreachable)
+    silent = np.flatnonzero(~absent)
+    if not all_quiet:
+        silent = silent[np.isin(silent, verdicts.unreachable) | np.isin(silent, verdicts.overdue_arrays())]
     names = service.roster.arrays.names
     since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
     gone = [names[array] for array in np.flatnonzero(absent[: len(arrays)] & (arrays["boot"] >= 0)).tolist()]

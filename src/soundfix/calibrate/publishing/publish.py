@@ -140,9 +140,10 @@ class Publisher:
         arrays["boot"] = arrays["boot"].clip(0)
         placed = arrays["placement"] != NO_ROW
         arrays["reason"][weak & ~placed & ~np.isin(arrays["reason"], MAP_FAULTS)] = Reason.WEAK_GEOMETRY
+        in_use = np.where(arrays["state"] == State.UNCONFIRMED, State.UNCONFIRMED, State.CALIBRATED)
         arrays["state"] = np.select(
             [arrays["clock"] != NO_ROW, placed & (arrays["reason"] != Reason.REBOOTED)],
-            [np.where(self._intake.silent(now_s), State.SILENT, State.CALIBRATED), State.SUSPECT],
+            [np.where(self._intake.silent(now_s), State.SILENT, in_use), State.SUSPECT],
             State.CALIBRATING,
         )
         return arrays

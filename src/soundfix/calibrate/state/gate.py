@@ -32,7 +32,7 @@ _USUAL_BENDING_RATIO = 2.5  # to the shown placements' median; a map that hinges
 _MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
 # Of 2,000 placements that were first shown on ten distinct spots or more, none was 30 m out. With the second
 # number no rival place need be sought.
-_CONFIRMING_SPOTS, PLAIN_SPOTS = 10, 16
+CONFIRMING_SPOTS, PLAIN_SPOTS = 10, 16
 _SPOT_RAD, _SPOT_LOG_RANGE = 0.4, 0.6  # sounds in one such cell round an array check each other little
 _CELLS = 64  # more than there are of either, at any range on the Earth
 
@@ -64,7 +64,7 @@ def admit(chart: Chart, rows: Ints, supported: Mask, bending_m2: Floats, checked
 
 def confirm(chart: Chart, rows: Ints | int, num_spots: Floats | float, unrivalled: bool = False) -> None:
     """Confirm those of some placements that so many distinct spots bear out."""
-    chart.placements["provisional"][rows] &= num_spots < (_CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS)
+    chart.placements["provisional"][rows] &= num_spots < (CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS)
 
 
 def count_spots(paths_m: Floats, placement: Ints, num_placements: int) -> Floats:
