@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.publishing.swaps import unswapped
 from soundfix.calibrate.publishing.tying import Tying
 from soundfix.calibrate.state.chart import Chart
 from soundfix.model.calibration import GAP, PLACEMENT, REGION, Calibration, Frame
@@ -10,7 +11,7 @@ from soundfix.model.earth import projection
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
-from soundfix.model.tie import Tie
+from soundfix.model.tie import SWAPPED, Tie
 from soundfix.site.restating import Passage, Survey
 from tests.calibrate.driving import Drive, present
 from tests.calibrate.plain import Plain
@@ -43,12 +44,15 @@ class Carried:
         self.chart.gaps.heard_s[:] = np.inf
         self.tying = Tying(self.chart, self.roster, (), 0.0)
 
-    def ties(self, day, arrays=range(8), wrong_m=0.0):
+    def ties(self, day, arrays=range(8), wrong_m=0.0, moved=False):
         places_m = self.places_m[arrays] + self.shifts_m[day] + wrong_m
         places_m += self.rng.normal(0, 4 / 1.51, (len(arrays), 2)) @ [1, 1j]
         lon, lat = EARTH(places_m.real, places_m.imag, inverse=True)
         noon_s = START_S + (day + 0.5) * DAY_S
-        return [Tie(f"a{array}", lat[k], lon[k], 4.0, noon_s + 300 * k) for k, array in enumerate(arrays)]
+        return [
+            Tie(f"a{array}", lat[k], lon[k], 4.0, noon_s + 300 * k, moved=moved)
+            for k, array in enumerate(arrays)
+        ]
 
     def publish(self, ties, *now_s):
         self.tying.set_ties(ties)
@@ -71,8 +75,10 @@ class Carried:
 @pytest.mark.parametrize("again", [range(8), range(8, 13)], ids=["the same arrays", "others"])
 def test_each_placement_follows_the_ties_of_its_own_time(shifts_m, again):
     site, days = Carried(shifts_m), range(len(shifts_m))
-    found = site.publish([tie for day in days for tie in site.ties(day, again if day else range(8))])
-    assert not found.rejected_ties
+    found = site.publish(
+        [tie for day in days for tie in site.ties(day, again if day else range(8), moved=day > 0)]
+    )
+    assert not found.rejected_ties and not found.frames[0].unconfirmed
     for errors_m, radii_m in (site.errors_m(found, day) for day in days):
         assert np.median(errors_m) < 5 and np.median(radii_m) < 12
 
@@ -100,6 +106,54 @@ def test_a_few_new_ties_that_share_a_blunder_do_not_outvote_the_rest(num_turned,
     assert len(found.rejected_ties) == count and site.errors_m(found, 1)[0].max() < 10
 
 
+@pytest.mark.parametrize("num_turned", [0, NUM_ARRAYS])
+@pytest.mark.parametrize("count", [4, 8])
+@pytest.mark.parametrize(
+    ("shift_m", "old_wrong_m", "new_wrong_m"),
+    [(40, 0, 0), (0, 40, 0), (0, 0, 40)],
+    ids=["moved", "corrected", "wrong"],
+)
+def test_until_the_operator_says_why_new_ties_differ_the_ellipses_hold_whatever_the_cause(
+    num_turned, count, shift_m, old_wrong_m, new_wrong_m
+):
+    site = Carried([0, shift_m], num_turned=num_turned)
+    found = site.publish(site.ties(0, wrong_m=old_wrong_m) + site.ties(1, range(8, 8 + count), new_wrong_m))
+    assert found.frames[0].unconfirmed
+    assert all(np.less(*site.errors_m(found, day)).all() for day in (0, 1))
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_a_stated_move_is_covered_from_its_first_tie(count):
+    site = Carried([0, 45])
+    found = site.publish(site.ties(0) + site.ties(1, range(count), moved=True))
+    errors_m, radii_m = site.errors_m(found, 1)
+    assert (errors_m < radii_m).all() and (count == 1 or np.median(errors_m) < 10)
+    assert site.errors_m(found, 0)[1].max() < 15
+
+
+@pytest.mark.parametrize("shift_m", [0, 12, 45j])
+def test_a_site_that_was_rehung_is_unconfirmed_and_covers_a_shared_move_until_it_is_tied_again(shift_m):
+    site = Carried([0, shift_m])
+    found = site.publish(old := site.ties(0))
+    assert found.frames[0].unconfirmed and np.less(*site.errors_m(found, 1)).all()
+    assert site.errors_m(found, 0)[1].max() < 15
+    found = site.publish(old + site.ties(1, moved=shift_m != 0))
+    errors_m, radii_m = site.errors_m(found, 1)
+    assert not found.frames[0].unconfirmed and (errors_m < radii_m).all() and np.median(radii_m) < 12
+
+
+@pytest.mark.parametrize("num_right", [1, 2, 4, 7])
+def test_swapped_ties_do_not_outvote_the_right_ones(num_right):
+    site = Carried([0])
+    ties = site.ties(0)
+    found = site.publish(ties[:num_right] + [unswapped(tie) for tie in ties[num_right:]])
+    assert found.rejected_ties == tuple((array, SWAPPED) for array in range(num_right, 8))
+    if num_right == 1:
+        assert found.frames[0].origin_lat_lon is None
+    else:
+        assert np.less(*site.errors_m(found, 0)).all()
+
+
 def test_dated_ties_that_are_all_worse_than_they_claim_are_seldom_fitted_apart():
     site, arrays = Carried([0, 0]), range(NUM_ARRAYS)
     ties = [site.ties(day, arrays, site.rng.normal(0, 8, (NUM_ARRAYS, 2)) @ [1, 1j]) for day in (0, 1)]
@@ -116,7 +170,7 @@ def test_placements_that_stood_through_the_move_follow_the_newer_ties_and_cover_
 
 def test_a_few_such_placements_widen_nothing():
     site = Carried([0, 50], num_turned=NUM_ARRAYS - 3)
-    errors_m, radii_m = site.errors_m(site.publish(site.ties(0) + site.ties(1)), 1)
+    errors_m, radii_m = site.errors_m(site.publish(site.ties(0) + site.ties(1, moved=True)), 1)
     assert errors_m.max() < 8 and radii_m.max() < 15
 
 
@@ -163,7 +217,6 @@ def test_new_ties_take_the_sounds_since_the_move_along_and_leave_the_earlier(day
         assert abs(complex(found.x - x, found.y - y) - site.shifts_m[day]) < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restart-undoes-eras.md")
 def test_a_restart_soon_after_the_move_leaves_each_era_where_its_ties_put_it():
     plain, arrays = Plain(1), np.arange(20)
     places, ties = plain.grid(5, 4), []

@@ -98,14 +98,24 @@ def failed_sites(count, off_m=0.0, scale=1.0):
     return failed
 
 
-def unseen(count, off_m):
-    reason = "too few ties check it: journal/bugs/r30-few-ties.md"
-    return pytest.param(count, off_m, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
-@pytest.mark.parametrize(("count", "off_m"), [(3, 150), (4, 60), unseen(3, 30), unseen(2, 60)])
+@pytest.mark.parametrize(("count", "off_m"), [(3, 150), (4, 60), (3, 30), (3, 60), (2, 30), (2, 60)])
 def test_ellipses_cover_a_wrong_tie_that_is_not_set_aside(count, off_m):
     assert failed_sites(count, off_m) <= 5
+
+
+@pytest.mark.parametrize("count", [8, 40, 200])
+def test_ellipses_hold_a_bias_that_all_the_phones_share(count):
+    failed = 0
+    for site in map(Site, range(40)):
+        bias_m = 4 * np.exp(2j * np.pi * site.rng.random())
+        failed += site.misses(site.fit(site.phone_errors_m(count) + bias_m)) > 0.05
+    assert failed <= 2
+
+
+def test_a_survey_that_is_finer_than_any_phone_has_no_such_bias():
+    site = Site()
+    fit = site.fit(site.phone_errors_m(40, 0.05), accuracy_m=0.05)
+    assert SIGMAS_95 * np.linalg.eigvalsh(fit.covariance_m2(site.frame_m)).max() ** 0.5 < 0.2
 
 
 def test_three_ties_cover_a_scale_that_is_three_per_cent_out():

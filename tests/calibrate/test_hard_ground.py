@@ -1,5 +1,7 @@
 """Flat arrays, steep ground, warm thermometers and left-handed axes, from reports to ellipses."""
 
+import json
+
 import msgspec
 import numpy as np
 import pytest
@@ -60,6 +62,18 @@ def test_mountains_keep_their_height_even_if_no_array_gives_an_elevation(
     assert trial.failures == {}
     assert trial.figures["arrays.height_median_m"] < height_m
     assert trial.figures["arrays.shape_median_m"] < shape_m
+    assert not any("z_unsure" in line for line in trial.lines("locations")[-50:])
+
+
+def test_heights_are_marked_as_unsure_where_all_arrays_are_flat(tmp_path):
+    make_world("grove", 1, tmp_path, **SMALL)
+    reports = [json.loads(line) for line in (tmp_path / "reports.jsonl").read_text().splitlines()]
+    for report in (each for each in reports if each.get("doa")):
+        report["doa"][2] = abs(report["doa"][2])
+    (tmp_path / "reports.jsonl").write_text("".join(json.dumps(report) + "\n" for report in reports))
+    trial = replay_and_score(tmp_path)
+    for name in ("locations", "calibration"):
+        assert {line.get("z_unsure") for line in trial.lines(name) if "z" in line} == {True}
 
 
 def test_boxed_thermometers_are_covered_unless_the_operator_vouches_for_them(tmp_path):
@@ -67,8 +81,8 @@ def test_boxed_thermometers_are_covered_unless_the_operator_vouches_for_them(tmp
     assert covered.figures["arrays.scale_error"] > 0.005
     assert covered.failures == {}
     vouched = replay_and_score(tmp_path, options=["--thermometer-error", 1]).figures
-    # The allowance is 2.45 sigmas of 0.5%, along the 1.3 km to the usual sound.
-    assert 12**2 < covered.figures["final.semi_major_m"] ** 2 - vouched["final.semi_major_m"] ** 2 < 20**2
+    # The allowance is 2.45 sigmas of 1.3%, along the 1.3 km to the usual sound.
+    assert 30**2 < covered.figures["final.semi_major_m"] ** 2 - vouched["final.semi_major_m"] ** 2 < 50**2
 
 
 @pytest.fixture(scope="module")

@@ -31,7 +31,7 @@ def test_eight_honest_ties_add_under_15_m_to_the_usual_ellipse(accuracy_m):
     assert np.median(majors_m) <= 15
 
 
-@pytest.mark.parametrize("high_c", [5, pytest.param(12, marks=known("r33-untied-scale"))])
+@pytest.mark.parametrize("high_c", [8, 14])
 def test_untied_ellipses_hold_though_every_thermometer_reads_high(tmp_path, high_c):
     write_world(Switches(arrays=60, duration_s=200, thermometer_shared_c=high_c), 1, tmp_path)
     assert replay_and_score(tmp_path).figures["misses.all"] <= 0.05

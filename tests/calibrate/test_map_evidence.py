@@ -8,7 +8,9 @@ from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.model.calibration import Reason
-from tests.calibrate.driving import calibrated, present
+from soundfix.model.earth import projection
+from soundfix.model.tie import Tie
+from tests.calibrate.driving import Drive, calibrated, present
 from tests.calibrate.plain import GUNSHOT, OTHER, Plain
 
 ARRAYS, NEW_ARRAYS = range(25), range(25, 50)
@@ -119,11 +121,21 @@ def test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing(seed)
     assert abs(new_m.mean() - old_m.mean()) < 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rehung-on-nearby-trees.md")
 def test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way():
-    old, new = rehung_nearby(1, np.full(len(ARRAYS), 12.0))
-    error_m = 12 - np.linalg.norm((new["position_m"] - old["position_m"])[:, :2].mean(axis=0))
-    assert error_m < 3 * np.sqrt(np.median(np.trace(new["shared_covariance_m2"], axis1=1, axis2=2)) / 2)
+    plain, earth = calibrated_plain(), projection((10.0, 20.0))
+    old_m = np.array(list(plain.places.values()))
+    ties = [Tie(f"a{k}", *earth(old_m[k].real, old_m[k].imag, inverse=True)[::-1], 3.0) for k in ARRAYS[::3]]
+    plain.put(ARRAYS, new_m := old_m + 30)
+    plain.sounds(LATER_S, LATER_S + 200, 1.5)
+    found = Drive(plain, ties=ties).until(LATER_S + 200).last
+    (frame,), rows = found.frames, present(found, ARRAYS)
+    true_m = projection(frame.origin_lat_lon)(*earth(new_m.real, new_m.imag, inverse=True))
+    error_m = rows["position_m"][:, :2] - np.column_stack(true_m)
+    assert frame.unconfirmed and len(calibrated(found)) > 20
+    assert (
+        np.vecdot(error_m, np.linalg.solve(rows["shared_covariance_m2"], error_m[..., None])[..., 0]).max()
+        < 6
+    )
 
 
 def test_an_array_that_is_taken_to_a_new_district_does_not_keep_it_from_calibrating():

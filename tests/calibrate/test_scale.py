@@ -91,7 +91,7 @@ def test_damp_and_warmth_are_covered_but_not_added():
 
 
 @pytest.mark.parametrize("air_c", [-10.0, 15.0, 35.0])
-def test_by_default_thermometers_five_degrees_warm_leave_room_for_a_fixs_own_error(air_c):
-    true_mps, read_mps = dry_speed_mps(np.array([air_c, air_c + 5]))
+def test_by_default_thermometers_thirteen_degrees_warm_leave_room_for_a_fixs_own_error(air_c):
+    true_mps, read_mps = dry_speed_mps(np.array([air_c, air_c + 13]))
     sigma = on_the_earth(0.0, read_mps, CalibratorOptions().thermometer_error_c)
     assert 1.4 < (read_mps / true_mps - 1) / sigma < 2

@@ -51,3 +51,32 @@ def test_only_ties_on_a_slope_that_has_not_swung_narrow_its_ellipses():
     assert SHIFT_M / 2 < sigma_m(0.0, np.inf) < 0.7 * SHIFT_M
     assert sigma_m(0.0, 500) > SHIFT_M
     assert sigma_m(1.5, np.inf) > SHIFT_M
+
+
+def bent_site(num_ties, bend_m, claim_m=6.0):
+    """Return the usual shared sigma of a map that may bend by 5 m, and is out by a wave of this height."""
+    rng, placements, roster = np.random.default_rng(0), np.zeros(512, PLACEMENT), Roster()
+    true_m = rng.uniform(-3000, 3000, (len(placements), 2))
+    placements["position_m"][:, :2] = true_m + bend_m * np.sin(true_m[:, ::-1] / 500)
+    placements["array"] = [roster.arrays.add(f"a{row}") for row in range(len(placements))]
+    placements["frame_from_array"], placements["sensing"] = np.eye(3), Sensing.FULL
+    placements["until_s"], placements["bending_covariance_m2"] = np.inf, 5.0**2 * np.eye(2)
+    regions = np.zeros(1, REGION)
+    regions["speed_mps"] = 343.0
+    chart = Chart.resume(Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements))
+    lon, lat = projection((10.0, 20.0))(*(true_m + rng.normal(0, 6 / 1.51, true_m.shape)).T, inverse=True)
+    tying = Tying(chart, roster, (), 0.0)
+    tying.set_ties([Tie(f"a{row}", lat[row], lon[row], claim_m) for row in range(num_ties)])
+    return (
+        np.median(tying.apply(chart.placements["shown"]).placements["shared_covariance_m2"][:, 0, 0]) ** 0.5
+    )
+
+
+@pytest.mark.parametrize("claim_m", [6.0, 15.0], ids=["honest phones", "modest phones"])
+def test_many_ties_measure_the_bending_whatever_they_claim(claim_m):
+    straight_m, bent_m, more_bent_m = (bent_site(512, bend_m, claim_m) for bend_m in (0.0, 7.0, 10.0))
+    assert straight_m < 4.0 < 5.5 < bent_m < more_bent_m
+
+
+def test_a_few_ties_leave_the_bending_in_doubt():
+    assert bent_site(8, 0.0) > 5.0

@@ -237,10 +237,10 @@ def test_a_tie_may_give_an_eui_in_capitals(node):
     ("text", "cause"),
     [
         ("a1,54.1,-2.0,8\narray,lat,lon,accuracy_m\nb1,54.2,-2.0,8", "line 1: a tie is above the header"),
-        ('<?xml version="1.0"?>\n<gpx><wpt lat="54.1" lon="-2.0"/></gpx>', "not GPX"),
+        ('<?xml version="1.0"?>\n<gpx><wpt lat="54.1" lon="-2.0"/></gpx>', "waypoint 1: `name` is empty"),
     ],
 )
-def test_a_sorted_file_or_a_gpx_file_of_ties_is_refused_with_the_cause(node, text, cause):
+def test_a_sorted_file_or_a_nameless_waypoint_is_refused_with_the_cause(node, text, cause):
     assert cause in node.ask("PUT", "/v1/ties", text).json["error"]
 
 

@@ -4,8 +4,9 @@ from dataclasses import dataclass
 
 from soundfix.model.errors import InputError
 
-THERMOMETER_ERROR_C = 6.0
-"""A sensor inside a closed box, beside the electronics, reads 2 to 5 °C warm by day and by night."""
+THERMOMETER_ERROR_C = 15.0
+"""A sensor in a closed box reads 2 to 5 °C warm from the electronics, and up to 10 °C more from the sun.
+Nothing but ties can check that, so an untied map allows for all of it."""
 _TEMPERATURE_LIMITS_C = (-60.0, 60.0)
 _SPEED_LIMITS_MPS = (290.0, 370.0)
 

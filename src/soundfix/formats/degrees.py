@@ -3,6 +3,7 @@
 import re
 
 from soundfix.model.errors import InputError
+from soundfix.model.tie import SWAPPED
 
 _NUMBER = r"\d+(?:\.\d+)?"
 _ANGLE = re.compile(
@@ -28,7 +29,6 @@ _PLAIN_MARKS = str.maketrans(
     }
 )
 _HEMISPHERES = {"lat": "NS", "lon": "EW"}
-SWAPPED = "latitude and longitude look swapped"
 
 
 def parse_place(lat_text: str, lon_text: str) -> tuple[float, float]:

@@ -37,6 +37,7 @@ EVENT_COLUMNS = (
     "heard_by",
     "as_published",
     *_BOUNDS,
+    "z_unsure",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -51,6 +52,7 @@ INCIDENT_COLUMNS = (
     "marks",
     "as_published",
     *_BOUNDS,
+    "z_unsure",
 )
 _TIMES = ("time", "first_time", "last_time", *_BOUNDS)
 

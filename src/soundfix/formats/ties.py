@@ -2,10 +2,9 @@
 
 import statistics
 
-from soundfix.formats.degrees import SWAPPED
 from soundfix.formats.fix_files import Columns, Fix, optional_number, read_fixes
 from soundfix.model.errors import InputError
-from soundfix.model.tie import Tie, in_one_site
+from soundfix.model.tie import SWAPPED, Tie, in_one_site
 
 _COLUMNS = Columns("tie", ("array", "lat", "lon"), ("accuracy_m", "time", "alt_m", "heading_deg", "moved"))
 _MAX_NAME_CHARS = 64

@@ -123,6 +123,7 @@ PLACEMENT = np.dtype(
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
         ("crest_shift_m", "f4", 2),  # a sigma of how far sound that comes over crests may have moved it
+        ("era_shift_m", "f4", 3),  # how far the ties of an earlier time put it from where the newest would
     ],
     align=True,
 )
@@ -254,6 +255,11 @@ class Frame:
     """When it was linked. A calibrator that restarts treats a young frame as it did before."""
     air_lasts_s: float = 0.0
     """Its regions' sigmas already cover the air's changes for so long on either side of `air_time_s`."""
+    unconfirmed: bool = False
+    """Its ties do not show where it now lies: most arrays were rehung since, or the newest ties put it
+    elsewhere and nobody has said why. Its ellipses allow for that."""
+    z_unsure: bool = False
+    """Its arrays are flat, so its hills may really be hollows."""
 
     @property
     def is_surveyed(self) -> bool:

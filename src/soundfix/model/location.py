@@ -81,6 +81,8 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     x: float | None = None
     y: float | None = None
     z: float | None = None
+    z_unsure: bool | None = None
+    """True if the frame's arrays are flat, so that `z` may be upside down. Nothing else depends on it."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None

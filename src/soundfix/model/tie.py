@@ -10,6 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 
+SWAPPED = "latitude and longitude look swapped"
 MIRRORED = (
     "they are the map's mirror image, so either the arrays' axes are left-handed, "
     "or the minus signs of a southern latitude or a western longitude were dropped"

@@ -68,6 +68,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     x: float | None = None
     y: float | None = None
     z: float | None = None
+    z_unsure: bool | None = None
+    """True if its frame's arrays are flat, so that `z` may be upside down."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
@@ -167,7 +169,7 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch, widened: bool) -> None
     ):
         line, frame = lines[array], epoch.region_frames[region]
         line.frame, line.region = frame.name, epoch.region_names[region]
-        line.x, line.y, line.z = position_m
+        (line.x, line.y, line.z), line.z_unsure = position_m, frame.z_unsure or None
         line.lat, line.lon, north_deg = geolocate(frame, position_m[0], position_m[1])
         line.ellipse = Ellipse.from_covariance(xx, xy, yy, north_deg)
         line.orientation, line.mirrored = orientation, frame.mirrored or None

@@ -43,6 +43,7 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     x: float | None = None
     y: float | None = None
     z: float | None = None
+    z_unsure: bool | None = None
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
@@ -127,6 +128,7 @@ def _place(summary: Incident, events: list[Location]) -> Incident:
         x=x_m,
         y=y_m,
         z=z_m,
+        z_unsure=anchor.z_unsure,
         lat=lat,
         lon=lon,
         ellipse=ellipse,

@@ -99,6 +99,7 @@ class Pen:
             x=x_m,
             y=y_m,
             z=z_m,
+            z_unsure=(fix is not None and frame.z_unsure) or None,
             lat=lat,
             lon=lon,
             ellipse=ellipse,

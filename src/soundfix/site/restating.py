@@ -216,6 +216,7 @@ class Passage:
             x=round(new_m.real, 2),
             y=round(new_m.imag, 2),
             z=round(line.z + motion.rise_m, 2),
+            z_unsure=frame.z_unsure or None,
             lat=lat,
             lon=lon,
             ellipse=Ellipse.from_covariance(xx, xy, yy, north_deg),

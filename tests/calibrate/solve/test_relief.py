@@ -40,14 +40,3 @@ def test_thermometers_turn_the_ground_over_which_changes_no_residual(sensing):
     assert turned.poses["position_m"] == pytest.approx(fitted.poses["position_m"] * [1, 1, -1])
     before, after = (np.abs(each.residuals["azimuth_rad"]).mean() for each in (solution, refine(turned)))
     assert after == pytest.approx(before, rel=0.02)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r44-heights.md")
-@pytest.mark.parametrize("warming_c_per_m", [np.nan, 0.02], ids=["no thermometers", "an inversion"])
-def test_ground_that_was_fitted_upside_down_is_turned_back(warming_c_per_m):
-    true = refine(flat_scene(Sensing.FOLDED)).fitted
-    poses = true.poses.copy()
-    poses["temperature_c"] = 20 + warming_c_per_m * poses["position_m"][:, 2]
-    poses["position_m"][:, 2] *= -1
-    wrong = replace(true, poses=poses)
-    assert right_way_up(wrong, wrong).poses["position_m"] == pytest.approx(true.poses["position_m"])

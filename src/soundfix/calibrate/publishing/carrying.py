@@ -1,7 +1,7 @@
 """The error of carrying ties across a time in which most arrays were rehung, with no sound between.
 
 The maps from before and after share no sound. They are laid over each other as if the arrays' moves cancelled
-out, which they do only as well as so many random moves can.
+out. They do so only as well as so many random moves can, and not at all if the arrays were all moved one way.
 """
 
 from collections.abc import Iterator, Sequence
@@ -16,6 +16,8 @@ from soundfix.model.tie import Tie
 _FAR_MEDIANS = 4.0  # an array that has moved further has little say in the solve, and counts as this far
 _LEAST_SCATTER_M2 = 1e-4
 _LEAST_MOVES = 3
+# No sound shows a move that all arrays share. A 95% region at this sigma holds one of 50 m, a few trees away.
+_SHARED_MOVE_SIGMA_M = 22.0
 
 
 def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) -> Floats:
@@ -29,6 +31,7 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
             np.median(placements["position_sigma_m"][new]) ** 2
         )  # moves that have yet to be measured
         link = _information(places_m[new], np.full(len(new), 1 / max(scatter_m2, _LEAST_SCATTER_M2)))
+        link[0] = 1 / (1 / link[0] + _SHARED_MOVE_SIGMA_M**2 / MARGIN)
         before = placements["until_s"] <= placements["until_s"][old].max()
         early = before[rows] | (taken_s(ties) <= time_s)
         one, other = (_information(places_m[rows], weights * side) for side in (early, ~early))
@@ -38,6 +41,11 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
         shift_m2, turn = (share**2 / np.maximum(link + one * other / both, 1e-12)).T
         variance_m2 += shift_m2 + turn * np.abs(places_m - places_m[new].mean()) ** 2
     return MARGIN * variance_m2
+
+
+def is_carried(placements: Table, gaps: Table, ties: Sequence[Tie]) -> bool:
+    """Return whether most arrays have been rehung since the last of the ties that are in use."""
+    return any(taken_s(ties).max() <= time_s for time_s, _, _ in rehangings(placements, gaps))
 
 
 def taken_s(ties: Sequence[Tie]) -> Floats:

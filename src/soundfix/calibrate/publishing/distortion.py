@@ -4,6 +4,7 @@ Flat arrays cannot tell a hill from a hollow, so their map may be the ground iro
 places. Paths over ridges are long, and push the two sides apart. The map bends to either, and its sounds fit.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -35,10 +36,13 @@ _MOST_PATHS = 2400  # a sample of so many gives that mean to about a tenth
 # Sound is 1.1% slower for each kilometre of height, which only many thermometers show. That moves arrays by
 # this share of the hills' height.
 _LAPSE_SHARE = 0.02
+# Above this mean blindness, which six flat arrays in seven give, parts of the ground may be upside down.
+_UNSURE_BLINDNESS = 0.3
 _MIDDLE_SHARE = 0.5  # of the mean variance; the rest grows toward the rim
 # A site's distortion is anywhere from this share of that variance to the last, evenly in its logarithm.
 _SHARES = np.geomspace(0.002, 2.0, 61)
 _QUANTILE = 0.9
+_LEAST_PATCHES = 32  # Few of a small site's ties then share a patch, unless it has very many.
 
 
 class Distortion(NamedTuple):
@@ -51,6 +55,7 @@ class Distortion(NamedTuple):
     scale_sigma: float
     tilt_sigma_rad: float
     """How far the frame's z, which is its arrays' mean top, may be from the vertical on each axis."""
+    z_unsure: bool
 
     def left_m2(self, share: float, tied: bool) -> Floats:
         """Return (placements, 2, 2): a share of it, against the Earth or against the ground."""
@@ -83,7 +88,13 @@ def possible_distortion(placements: Table) -> Distortion:
     )
     shared = _SHARED_LEAN_RAD**2 + _DOWNHILL_SHARE**2 * gradient @ gradient + (blind * _BLIND_TILT_RAD) ** 2
     tilt_sigma_rad = float(np.sqrt(leans / len(flat) + shared))
-    return Distortion(blindness * _IRONED_M**2 + detour_m2, untied_m2, _IRONED_SCALE * blind, tilt_sigma_rad)
+    return Distortion(
+        blindness * _IRONED_M**2 + detour_m2,
+        untied_m2,
+        _IRONED_SCALE * blind,
+        tilt_sigma_rad,
+        blind > _UNSURE_BLINDNESS,
+    )
 
 
 def _mean_detour_m2(positions_m: Floats, neighbours: Ints) -> float:
@@ -96,13 +107,24 @@ def _mean_detour_m2(positions_m: Floats, neighbours: Ints) -> float:
     return float(np.mean(over_ridges(positions_m, from_m, to_m - from_m, roughness, slope)[0] ** 2))
 
 
+def patches_of(placements: Table) -> Ints:
+    """Return each placement's patch. A patch is compact, and has no more arrays than hear one sound."""
+    count = max(_LEAST_PATCHES, 2 ** math.ceil(math.log2(len(placements) / _NUM_NEIGHBOURS)))
+    patches = np.zeros(len(placements), np.int64)
+    # The tree halves the arrays again and again, and lists them in that order.
+    patches[KDTree(placements["position_m"][:, :2], 1).indices] = (
+        np.arange(len(patches)) * count // len(patches)
+    )
+    return patches
+
+
 def share_left(misses_m: Floats, known_m2: Floats, possible_m2: Floats, spread: float) -> float:
     """Return the share of the possible variance that the ties leave likely, from how far they miss their fit.
 
-    Arguments are by tie, and `known_m2` is the rest of its variance. Distortion is smooth, so ties show it
+    Arguments are by patch, and `known_m2` is the rest of its variance. Distortion is smooth, so ties show it
     only as far as they span the map: `spread` is their mean squared arm over the arrays'.
     """
-    free = 1 - 2 / len(misses_m)  # the fit takes up as much as two ties say
+    free = max(1 - 2 / len(misses_m), 0.0)  # the fit takes up as much as two patches say
     variance_m2 = known_m2 + _SHARES[:, None] * min(spread, 1.0) ** 2 * possible_m2
     log_likelihood = -(free * np.log(variance_m2) + (free > 0) * misses_m**2 / variance_m2 / 2).sum(axis=1)
     below = np.exp(log_likelihood - log_likelihood.max()).cumsum()

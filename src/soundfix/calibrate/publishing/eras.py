@@ -3,6 +3,9 @@
 No sound shows that all arrays were carried one way, so the frame has their new places on top of the old.
 Each placement then follows the ties of its own era. One that stood through two eras follows the later, and
 its error reaches to where the earlier put it, since either its sounds or its first ties belong there.
+
+Ties that share a blunder look just like such a move, and so do ties that correct one. Only the operator
+knows. Until he marks the later ties as `moved`, or removes the wrong ones, each error reaches to both places.
 """
 
 from collections.abc import Callable, Sequence
@@ -31,6 +34,7 @@ _REHUNG_SIGMAS, _TURN_SIGMAS = 3.0, 4.0  # two eras are shifted by more than the
 # and this many ties in each that agree about as well as they claim.
 _SURE_SIGMAS, _SURE_TIES, _MOST_DOUBT = 5.0, 3, 2.0
 _COVERED_SIGMAS = 2.0
+_ONE_MOVE_S = 30 * 86_400.0  # Ties that are marked as moved tell of one move, unless so long parts them.
 _NEIGHBOURS = 8  # a past sound moves with most of so many placements
 
 
@@ -39,6 +43,8 @@ class Era(NamedTuple):
 
     ties: Ints
     fit: Georeference
+    confirmed: bool = False
+    """The operator has said that the arrays were moved before it, or it is the first."""
 
     @property
     def used(self) -> Ints:
@@ -51,8 +57,44 @@ def find_eras(
     """Return the eras, oldest first, or none if no date parts the ties. They are of these `rows` of `own`."""
     if len(np.unique(taken_s(ties))) < 2:
         return []
-    tied = own[rows]
-    groups, recut = _rough_groups(ties, tied), False
+    tied, eras = own[rows], list[Era]()
+    for part in (parts := _stated_parts(ties, fitting)):
+        found = _sought_eras(part, ties, own, tied, gaps, fitting)
+        if not found and len(parts) > 1 and (fit := fitting(part)):
+            found = [Era(part, fit)]
+        eras += [era._replace(confirmed=True) for era in found[:1]]
+        for early, late in pairwise(found):
+            # A second move soon after the first has no mark of its own, but sounds may show its rehanging.
+            marked = all(ties[index].moved for index in late.used.tolist())
+            eras.append(late._replace(confirmed=marked and bool(_between(early, late, ties, own, gaps))))
+    return eras
+
+
+def _stated_parts(ties: Sequence[Tie], fitting: Callable[[Ints], Georeference | None]) -> list[Ints]:
+    """Return the ties in order of time, cut at each stated move whose two sides have a fit."""
+    times_s = taken_s(ties)
+    order, moves_s = np.argsort(times_s, kind="stable"), np.sort(times_s[[tie.moved for tie in ties]])
+    cuts = times_s[order].searchsorted(moves_s[np.diff(moves_s, prepend=-np.inf) > _ONE_MOVE_S])
+    first, *later = (part for part in np.split(order, cuts) if len(part))
+    parts = [first]
+    for part in later:
+        if fitting(parts[-1]) and fitting(part):
+            parts.append(part)
+        else:
+            parts[-1] = np.append(parts[-1], part)
+    return parts
+
+
+def _sought_eras(
+    order: Ints,
+    ties: Sequence[Tie],
+    own: Table,
+    tied: Table,
+    gaps: Table,
+    fitting: Callable[[Ints], Georeference | None],
+) -> list[Era]:
+    """Return the eras that some ties, which are in order of time, show by themselves; or none."""
+    groups, recut = _rough_groups(order, ties, tied), False
     while len(groups) > 1:
         eras = [Era(group, fit) for group in groups if (fit := fitting(group))]
         if len(eras) < len(groups):
@@ -72,7 +114,7 @@ def find_eras(
 
 
 def share_out(eras: Sequence[Era], ties: Sequence[Tie], own: Table, gaps: Table) -> tuple[Ints, Floats]:
-    """Return the era that each of a frame's placements follows, and (n, 2, 2) for the earlier that it saw."""
+    """Return the era that each of a frame's placements follows, and (n, 2, 2) for others that it covers."""
     first, last = np.zeros(len(own), np.int64), np.full(len(own), len(eras) - 1)
     for index, (early, late) in enumerate(pairwise(eras)):
         if between := _between(early, late, ties, own, gaps):
@@ -80,8 +122,11 @@ def share_out(eras: Sequence[Era], ties: Sequence[Tie], own: Table, gaps: Table)
             first[own["from_s"] >= between[-1][0] - SHIFT_S] = index + 1
     places_m = np.array([era.fit.apply(own["position_m"])[:, :2] for era in eras])
     moved_m = (places_m - places_m[last, np.arange(len(own))]) / _COVERED_SIGMAS
+    # Eras that no stated move parts may each be wrong about the others' placements.
+    moves = np.cumsum([era.confirmed for era in eras])
     for index, each_m in enumerate(moved_m):
-        each_m[~_are_many(own, (first <= index) & (index < last), last == index)] = 0.0
+        stayed = _are_many(own, (first <= index) & (index < last), last == index)
+        each_m[~stayed & (moves[last] != moves[index])] = 0.0
     return last, np.einsum("kni,knj->nij", moved_m, moved_m)
 
 
@@ -101,10 +146,9 @@ def _map_m2(tied: Table) -> Floats:
     return np.asarray((np.trace(tied["bending_covariance_m2"], axis1=1, axis2=2) + shift_m2) / 2)
 
 
-def _rough_groups(ties: Sequence[Tie], tied: Table) -> list[Ints]:
-    """Return the ties in order of time, cut at the dates that `_cut` finds in a sample of them."""
+def _rough_groups(order: Ints, ties: Sequence[Tie], tied: Table) -> list[Ints]:
+    """Cut ties that are in order of time at the dates that `_cut` finds in a sample of them."""
     times_s = taken_s(ties)
-    order = np.argsort(times_s, kind="stable")
     sample = np.append(order[: -_SAMPLE_TIES : len(order) // _SAMPLE_TIES + 1], order[-_SAMPLE_TIES:])
     misfits = _misfits([ties[index] for index in sample.tolist()], tied[sample])
     firsts = [group[0] for group in _cut(np.arange(len(sample)), times_s[sample], misfits)[1:]]

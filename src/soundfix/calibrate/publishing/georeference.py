@@ -5,7 +5,7 @@ the tilt. A tilt moves high ground sideways, so ties at different heights show i
 Horizontal positions are complex numbers here, which makes a turn with a scale one multiplication.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import combinations
 
@@ -16,7 +16,7 @@ from soundfix.calibrate.state.motion import Motion, tied_axes
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import MIRROR
 from soundfix.model.earth import projection
-from soundfix.model.fix_error import blunder_log_odds, own_sigma_m
+from soundfix.model.fix_error import blunder_log_odds, own_sigma_m, shared_variance_m2
 from soundfix.model.tie import Tie
 
 _Points = NDArray[np.complex128]
@@ -41,6 +41,10 @@ _RIVAL_MISFITS, _RIVAL_SIGMAS = (6.0, 12.0), 2**0.5
 # Once the odds that a tie is a blunder reach the first of these, the fit without it is so many sigmas out.
 _COVERED_ODDS, _COVERED_SIGMAS = 0.2, 1.5
 _CHECKING_TIES = 6  # among so many, the misfit of a wrong one widens the fit by as much as it draws it aside
+# Fewer ties than this cannot show every blunder, so the ellipses must hold whichever one tie is wrong.
+_CHECKED_TIES = 4
+# With `MARGIN`, a 95% region at this sigma reaches 80 m, so it holds a blunder of 60 m and the noise too.
+_UNCHECKED_SIGMA_M = 22.0
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
@@ -71,8 +75,6 @@ class Georeference:
     mirrored: bool = False
     doubt: float = 1.0
     """The factor on the ties' stated errors at which most of them agreed."""
-    misses_m: Floats = field(default_factory=lambda: np.zeros(0))
-    """Of each tie."""
     reach_m: float = 0.0
     """From the centre to the farthest tie."""
     bent_variance: float = 0.0
@@ -81,6 +83,10 @@ class Georeference:
     """From a point's tied arm to a sigma of its move, should the ties' plane slope the other way."""
     if_wrong: Floats = field(default_factory=lambda: np.zeros((0, 2, 4)))
     """For each tie, from a point's tied arm and a 1 to a sigma of its move, should that tie be wrong."""
+    doubting: tuple["Georeference", ...] = ()
+    """If the ties are too few to check each other: for each, the fit that allows for its being a blunder."""
+    bias_variance_m2: float = 0.0
+    """Of the shift that all the ties share. `MARGIN` has room for it only while they are few."""
     rejected: tuple[tuple[int, str], ...] = ()
     """The index and the cause of each tie that was set aside."""
 
@@ -112,7 +118,12 @@ class Georeference:
         )
         moves = np.concatenate([np.pad(self.other_slope, ((0, 0), (0, 1)))[None], self.if_wrong])
         moved_m = np.einsum("kij,nj->nik", moves, np.column_stack([arm_m, np.ones(len(arm_m))]))
-        return np.asarray(covariance + moved_m @ moved_m.mT)
+        covariance += moved_m @ moved_m.mT
+        covariance = _holding_both(covariance, self.bias_variance_m2 * np.eye(2))
+        for other in self.doubting:
+            apart_m = (other.apply(positions_m) - self.apply(positions_m))[:, :2, None] / _COVERED_SIGMAS
+            covariance = _holding_both(covariance, other.covariance_m2(positions_m) + apart_m @ apart_m.mT)
+        return covariance
 
     def move_to(self, other: "Georeference") -> Floats:
         """Return (2, 4): from a point's tied arm and a 1, to how far east and north another fit puts it."""
@@ -150,8 +161,20 @@ def georeference(
         if fit is None and used is not None and (fit := fits.conclude(used)) is None:
             return None
         if fit is not None:
-            return replace(fit, centre_m=hand * fit.centre_m, mirrored=mirrored, doubt=doubt)
+            weights[[index for index, _ in fit.rejected]] = 0.0
+            bias_m2 = shared_variance_m2([tie.accuracy_m for tie in ties], weights)
+            fit, *doubting = (
+                replace(each, centre_m=hand * each.centre_m, mirrored=mirrored)
+                for each in (fit, *fit.doubting)
+            )
+            return replace(fit, doubt=doubt, doubting=tuple(doubting), bias_variance_m2=bias_m2)
     return None
+
+
+def _holding_both(one_m2: Floats, other_m2: Floats) -> Floats:
+    """Return (n, 2, 2) covariances whose ellipses hold those of both."""
+    excess_m2, axes = np.linalg.eigh(other_m2 - one_m2)
+    return np.asarray(one_m2 + (axes * excess_m2.clip(0)[:, None]) @ axes.mT)
 
 
 def sigmas_m(ties: Sequence[Tie]) -> Floats:
@@ -210,6 +233,13 @@ class _Fits:
             share = np.exp(min(log_odds - np.log(_COVERED_ODDS), 0.0))
             move[:] = np.sqrt(share) / _COVERED_SIGMAS * fit.move_to(other)
         return moves
+
+    def _doubting(self, fit: Georeference, used: Mask) -> Iterator[Georeference]:
+        """Yield a fit for each of a few ties, in which it has only the say that a blunder would."""
+        for tie in np.flatnonzero(used) if len(used) < _CHECKED_TIES else ():
+            weights = self.weights.copy()
+            weights[tie] = 1 / (1 / weights[tie] + _UNCHECKED_SIGMA_M**2)
+            yield replace(self, weights=weights)._fit_from(used, fit.tilt, fit.heading_rad)
 
     def _fit_from(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         """A tilt also shortens what it lifts, so a great one is found in several steps."""
@@ -342,11 +372,11 @@ class _Fits:
             scale_variance=excess * fit.scale_variance,
             heading_variance=excess * fit.heading_variance,
             tilt_variance=min(excess * fit.tilt_variance, self.tilt_sigma_rad**2),
-            misses_m=misses_m,
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             other_slope=self._other_slope(fit, used, excess),
             if_wrong=self._if_wrong(fit, used),
+            doubting=tuple(self._doubting(fit, used)),
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),
         )
 

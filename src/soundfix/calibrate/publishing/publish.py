@@ -198,6 +198,8 @@ def _placements_differ(old: Table, new: Table) -> Mask:
     )
     moved_m = np.abs(new["position_m"] - old["position_m"])
     differ |= moved_m[:, :2].max(axis=1) > _SIGMAS * new["position_sigma_m"] + _FLOOR_M
+    shifted_m = np.abs(new["era_shift_m"] - old["era_shift_m"])[:, :2].max(axis=1)
+    differ |= shifted_m > _SIGMAS * new["position_sigma_m"] + _FLOOR_M
     differ |= moved_m[:, 2] > _SIGMAS * new["height_sigma_m"] + _FLOOR_M
     turned_rad = np.abs(new["frame_from_array"] - old["frame_from_array"]).max(axis=(1, 2))
     differ |= turned_rad > _SIGMAS * new["tilt_sigma_rad"] + _FLOOR_RAD

@@ -13,11 +13,12 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.growing.scale import on_the_earth
-from soundfix.calibrate.publishing.carrying import carried_m2, taken_s
-from soundfix.calibrate.publishing.distortion import Distortion, possible_distortion
+from soundfix.calibrate.publishing.carrying import carried_m2, is_carried, taken_s
+from soundfix.calibrate.publishing.distortion import Distortion, patches_of, possible_distortion
 from soundfix.calibrate.publishing.eras import find_eras, share_out
 from soundfix.calibrate.publishing.georeference import origin_for, sigmas_m
 from soundfix.calibrate.publishing.pairing import UNCONFIRMED, pair_ties
+from soundfix.calibrate.publishing.swaps import find_swapped
 from soundfix.calibrate.publishing.tie_fit import TieFit, TieFitter
 from soundfix.calibrate.publishing.unfolding import unfolded_m2
 from soundfix.calibrate.state.chart import Chart
@@ -27,9 +28,12 @@ from soundfix.model.calibration import FRAME_LETTER, NO_ROW, Frame
 from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
-from soundfix.model.tie import Tie, judged
+from soundfix.model.tie import SWAPPED, Tie, judged
 
 _SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
+# Ties are judged by the scale that shaded thermometers in a box give, since a looser one would hide wrong
+# ties. Ties that agree overrule it.
+_USUAL_THERMOMETER_ERROR_C = 6.0
 _RESTATED_TILT, _RESTATED_SCALE = 1e-3, 1e-4
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
 _RESTATED, _RESTATED_M = 0.15, 5.0
@@ -53,6 +57,7 @@ class _Axes(NamedTuple):
     stated: Frame
     added_m2: Floats
     shift_share: float
+    bending_share: float
     verdicts: dict[int, str]
     """By index, for each tie that was judged: the cause against it, or "" if it is in use."""
 
@@ -69,6 +74,7 @@ class Tying:
         last_number: int = 0,
     ) -> None:
         self._chart, self._roster, self._thermometer_error_c = chart, roster, thermometer_error_c
+        self._usual_error_c = min(thermometer_error_c, _USUAL_THERMOMETER_ERROR_C)
         self._ties: list[Tie] = []
         self._fitters: dict[int, dict[tuple[int, ...], TieFitter]] = {}
         """By frame, then by the choice of its ties that was last fitted."""
@@ -91,8 +97,10 @@ class Tying:
             distortion = possible_distortion(own)
             chart.placements["tie_sigma_m"][chart.frame_of_placements() == frame] = 0.0
             eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs, now_s)
-            frames.append(self._name(frame, own, eras[-1].motion, eras[-1].stated))
+            stated = replace(eras[-1].stated, z_unsure=distortion.z_unsure)
+            frames.append(self._name(frame, own, eras[-1].motion, stated))
             moved = np.array([_moved(own, axes) for axes in eras])[followed, np.arange(len(own))]
+            moved["era_shift_m"] = moved["position_m"] - eras[-1].motion.apply(own["position_m"])
             moved["shared_covariance_m2"] += stayed_m2
             placements[frame_of == frame] = moved
             regions[regions["frame"] == frame] = eras[-1].motion.air(regions[regions["frame"] == frame])
@@ -111,7 +119,7 @@ class Tying:
         speeds_mps = dict(self._chart.regions[["frame", "speed_mps"]].tolist())
         return np.array(
             [
-                on_the_earth(sheet.scale_sigma, speeds_mps[frame], self._thermometer_error_c)
+                on_the_earth(sheet.scale_sigma, speeds_mps[frame], self._usual_error_c)
                 if frame in speeds_mps
                 else 0.0
                 for frame, sheet in enumerate(self._chart.sheets)
@@ -126,10 +134,14 @@ class Tying:
         indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
         rows = find_rows(own["id"], chart.placements["id"][rows])
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
-        ties = [self._ties[index] for index in indices]
         speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
-        scale_sigma = on_the_earth(sheet.scale_sigma, speed_mps, self._thermometer_error_c)
-        scale_sigma = math.hypot(scale_sigma, distortion.scale_sigma)
+        scale_sigma, stretch_sigma = (
+            math.hypot(on_the_earth(sheet.scale_sigma, speed_mps, error_c), distortion.scale_sigma)
+            for error_c in (self._usual_error_c, self._thermometer_error_c)
+        )
+        wrong = find_swapped([self._ties[index] for index in indices], own["position_m"][rows], scale_sigma)
+        swapped, indices, rows = indices[wrong], indices[~wrong], rows[~wrong]
+        ties, patches = [self._ties[index] for index in indices], patches_of(own)
         origin = (
             origin_for(ties, sheet.published.origin_lat_lon if sheet.published else None) if ties else None
         )
@@ -143,6 +155,8 @@ class Tying:
                 [ties[index] for index in chosen],
                 own[some],
                 distortion.variance_m2[some],
+                patches[some],
+                num_patches=len(np.unique(patches)),
                 spread_m2=own["position_m"][:, :2].var(axis=0).sum(),
                 scale_sigma=scale_sigma,
                 tilt_sigma_rad=distortion.tilt_sigma_rad,
@@ -155,12 +169,15 @@ class Tying:
         eras = eras[: len(eras) - len(to_come)]
         groups = [era.ties for era in eras] or [np.arange(len(ties))]
         axes = [
-            self._tied(own, distortion, scale_sigma, indices[group].tolist(), rows[group], fitted(*group))
+            self._tied(own, distortion, stretch_sigma, indices[group].tolist(), rows[group], fitted(*group))
             for group in groups
         ]
         axes[0].verdicts.update(
             (index, UNCONFIRMED) for era in to_come for index in indices[era.ties].tolist()
         )
+        axes[0].verdicts.update(dict.fromkeys(swapped.tolist(), SWAPPED))
+        if eras and not eras[-1].confirmed:
+            axes[-1] = axes[-1]._replace(stated=replace(axes[-1].stated, unconfirmed=True))
         # The solve knows of one era only, and would bend the map to reconcile two.
         if fit := fitted(*(newest := groups[-1])).fit:
             self._note_agreed([ties[k] for k in newest], own[rows[newest]], [k for k, _ in fit.rejected])
@@ -172,26 +189,26 @@ class Tying:
         self,
         own: Table,
         distortion: Distortion,
-        scale_sigma: float,
+        stretch_sigma: float,
         indices: list[int],
         rows: Ints,
         found: TieFit,
     ) -> _Axes:
         """Return the axes that some ties, of these rows, give to a frame, or its own."""
         chart, ties = self._chart, [self._ties[index] for index in indices]
-        fit, share, shift_share, refused = found
+        fit, share, shift_share, bending_share, refused = found
         verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
         if fit is None:
-            stated = Frame("", stretch_sigma=scale_sigma, middle_m=_middle_m(own))
-            return _Axes(Motion(), stated, distortion.untied_m2, shift_share, verdicts)
+            stated = Frame("", stretch_sigma=stretch_sigma, middle_m=_middle_m(own))
+            return _Axes(Motion(), stated, distortion.untied_m2, shift_share, bending_share, verdicts)
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
         used = np.delete(np.arange(len(ties)), [index for index, _ in fit.rejected])
-        added_m2 += np.multiply.outer(
-            carried_m2(own, chart.gaps.table, [ties[index] for index in used], rows[used]), np.eye(2)
-        )
-        return _Axes(fit.motion, stated, added_m2, shift_share, verdicts)
+        in_use = [ties[index] for index in used]
+        added_m2 += np.multiply.outer(carried_m2(own, chart.gaps.table, in_use, rows[used]), np.eye(2))
+        stated = replace(stated, unconfirmed=is_carried(own, chart.gaps.table, in_use))
+        return _Axes(fit.motion, stated, added_m2, shift_share, bending_share, verdicts)
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:
         """Leave the sound ties in the chart, for the next solve to straighten the map by."""
@@ -218,7 +235,8 @@ def _moved(own: Table, axes: _Axes) -> Table:
     """Return a frame's placements in these axes, with their shared errors."""
     swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], axes.shift_share)
     own, flat = axes.motion.placements(own), axes.motion.scale * axes.motion.rotation[:2, :2]
-    own["shared_covariance_m2"] = own["bending_covariance_m2"] + flat @ swung_m2 @ flat.T + axes.added_m2
+    bent_m2 = axes.bending_share * own["bending_covariance_m2"]
+    own["shared_covariance_m2"] = bent_m2 + flat @ swung_m2 @ flat.T + axes.added_m2
     return own
 
 
@@ -235,7 +253,7 @@ def _differ(old: Frame, new: Frame) -> bool:
     return (
         scale > max(_RESTATED * old.scale_sigma, _RESTATED_SCALE)
         or abs(new.stretch_sigma - old.stretch_sigma) > _RESTATED * old.stretch_sigma
-        or old.mirrored != new.mirrored
+        or (old.mirrored, old.unconfirmed, old.z_unsure) != (new.mirrored, new.unconfirmed, new.z_unsure)
         or math.dist(old.tie_tilt, new.tie_tilt) > _RESTATED_TILT
         or math.dist(old.middle_m, new.middle_m) > _RESTATED_M
     )

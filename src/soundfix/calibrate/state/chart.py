@@ -183,7 +183,8 @@ class Chart:
         chart.next_id = max(len(chart.placements), len(chart.clocks))
         chart.follow_links()
         chart.radio.links.resume(previous.lags, chart.radio.usual_s)
-        chart.placements["shared_covariance_m2"] = 0
+        chart.placements["position_m"] -= chart.placements["era_shift_m"]
+        chart.placements["shared_covariance_m2"] = chart.placements["era_shift_m"] = 0
         chart.placements["shown"] = chart.placements["inherited"] = True
         chart.clocks["updated_array_time_s"] = chart.clocks["reference_array_time_s"]
         timed = chart.clocks[~chart.clocks["rough"]]

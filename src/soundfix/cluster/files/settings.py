@@ -277,7 +277,7 @@ listen = {_toml(http.listen)}
 # The usual relative humidity. Without it or ties, a warm, damp site's map is up to 0.5% too small.
 # humidity_percent = 80
 # The most by which the thermometers may all be wrong. For shaded ones in open air, 1 narrows untied ellipses.
-# thermometer_error_c = 6.0
+# thermometer_error_c = 15.0
 # Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
 # true_clocks = false
 
