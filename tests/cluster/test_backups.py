@@ -26,6 +26,7 @@ from tests.cluster.folders import (
     reports_for,
     soundfix,
 )
+from tests.connectors.test_alerts import until_placed
 from tests.connectors.tools import KEY, Receiver
 from tests.web.scripted import Node, wait_for
 from tests.web.test_senders import bring, issue, stored
@@ -84,7 +85,7 @@ def node_of(folder, restored=False):
 @pytest.mark.parametrize("settings_come", ["before", "after"])
 def test_a_site_restored_on_a_new_machine_alerts_the_same_tool(tmp_path, old, tool, settings_come):
     with node_of(old) as node:
-        wait_for(lambda: node.service._replica.ledger.setting("value/alerts/room").value)
+        until_placed(node)
     soundfix("backup", backup := tmp_path / "backup", "--dir", old)
     shutil.rmtree(old)
     (tmp_path / "room.secret").unlink()

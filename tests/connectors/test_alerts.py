@@ -7,15 +7,17 @@ import time
 from datetime import datetime
 from email.utils import formatdate
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import load_settings
-from soundfix.connectors import cot, outbox
-from soundfix.connectors.alert import Alert, Undelivered
+from soundfix.connectors import cot, courier, outbox
+from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.assembly import open_tool
+from soundfix.connectors.told import Place, Records
 from soundfix.site.incidents import summarise
 from tests.connectors.tools import KEY, EarthRanger, Receiver, Tak, loopback_identity
 from tests.web.scripted import Author, Node, degrees, wait_for
@@ -23,7 +25,7 @@ from tests.web.scripted import Author, Node, degrees, wait_for
 
 class Site:
     def __init__(self, folder):
-        self.folder = folder
+        self.folder, self.memo = folder, Memo()
         self.first, self.second, self.ranger, self.tak = Receiver(), Receiver(), EarthRanger(), Tak()
         (folder / "hook.key").write_text(f"whsec_{base64.b64encode(KEY).decode()}\r\n")
         (folder / "er.token").write_text("er-token\n")
@@ -58,6 +60,7 @@ class Site:
 @pytest.fixture
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(outbox, "_UPDATE_GAPS_S", (0.0,))
+    monkeypatch.setattr(courier, "_IDLE_STORE_GAP_S", 0.1)
     made = Site(tmp_path)
     yield made
     for server in (made.first, made.second, made.ranger, made.tak):
@@ -68,9 +71,38 @@ def count(node, name, outcome):
     return node.service.registry.get_sample_value("soundfix_alerts_total", {"name": name, "outcome": outcome})
 
 
+def stored(node, prefix):
+    settings = dict(node.service._replica.ledger.settings)
+    return {
+        key: each.value for key, each in settings.items() if key.startswith(f"value/{prefix}") and each.value
+    }
+
+
+def places(node):
+    found = {key: msgspec.msgpack.decode(value, type=Place) for key, value in stored(node, "tools/").items()}
+    return {key.rpartition("/")[2]: place for key, place in found.items() if not place.absent}
+
+
 def until_placed(node):
     """A tool that is new to a site starts where the feed ends when its place is first stored."""
-    wait_for(lambda: sum("alerts/" in key for key in list(node.service._replica.ledger.settings)) == 4)
+    names = {tool.name for tool in node._connectors["tools"]}
+    wait_for(lambda: {name for place in places(node).values() for name in place.names} == names)
+
+
+def until_served(node, but=()):
+    """Return once the log says that no tool is owed anything."""
+
+    def is_served(key, place):
+        owed = any(told.owed for told in Records(stored(node, f"told/{key}/").values()).values())
+        return place.names[0] in but or (place.cursor == node.cursor and not (place.correcting or owed))
+
+    until_placed(node)
+    wait_for(lambda: all(is_served(*each) for each in places(node).items()))
+
+
+def until_corrected(node):
+    wait_for(lambda: all(place.epoch == node.epoch for place in places(node).values()))
+    until_served(node)
 
 
 def test_a_ghost_is_sent_revised_and_retracted_in_every_tool(site):
@@ -84,11 +116,11 @@ def test_a_ghost_is_sent_revised_and_retracted_in_every_tool(site):
         shape = area.find("detail/shape/ellipse")
         assert [round(float(shape.get(name))) for name in ("major", "minor", "angle")] == [40, 20, 30]
 
-        site.event["state"] = "active"
         (moved,) = node.publish(node.line(540, 500, revises=ghost))
         wait_for(lambda: site.event["location"]["longitude"] == degrees(540, 500)[1])
         wait_for(lambda: site.counts() == (2, 2, 1, 2))
-        assert site.event["state"] == "active"
+        wait_for(lambda: count(node, "er", "updated"))
+        assert site.event["state"] == "new"
 
         node.publish(node.line(revises=moved, status="retracted"))
         wait_for(lambda: site.counts() == (3, 3, 1, 0) and site.event["state"] == "resolved")
@@ -176,7 +208,7 @@ def test_retry_after_is_honoured_as_seconds_or_as_a_date(site, header, wait_s):
     async def send():
         tool = open_tool(load_settings(site.folder / "soundfix.toml").alerts[0])
         try:
-            await tool.send(Alert("opened", summarise([Author().line()]), 1, time.time()))
+            await tool.send(Alert("opened", summarise([Author().line()]), 1, time.time()), Memo())
         finally:
             await tool.aclose()
 

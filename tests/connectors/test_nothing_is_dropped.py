@@ -7,16 +7,11 @@ import ssl
 import threading
 import time
 
-import msgspec
 import pytest
 
 from soundfix.cluster.files.keys import tls_context
-from soundfix.cluster.serving.settings_desk import MAX_VALUE_BYTES
-from soundfix.connectors import cot, courier, outbox, webhook
+from soundfix.connectors import cot, outbox, webhook
 from soundfix.connectors.alert import Undelivered
-from soundfix.connectors.outbox import GIVE_UP_S, MAX_OWED, Outbox, Place
-from soundfix.site.incidents import ALERT_KINDS
-from soundfix.store import archive_search
 from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
 from tests.connectors.test_outbox import Run
 from tests.connectors.test_tools_end_right import alert_of, send
@@ -38,20 +33,17 @@ def test_a_tool_that_was_down_for_a_month_is_sent_what_it_missed(was_tried):
     assert [alert.news for alert in run.told(missed)] == ["opened"]
 
 
-def test_incidents_that_a_tool_always_refuses_never_fill_its_queue():
-    run, outcomes = Run(), []
-    refused = {run.publish().incident for _ in range(MAX_OWED // 4 + 10)}
+def test_incidents_that_a_tool_always_refuses_hold_up_no_other_and_are_never_given_up():
+    run = Run()
+    refused = {run.publish().incident for _ in range(1010)}
     for _ in range(14):
-        run.publish()
-        run.outbox.read([line for line in run.feed if line.cursor > run.outbox.cursor], run.now_s)
-        for name in run.outbox.due(run.now_s, MAX_OWED):
-            alert = run.outbox.draft(run.incident(name), run.cursor, run.now_s)
-            if name in refused:
-                outcomes.append(run.outbox.failed(alert, run.now_s))
-            else:
-                run.outbox.delivered(alert, run.now_s)
-        run.now_s += GIVE_UP_S / 4
-    assert (len(run.outbox), outcomes.count(False)) == (MAX_OWED // 4, 10)
+        live = run.publish()
+        run.wait(1, limit=8, refused=refused)
+        assert run.told(live)
+        run.wait(1, limit=2000, refused=refused)
+        run.now_s += DAY_S
+    run.wait(1, limit=2000)
+    assert {alert.incident.incident for alert in run.sent} >= refused
 
 
 def test_a_webhook_that_answered_410_gets_its_alerts_once_it_is_back(site, monkeypatch):  # noqa: F811
@@ -94,12 +86,10 @@ def test_a_tak_server_that_answers_no_ping_must_show_that_it_has_read(site, monk
     assert hangs or b"Gunshot" in read
 
 
-def test_a_sweep_reaches_every_old_incident_through_new_ties_and_a_takeover(site, monkeypatch):  # noqa: F811
+def test_a_sweep_reaches_every_old_incident_through_new_ties_and_a_takeover(site):  # noqa: F811
     def latitudes():
         return [event["location"]["latitude"] for event in site.ranger.all]
 
-    monkeypatch.setattr(courier, "SWEPT_AT_ONCE", 3, raising=False)
-    monkeypatch.setattr(archive_search, "_EVENTS_A_STEP", 7, raising=False)
     wrong, worse, right = Axes("f1", shift_m=800), Axes("f2", shift_m=1600), Axes("f3")
     with site.node() as node:
         until_placed(node)
@@ -114,78 +104,56 @@ def test_a_sweep_reaches_every_old_incident_through_new_ties_and_a_takeover(site
         wait_for(lambda: latitudes() == [right.degrees(400 + 900j)[0]] * 20)
 
 
-def test_new_ties_during_a_sweep_bring_another():
-    box = Outbox(Place(100), 100, ALERT_KINDS)
-    box.correct([], 1)
-    box.sweep([], 50, 0.0)
-    box.correct([], 2)
-    box = Outbox(box.place(), 100, ALERT_KINDS)
-    spans = []
-    while span := box.sweep_span(0.0):
-        spans.append(span)
-        box.sweep([], 0, 0.0)
-    assert spans == [(0, 50), (0, 101)]
-
-
-def test_a_sweep_brings_back_no_marker_that_went_stale_long_ago():
+def test_new_ties_during_a_correction_reach_every_incident_through_a_takeover():
     run = Run()
-    run.outbox = Outbox(run.stored, 0, ALERT_KINDS, shown_for_s=3600)
+    lines = [run.publish() for _ in range(100)]
+    run.wait(1)
+    for lat in (1.0, 2.0):
+        run.retie(lat)
+        run.wait(1, limit=50)
+    run.store()
+    run.take_over()
+    run.wait(1)
+    assert {run.told(line)[-1].incident.lat for line in lines} == {2.0}
+
+
+def test_a_correction_brings_back_no_marker_that_went_stale_long_ago():
+    run = Run(shown_for_s=3600)
     for _ in range(3):
-        run.now_s += DAY_S
+        run.now_s += 2 * DAY_S
         shown = run.publish()
         run.wait(1)
-    run.outbox.correct([], 1)
-    assert run.outbox.sweep_span(run.now_s + 3599) == (int(shown.cursor) - 1, int(shown.cursor) + 1)
-
-
-NO_FENCE = pytest.mark.xfail(
-    strict=True, reason="neither tool can refuse an old write: journal/late-writes.md"
-)
+    for lat in (1.0, None, 2.0):
+        run.sent = []
+        run.retie(lat)
+        run.wait(1)
+        assert run.sent == run.told(shown) != []
 
 
 @pytest.mark.parametrize("takeover", [False, True])
-@pytest.mark.parametrize("late_s", [400, 20 * 3600, pytest.param(2 * DAY_S, marks=NO_FENCE)])
+@pytest.mark.parametrize("late_s", [400, 20 * 3600, 2 * DAY_S, 100 * DAY_S])
 def test_a_write_that_lands_very_late_is_put_right(late_s, takeover):
     run = Run(repeats=True)
     ghost = run.publish()
     run.wait(1, acknowledged=False)
     run.publish(revises=ghost, status="retracted")
     run.wait(350)
-    while run.now_s < 3 * DAY_S:
+    while run.now_s < late_s + max(DAY_S, late_s / 8) + 600:
         if takeover:
-            run.stored = run.outbox.place()
+            run.store()
             run.take_over()
         run.wait(1)
         run.now_s += 599
     assert (run.sent[-1].news, run.sent[-1].time_s > late_s) == ("retracted", True)
-    assert not run.outbox.place().doubted and (takeover or len(run.sent) == 8)
+    assert len(run.sent) < 10 + late_s / DAY_S and len(run.sent) < 40
 
 
-def test_the_doubts_after_a_long_outage_fit_one_stored_value():
-    run = Run(cursor=36**12 - 10_000, repeats=True)
-    run.now_s = 2e9
-    for _ in range(700):
-        run.publish()
-    run.wait(1, acknowledged=False, limit=700)
-    run.wait(302, limit=700)
-    assert len(run.outbox.place().doubted) == 500
-    assert len(msgspec.msgpack.encode(run.outbox.place())) < MAX_VALUE_BYTES / 4
-
-
-def test_a_late_check_mends_an_old_write_but_undoes_nothing_of_a_ranger_s(site):  # noqa: F811
-    author = Author()
-    first = author.line()
-    check = dataclasses.replace(
-        alert_of("updated", moved := author.line(600, revises=first)), only_check=True
-    )
-    send(site, "er", alert_of("opened", first), check)
-    assert site.event["location"]["longitude"] == moved.lon
-    site.event["title"] = "Carcass found"
-    send(site, "er", check)
-    assert site.event["title"] == "Carcass found"
-    site.ranger.events.clear()
-    send(site, "er", check)
-    assert not site.ranger.events
+def test_a_marker_in_doubt_is_repeated_only_while_an_older_one_could_show():
+    run = Run(repeats=True, shown_for_s=3600)
+    run.publish()
+    run.wait(1, acknowledged=False)
+    run.wait(20_000)
+    assert len(run.sent) == 6
 
 
 def test_a_takeover_in_the_middle_of_an_update_leaves_the_event_new(site, monkeypatch):  # noqa: F811

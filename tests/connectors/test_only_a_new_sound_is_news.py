@@ -2,34 +2,21 @@
 
 import dataclasses
 import time
-from unittest import mock
 
 import msgspec
 import pytest
 
+from soundfix.connectors import outbox
 from soundfix.connectors.earthranger import event_id
-from soundfix.connectors.outbox import MAX_OWED, Outbox
-from soundfix.connectors.place import Place, read_place
-from soundfix.site.incidents import ALERT_KINDS
-from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
-from tests.connectors.test_outbox import Run
-from tests.connectors.test_rangers_work_stands import DAY_S, prompt_stores, stored, until_corrected  # noqa: F401
+from tests.connectors.test_alerts import count, site, until_placed, until_served  # noqa: F401
+from tests.connectors.test_outbox import DAY_S, Run
 from tests.connectors.test_tools_end_right import alert_of, send
-from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Author, Node, wait_for
 
 
-def until_served(node):
-    def is_done():
-        places = [stored(node, name) for name in ("er", "first", "tak")]
-        return all(place["cursor"] == node.cursor and not place["owed"] for place in places)
-
-    wait_for(is_done)
-
-
-def restart(run):
-    run.stored, run.sent = run.outbox.place(), []
-    run.take_over()
+@pytest.fixture(autouse=True)
+def prompt_repeats(monkeypatch):
+    monkeypatch.setattr(outbox, "_REPEAT_AFTER_S", (0.1,))
 
 
 def test_a_revision_after_a_restart_undoes_no_deletion_and_no_title(site):  # noqa: F811
@@ -100,16 +87,14 @@ def test_a_shot_revised_into_an_engine_s_incident_does_not_announce_that(site): 
     assert {name for _, name in site.first.news} == {fired.incident}
 
 
-def test_a_successor_still_asks_whether_an_engine_concerns_the_tool():
+def test_a_successor_does_not_announce_an_engine_of_another_kind():
     run = Run()
     truck = run.publish(kind="other", sort="lasting")
     run.wait(1)
-    restart(run)
+    run.restart()
     run.publish(kind="other", sort="lasting", incident=truck.incident)
-    run.outbox.read(run.feed[-1:], run.now_s)
-    assert run.outbox.may_not_concern([truck.incident]) == [truck.incident]
-    restart(run)
-    assert run.outbox.may_not_concern([truck.incident]) == [truck.incident]
+    run.wait(5)
+    assert not run.sent
 
 
 @pytest.mark.parametrize("why", ["failed", "untied", "untied in two frames", "retracted", "delayed"])
@@ -119,11 +104,11 @@ def test_a_revision_opens_a_shot_that_a_tool_never_had(why):
     if why == "retracted":
         fired = run.publish(revises=fired, status="retracted")
     run.wait(3, arrives=False)
-    restart(run)
+    run.restart()
     if why == "untied in two frames":
         fired = run.publish(revises=fired, tied=False, frame="f2")
         run.wait(3, arrives=False)
-        restart(run)
+        run.restart()
         run.retie(1.0)
         run.newest[fired.event] = msgspec.structs.replace(run.newest[fired.event], frame="f2")
     else:
@@ -132,22 +117,19 @@ def test_a_revision_opens_a_shot_that_a_tool_never_had(why):
     assert (run.sent[0].no_news, run.sent[0].incident.status) == (False, "located")
 
 
-def test_a_new_sound_is_sent_though_an_amendment_that_overtook_its_line_had_it():
+def test_an_amendment_that_overtakes_the_line_of_a_new_sound_is_news():
     run = Run()
     fired = run.publish()
     run.wait(1)
     run.publish(600, revises=fired)
     run.outbox.read(run.feed[-1:], run.now_s)
     run.publish(600, incident=fired.incident)
-    run.now_s += 10
-    run.outbox.delivered(run.outbox.draft(run.incident(fired.incident), run.cursor, run.now_s), run.now_s)
-    run.wait(20)
-    assert (run.sent[-1].no_news, run.sent[-1].incident.events) == (False, 2)
+    alert = run.outbox.draft(run.incident(fired.incident), run.cursor, run.now_s + 10)
+    assert (alert.no_news, alert.incident.events) == (False, 2)
 
 
 def test_a_revision_brings_back_no_marker_that_went_stale_long_ago():
-    run = Run()
-    run.outbox = Outbox(run.stored, 0, ALERT_KINDS, shown_for_s=3600)
+    run = Run(shown_for_s=3600)
     stale = run.publish(time=0.0)
     run.wait(1)
     run.now_s += 3 * DAY_S
@@ -159,32 +141,8 @@ def test_a_revision_brings_back_no_marker_that_went_stale_long_ago():
     assert (len(run.told(stale)), len(run.told(late))) == (1, 2)
 
 
-def test_what_an_earlier_release_passed_over_is_opened_only_once(site, monkeypatch):  # noqa: F811
-    with monkeypatch.context() as earlier:
-        earlier.setattr(
-            Outbox, "place", lambda box: Place(box.cursor, version=1, first_cursor=box.first_cursor)
-        )
-        with site.node() as node:
-            until_placed(node)
-            beat(node)
-            adopt(node, untied := Axes("f1", None))
-            node.publish(shot(node, untied))
-            until_served(node)
-            epoch = node.epoch
-    with site.node() as node:
-        node.epoch = epoch
-        for axes in (Axes("f2"), Axes("f3", None), Axes("f4")):
-            adopt(node, axes)
-            until_corrected(node, "er")
-            wait_for(
-                lambda: stored(node, "er")["upgrade_reviewed"] and not stored(node, "er")["under_review"]
-            )
-            site.ranger.events.clear()
-    assert site.ranger.num_creations == 1
-
-
 @pytest.mark.parametrize("takeover", [False, True])
-def test_a_retraction_is_made_once_and_its_repeats_only_check(takeover):
+def test_no_repeat_of_a_retraction_is_news(takeover):
     run = Run(repeats=True)
     ghost = run.publish()
     run.wait(1)
@@ -192,10 +150,9 @@ def test_a_retraction_is_made_once_and_its_repeats_only_check(takeover):
     for arrives in (False, True, True):
         run.wait(3, arrives=arrives)
         if takeover:
-            run.stored = run.outbox.place()
+            run.store()
             run.take_over()
-    first, *repeats = run.sent[1:]
-    assert not first.only_check and repeats and all(alert.only_check for alert in repeats)
+    assert [(alert.news, alert.no_news) for alert in run.sent[1:]] == [("retracted", True)] * 2
 
 
 def test_a_repeat_leaves_an_event_that_rangers_have_reopened(site):  # noqa: F811
@@ -225,7 +182,7 @@ def test_a_correction_passes_a_backlog_that_fills_the_queue():
     run = Run()
     earlier = run.publish()
     run.wait(1)
-    for _ in range(MAX_OWED + 1000):
+    for _ in range(5000):
         run.publish()
     run.wait(20, limit=0)
     run.retie(1.0)
@@ -246,32 +203,25 @@ def test_a_corrected_time_reaches_an_event_whose_type_has_no_details(site):  # n
     assert (site.event["time"][:10], site.event["state"]) == ("2001-09-09", "new")
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a creation that landed after the retraction")
 def test_a_repeat_leaves_an_event_that_rangers_have_reopened_under_its_first_title(site):  # noqa: F811
     author = Author()
     send(site, "er", alert_of("opened", first := author.line()))
     send(site, "er", retraction := alert_of("retracted", author.line(revises=first, status="retracted")))
     site.event.update(state="active", title=site.event["title"].removeprefix("RETRACTED: "))
-    send(site, "er", dataclasses.replace(retraction, only_check=True))
+    send(site, "er", retraction)
     assert site.event["state"] == "active"
 
 
-def known(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@known("withdrawal-undoes-rangers-work")
 def test_a_trifling_revision_is_not_sent_after_a_restart():
     run = Run()
     fired = run.publish()
     run.wait(3)
-    restart(run)
+    run.restart()
     run.publish(500.1, revises=fired)
     run.wait(10)
     assert not run.sent
 
 
-@known("withdrawal-undoes-rangers-work")
 def test_a_deleted_event_stays_deleted_when_its_shot_is_retracted_and_revived(site):  # noqa: F811
     with site.node() as node:
         until_placed(node)
@@ -284,49 +234,18 @@ def test_a_deleted_event_stays_deleted_when_its_shot_is_retracted_and_revived(si
     assert not site.ranger.events
 
 
-def test_tak_is_owed_what_an_untied_site_of_0_4_0_never_sent_it():
-    place = read_place(msgspec.msgpack.encode({"cursor": 100, "first_cursor": 10, "version": 1}))
-    box = Outbox(place, 100, ALERT_KINDS, shown_for_s=3600.0)
-    box.correct([], 1)
-    assert box.sweep_span(0.0)[0] <= 10
-
-
-@pytest.mark.parametrize("was_tied", [False, True])
-def test_after_an_upgrade_tak_gets_the_old_incidents_that_it_never_had(site, monkeypatch, was_tied):  # noqa: F811
-    with monkeypatch.context() as earlier:
-        earlier.setattr(
-            Outbox, "place", lambda box: Place(box.cursor, version=1, first_cursor=box.first_cursor)
-        )
-        with site.node() as node:
-            until_placed(node)
-            beat(node)
-            adopt(node, axes := Axes("f1") if was_tied else Axes("f1", None))
-            node.publish(*(shot(node, axes, time=time.time() - 3 * DAY_S) for _ in range(3)))
-            until_served(node)
-            epoch = node.epoch
-    site.tak.items.clear()
-    site.tak.replayed.clear()
-    with site.node() as node:
-        node.epoch = epoch
-        wait_for(lambda: stored(node, "tak").get("upgrade_reviewed"))
-        assert not site.tak.replayed
-        adopt(node, Axes("f2"))
-        until_corrected(node, "tak")
-    assert len(site.tak.items) == (0 if was_tied else 6)
-
-
 def test_a_kind_that_a_tool_no_longer_takes_is_not_retracted_there(site):  # noqa: F811
     with site.node() as node:
         until_placed(node)
         (saw,) = node.publish(node.line(kind="chainsaw", sort="lasting"))
         until_served(node)
-    with Node(site.folder) as node:
+        site.ranger.status = 503
         node.publish(node.line(kind="chainsaw", sort="lasting", incident=saw.incident))
-        place = read_place(node.service._replica.ledger.setting("value/alerts/er").value)
-        owing = msgspec.structs.replace(place, cursor=node.cursor, owed={saw.incident: False})
+        wait_for(lambda: count(node, "er", "failed"))
     site.edit('token_file = "er.token"', 'token_file = "er.token", kinds = ["gunshot"]')
-    with mock.patch("soundfix.connectors.courier.read_place", return_value=owing), site.node() as node:
-        node.publish(node.line())
+    site.ranger.status = None
+    with site.node() as node:
+        node.publish(node.line(), node.line(kind="chainsaw"))
         until_served(node)
     assert [event["state"] for event in site.ranger.all] == ["new", "new"]
 

@@ -6,28 +6,52 @@ import msgspec
 import pytest
 
 from soundfix.cluster.serving.settings_desk import MAX_VALUE_BYTES
-from soundfix.connectors.outbox import GIVE_UP_S, Outbox, Place
+from soundfix.connectors.alert import Traits
+from soundfix.connectors.earthranger_edits import Written
+from soundfix.connectors.outbox import Outbox
+from soundfix.connectors.told import Place, Records
+from soundfix.model.ids import number_of
 from soundfix.site.incidents import ALERT_KINDS, summarise
-from soundfix.store.queries import Line
+from soundfix.store.queries import Line, StoredIncident
 from tests.web.scripted import Author
+
+DAY_S = 86_400
 
 
 class Run(Author):
-    def __init__(self, cursor=0, repeats=False):
+    """A courier's steps, with a log in memory. By default the tool is a webhook."""
+
+    def __init__(self, cursor=0, repeats=False, **traits):
         super().__init__(cursor)
-        self.repeats = repeats
+        self.traits = Traits(drops_repeats=not repeats, last_write_wins=repeats, **traits)
         self.now_s, self.feed, self.newest, self.sent = 0.0, [], {}, []
-        self.stored = Place(cursor)
+        self._revisions, self._events, self._pages, self._first = {}, {}, {}, cursor
+        since = dict.fromkeys(ALERT_KINDS, cursor)
+        self._place = msgspec.msgpack.encode(
+            Place(tool="", address="", names=[], cursor=cursor, epoch=0, since=since)
+        )
         self.take_over()
 
+    def store(self):
+        self._pages |= self.outbox.records.changed_pages()
+        self._place = msgspec.msgpack.encode(self.outbox.place)
+
     def take_over(self):
-        self.outbox = Outbox(self.stored, self.cursor, ALERT_KINDS, repeats=self.repeats)
+        place = msgspec.msgpack.decode(self._place, type=Place)
+        self.outbox = Outbox(place, Records(self._pages.values()), self.traits, self.now_s)
+        if place.epoch != self.epoch:
+            self.outbox.correct(self.epoch)
+
+    def restart(self):
+        self.store()
+        self.take_over()
+        self.sent = []
 
     def publish(self, *arguments, **fields):
         line = self.line(*arguments, published=self.now_s, **fields)
-        earlier = (self.newest[line.event],) if line.event in self.newest else ()
-        self.feed.append(Line(self.cursor, b"", line, earlier))
-        self.newest[line.event] = line
+        self.feed.append(Line(self.cursor, b"", line, earlier := self._revisions.get(line.event, ())))
+        self.newest[line.event], self._revisions[line.event] = line, (*earlier, line)
+        self._events.setdefault(line.incident, {})[line.event] = None
         return line
 
     def retie(self, lat):
@@ -35,31 +59,29 @@ class Run(Author):
         for event, line in self.newest.items():
             if line.status == "located":
                 self.newest[event] = msgspec.structs.replace(line, lat=lat, frame=f"f{lat}")
-        self.correct()
-
-    def correct(self):
-        self.outbox.correct(list(dict.fromkeys(line.incident for line in self.newest.values())), 1)
-        self.stored = self.outbox.place()
+        self.epoch += 1
+        self.outbox.correct(self.epoch)
 
     def told(self, line):
         return [alert for alert in self.sent if alert.incident.incident == line.incident]
 
     def incident(self, name):
-        return summarise([line for line in self.newest.values() if line.incident == name])
+        lines = [line for line in map(self.newest.get, self._events[name]) if line.incident == name]
+        last = max((line.event for line in lines if line.status == "located"), key=number_of, default=None)
+        return StoredIncident(**msgspec.structs.asdict(summarise(lines)), last_event=last)
 
-    def wait(self, seconds, arrives=True, acknowledged=True, limit=100):
+    def wait(self, seconds, arrives=True, acknowledged=True, limit=100, refused=()):
         outbox = self.outbox
         for _ in range(seconds):
-            outbox.read(
-                [line for line in self.feed if line.cursor > outbox.cursor][: outbox.room], self.now_s
-            )
-            if outbox.take_corrections(self.now_s):
-                self.stored = outbox.place()
-            for name in outbox.due(self.now_s, limit):
-                incident = self.incident(name)
-                if alert := outbox.draft(incident, self.cursor, self.now_s, shown=incident.lat is not None):
-                    self.sent += [alert] * arrives
-                    (outbox.delivered if arrives and acknowledged else outbox.failed)(alert, self.now_s)
+            outbox.read(self.feed[outbox.place.cursor - self._first :], self.now_s)
+            incidents = map(self.incident, outbox.due(self.now_s, limit))
+            drafts = [outbox.draft(each, self.cursor, self.now_s, each.lat is not None) for each in incidents]
+            if any(drafts):
+                self.store()
+            for alert in filter(None, drafts):
+                lands = arrives and alert.incident.incident not in refused
+                self.sent += [alert] * lands
+                (outbox.delivered if lands and acknowledged else outbox.failed)(alert, self.now_s)
             self.now_s += 1
 
 
@@ -108,18 +130,21 @@ def test_the_newest_goes_first_and_those_that_fail_stay_owed():
     *_, newest = [run.publish() for _ in range(3)]
     run.wait(1, limit=1)
     assert run.sent[0].incident.incident == newest.incident
-    run.now_s += GIVE_UP_S
+    run.now_s += 3 * DAY_S
     run.wait(1, arrives=False)
     assert len(run.outbox) == 2
 
 
-def test_a_full_outbox_fits_one_stored_value():
+def test_the_largest_page_of_records_fits_one_stored_value():
     run = Run(cursor=36**12 - 10_000)
-    for _ in range(5000):
+    for _ in range(200):
         run.publish()
-    run.wait(20, limit=0)
-    assert run.outbox.room == 0 and run.outbox.cursor < run.cursor
-    assert len(msgspec.msgpack.encode(run.outbox.place())) < MAX_VALUE_BYTES
+    run.wait(2)
+    names = ["semi_major_m"] * 13
+    note = msgspec.msgpack.encode(Written([2**32 - 1] * 14, [2**32 - 1] * 80, names, "resolved", 2e9))
+    for name in run.outbox.records:
+        run.outbox.records.touch(name).note = note
+    assert max(map(len, run.outbox.records.changed_pages().values())) < MAX_VALUE_BYTES
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -135,7 +160,7 @@ def test_through_any_failures_a_tool_ends_with_the_truth(seed):
         elif luck < 0.55:
             run.publish(x, revises=draw.choice(live), status=draw.choice(["located", "retracted"]))
         elif luck < 0.65:
-            run.stored = run.outbox.place()
+            run.store()
         elif luck < 0.72:
             run.take_over()
         else:
@@ -183,10 +208,10 @@ def test_updates_that_wait_their_turn_hold_up_no_correction():
             run.publish(incident=line.incident)
         run.wait(wait_s, limit=1000)
     assert len(run.outbox) == len(busy)
-    run.outbox.correct([moved.incident], 1)
-    run.newest[moved.event] = msgspec.structs.replace(moved, x=0.0)
-    run.wait(1)
-    assert run.told(moved)[-1].incident.x == 0.0
+    run.outbox.correct(1)
+    run.newest[moved.event] = msgspec.structs.replace(moved, lat=0.0)
+    run.wait(1, limit=400)
+    assert run.told(moved)[-1].incident.lat == 0.0
 
 
 def test_corrections_that_keep_starting_anew_still_reach_the_oldest():
@@ -195,7 +220,7 @@ def test_corrections_that_keep_starting_anew_still_reach_the_oldest():
     run.wait(1, limit=1000)
     for step in range(1, 12):
         run.retie(float(step))
-        run.wait(1, limit=1000)
+        run.wait(1, limit=100)
     assert len(run.told(oldest)) > 1
 
 
@@ -240,12 +265,10 @@ def test_a_tool_that_shows_the_last_write_ends_with_the_truth_though_writes_land
         elif luck < 0.5:
             run.retie(lat := draw.choice([None, 1.0, 2.0]))
         elif luck < 0.6:
-            run.stored = run.outbox.place()
+            run.store()
         elif luck < 0.67:
             wait(1, late=True)  # The leader is paused in the middle of its calls.
             run.take_over()
-            if not run.stored.epoch:
-                run.correct()
         elif luck < 0.75:
             wait(1, late=True, acknowledged=False)
         else:
@@ -260,16 +283,14 @@ def test_a_tool_that_shows_the_last_write_ends_with_the_truth_though_writes_land
     }
 
 
-def test_an_incident_that_has_been_forgotten_is_still_retracted(monkeypatch):
-    monkeypatch.setattr("soundfix.connectors.outbox._REMEMBERED", 5)
+def test_an_incident_of_an_earlier_term_is_still_retracted():
     run = Run()
     ghost = run.publish()
-    for _ in range(10):
-        run.wait(1)
-        run.publish()
+    run.wait(1)
+    run.restart()
     run.publish(revises=ghost, status="retracted")
     run.wait(3)
-    assert [alert.news for alert in run.told(ghost)] == ["opened", "retracted"]
+    assert [alert.news for alert in run.told(ghost)] == ["retracted"]
 
 
 @pytest.mark.parametrize("takeover", [False, True])

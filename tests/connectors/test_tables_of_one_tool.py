@@ -8,12 +8,9 @@ import time
 import pytest
 
 from soundfix.connectors import outbox
-from soundfix.connectors.outbox import Outbox
-from soundfix.connectors.place import Place
 from soundfix.store.records import LEADER
-from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
-from tests.connectors.test_only_a_new_sound_is_news import known, until_served
-from tests.connectors.test_rangers_work_stands import DAY_S, prompt_stores, stored, until_corrected  # noqa: F401
+from tests.connectors.test_alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
+from tests.connectors.test_outbox import DAY_S
 from tests.connectors.test_tools_end_right import alert_of, send
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Author, Node, wait_for
@@ -36,11 +33,6 @@ def watch(ranger, after):
         return after(request.command, json.loads(body or "{}")) or status, data
 
     ranger.answer = answer
-
-
-def until_placed_as(node, *names):
-    ledger = node.service._replica.ledger
-    wait_for(lambda: all(ledger.setting(f"value/alerts/{name}").value for name in names))
 
 
 @pytest.mark.parametrize("answer", [None, 504])
@@ -112,21 +104,6 @@ def test_an_answer_that_was_held_up_does_not_undo_what_a_ranger_did_meanwhile(si
     assert (site.event["state"], site.event["location"]["longitude"]) == (state, moved.lon)
 
 
-@known("paused-leader-changes-event-state")
-def test_a_state_that_is_put_back_late_does_not_reopen_an_event(site):  # noqa: F811
-    author, real_answer = Author(), site.ranger.answer
-    send(site, "er", alert_of("opened", first := author.line()))
-
-    def answer(request, body):
-        if body == b'{"state":"new"}':
-            site.event["state"] = "resolved"
-        return real_answer(request, body)
-
-    site.ranger.answer = answer
-    send(site, "er", alert_of("updated", author.line(600, revises=first)))
-    assert site.event["state"] == "resolved"
-
-
 @contextlib.contextmanager
 def restarted(site, before):  # noqa: F811
     with site.node() as node:
@@ -146,12 +123,12 @@ def test_an_added_kind_is_corrected_only_from_when_it_was_added(site, age_s):  #
         until_served(node)
     site.edit('["chainsaw"]', '["chainsaw", "Gunshot"]')
     with restarted(site, node) as node:
+        wait_for(lambda: all("gunshot" in place.since for place in places(node).values()))
         (fired,) = node.publish(shot(node, wrong, time=time.time() - age_s))
         until_served(node)
     with restarted(site, node) as node:
         adopt(node, right := Axes("f2"))
-        for name in ("er", "first", "tak"):
-            until_corrected(node, name)
+        until_corrected(node)
     latest = {each["data"]["incident"]: each["data"]["lat"] for each in site.first.all}
     assert latest == dict.fromkeys((saw.incident, fired.incident), right.degrees(400 + 600j)[0])
     assert site.counts()[2:] == (2, 4)
@@ -159,7 +136,6 @@ def test_an_added_kind_is_corrected_only_from_when_it_was_added(site, age_s):  #
 
 @pytest.mark.parametrize("change", ["renamed", "kind moved"])
 def test_what_one_table_sent_is_corrected_and_retracted_by_its_successor(site, change):  # noqa: F811
-    names = ("er2", "tak2")
     heirs = f"""
       {{name = "er2", tool = "earthranger", url = "{site.ranger.url}", token_file = "er.token", KINDS}},
       {{name = "tak2", tool = "cot", host = "127.0.0.1", port = {site.tak.port}, tls = false, KINDS}}]"""
@@ -168,21 +144,17 @@ def test_what_one_table_sent_is_corrected_and_retracted_by_its_successor(site, c
     if change == "kind moved":
         path.write_text(settings[:-1] + heirs.replace("KINDS", 'kinds = ["other"]'))
     with site.node() as node:
-        until_placed_as(node, "first", "er", "tak", *names * (change == "kind moved"))
+        until_placed(node)
         beat(node)
         adopt(node, wrong := Axes("f1", shift_m=800))
         ghost, _, _ = node.publish(*(shot(node, wrong, time=time.time() - s) for s in (0, 0, 3 * DAY_S)))
         until_served(node)
-        if change == "kind moved":
-            wait_for(lambda: all(stored(node, name)["cursor"] == node.cursor for name in names))
     path.write_text(settings.partition('{name = "er"')[0] + heirs.replace("KINDS", 'kinds = ["gunshot"]'))
     with restarted(site, node) as node:
-        until_placed_as(node, *names)
+        until_placed(node)
         node.publish(node.line(revises=ghost, status="retracted"))
         adopt(node, right := Axes("f2"))
-        for name in names:
-            wait_for(lambda name=name: stored(node, name)["cursor"] == node.cursor)
-            until_corrected(node, name)
+        until_corrected(node)
     lat = right.degrees(400 + 600j)[0]
     assert sorted(each["state"] for each in site.ranger.all) == ["new", "new", "resolved"]
     assert [each["location"]["latitude"] for each in site.ranger.all if each["state"] == "new"] == [lat] * 2
@@ -190,42 +162,45 @@ def test_what_one_table_sent_is_corrected_and_retracted_by_its_successor(site, c
     assert drawn == pytest.approx([lat] * 4, abs=1e-6)
 
 
-def test_a_new_name_takes_over_retractions_and_no_backlog(site):  # noqa: F811
+@pytest.mark.parametrize("change", ["name", "url"])
+def test_a_changed_table_keeps_the_alerts_that_were_waiting(site, change):  # noqa: F811
     with site.node() as node:
         until_placed(node)
-        owed, unread = node.publish(node.line(), node.line())
+        (ghost,) = node.publish(node.line())
         until_served(node)
         site.ranger.status = 503
-        node.publish(node.line(), node.line(revises=owed, status="retracted"))
-        wait_for(lambda: stored(node, "er")["cursor"] == node.cursor)
+        waiting, _ = node.publish(node.line(), node.line(revises=ghost, status="retracted"))
+        wait_for(lambda: count(node, "er", "failed"))
     with Node(site.folder) as node:
-        node.publish(node.line(), node.line(revises=unread, status="retracted"))
-    site.edit('name = "er"', 'name = "er2"')
+        (missed,) = node.publish(node.line())
+    moved = site.ranger.url.replace("127.0.0.1", "localhost")
+    site.edit(*(('name = "er"', 'name = "er2"') if change == "name" else (f"{site.ranger.url}/", moved)))
     site.ranger.status = None
     with site.node() as node:
-        until_placed_as(node, "er2")
-        (live,) = node.publish(node.line())
-        wait_for(lambda: stored(node, "er2")["cursor"] == node.cursor and not stored(node, "er2")["owed"])
+        until_served(node)
     states = {each["event_details"]["incident"]: each["state"] for each in site.ranger.all}
-    assert states == {owed.incident: "resolved", unread.incident: "resolved", live.incident: "new"}
+    assert states == {ghost.incident: "resolved", waiting.incident: "new", missed.incident: "new"}
 
 
-@pytest.mark.parametrize("was_tied", [False, True])
-def test_a_site_of_0_3_0_sends_at_its_first_ties_what_it_never_could(site, monkeypatch, was_tied):  # noqa: F811
-    with monkeypatch.context() as earlier:
-        earlier.setattr(Outbox, "place", lambda box: Place(box.cursor, version=1))
-        with site.node() as node:
-            until_placed(node)
-            beat(node)
-            adopt(node, axes := Axes("f1") if was_tied else Axes("f1", None))
-            node.publish(*(shot(node, axes, time=time.time() - 3 * DAY_S) for _ in range(3)))
-            until_served(node)
-    site.tak.items.clear()
-    site.ranger.events.clear()
-    monkeypatch.setattr(outbox, "RECENT_S", 0.0)  # They were published over a day ago, too.
+@pytest.mark.parametrize("removed", ["table", "kind"])
+def test_what_is_put_back_after_days_is_sent_no_history_but_has_its_ghosts_retracted(site, removed):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        beat(node)
+        adopt(node, wrong := Axes("f1", shift_m=800))
+        (ghost,) = node.publish(shot(node, wrong))
+        until_served(node)
+    site.edit('tool = "', 'kinds = ["owl"], tool = "')
+    epoch, then = node.epoch, {"published": time.time() - 2 * DAY_S}
+    with Node(site.folder) if removed == "table" else site.node() as node:
+        node.epoch = epoch
+        old, _ = node.publish(shot(node, wrong, **then), node.line(revises=ghost, status="retracted", **then))
+        wait_for(lambda: not places(node)) if removed == "table" else until_served(node)
+    site.edit('["owl"]', '["gunshot"]')
     with restarted(site, node) as node:
-        wait_for(lambda: all(stored(node, name).get("upgrade_reviewed") for name in ("er", "tak")))
+        until_placed(node)
+        node.publish(node.line(600, revises=old))
         adopt(node, Axes("f2"))
-        until_corrected(node, "er")
-        until_corrected(node, "tak")
-    assert site.counts()[2:] == ((0, 0) if was_tied else (3, 6))
+        until_corrected(node)
+    assert site.first.news == [(f"incident.{news}", ghost.incident) for news in ("opened", "retracted")]
+    assert (site.event["state"], site.tak.items) == ("resolved", {})

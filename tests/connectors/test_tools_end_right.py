@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import time
 from datetime import datetime
 
-import msgspec
 import pytest
 
 from soundfix.cluster.files.settings import load_settings
@@ -27,7 +25,7 @@ def send(site, name, *alerts):  # noqa: F811
         )
         async with contextlib.aclosing(open_tool(settings)) as tool:
             for alert in alerts:
-                await tool.send(alert)
+                await tool.send(alert, site.memo)
 
     asyncio.run(run())
 
@@ -112,20 +110,6 @@ def test_a_site_that_was_never_tied_sends_nothing_after_a_takeover(site):  # noq
     assert (site.ranger.num_requests, site.tak.replayed) == (0, {})
 
 
-def test_what_an_earlier_release_sent_is_sent_again_as_this_one_places_it(site, monkeypatch):  # noqa: F811
-    with monkeypatch.context() as earlier:
-        earlier.setattr(outbox.Outbox, "place", lambda box: outbox.Place(box.cursor, version=1, epoch=1))
-        with site.node() as node:
-            until_placed(node)
-            beat(node)
-            adopt(node, tied := Axes("f1"))
-            node.publish(shot(node, tied))
-            stored = functools.partial(node.service._replica.ledger.setting, "value/alerts/first")
-            wait_for(lambda: msgspec.msgpack.decode(stored().value)["cursor"] == node.cursor)
-    with site.node() as node:
-        wait_for(lambda: count(node, "first", "updated"))
-
-
 def test_a_saw_that_proves_another_engine_is_retracted(site):  # noqa: F811
     with site.node() as node:
         until_placed(node)
@@ -201,7 +185,7 @@ def test_an_update_that_is_answered_late_leaves_the_state_as_it_should_be(site, 
         ) as tool:
             for _ in range(2):
                 with contextlib.suppress(Undelivered):
-                    await tool.send(update)
+                    await tool.send(update, site.memo)
 
     site.ranger.answer = answer
     asyncio.run(run())

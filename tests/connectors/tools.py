@@ -7,7 +7,7 @@ import re
 import socketserver
 import threading
 import time
-from datetime import datetime
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from xml.etree import ElementTree
 
@@ -100,11 +100,13 @@ class Receiver(HttpServer):
 
 
 class EarthRanger(HttpServer):
-    """After das/activity in PADAS/er-server: urls.py, serializers/events.py and views/events/base.py."""
+    """After das/activity in PADAS/er-server: urls.py, serializers/ and views/events/base.py."""
 
     EVENT = re.compile(
         r"/api/v1.0/activity/event/([0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12})/?"
     )
+
+    WORDS = (("location", "Location"), ("time", "Time"), ("state", "State"), ("title", "Title"))
 
     def __init__(self):
         self.events, self.num_creations = {}, 0
@@ -122,20 +124,43 @@ class EarthRanger(HttpServer):
             if given.get("event_type") != "soundfix_incident":
                 return 400, {"event_type": "does not exist"}
             self.num_creations += 1
-            return (
-                (400, None)
-                if given["id"] in self.events
-                else (201, self.events.setdefault(given["id"], given))
-            )
-        route = self.EVENT.fullmatch(path)
+            if given["id"] in self.events:
+                return 400, None
+            event = given | {"updates": [], "notes": []}
+            self._record(event, "soundfix", "add_event", "Added")
+            return 201, self.events.setdefault(given["id"], event)
+        route = self.EVENT.fullmatch(path.removesuffix("/notes"))
         if not route or route[1] not in self.events:
             return 404, None
         event = self.events[route[1]]
+        if path.endswith("/notes"):
+            event["notes"].append(given["text"])
+            self._record(event, "soundfix", "add_eventnote", "Note Added: Note Text")
+        elif given:
+            self.edit(event, "soundfix", **given)
+        return 200, event | ({"updates": []} if "include_updates=false" in request.path else {})
+
+    def edit(self, event, user="ada", **given):
+        """Each field is replaced whole, the details too, and the history says who changed which."""
+        changed, was = {key: value for key, value in given.items() if event.get(key) != value}, event["state"]
         # `Event.save`: an event that is edited while it is new becomes active.
-        if given and event["state"] == given.get("state", "new") == "new":
-            given["state"] = "active"
-        event.update(given)
-        return 200, event
+        if changed and was == changed.get("state", was) == "new":
+            changed["state"] = "active"
+        event.update(changed)
+        if "event_details" in changed:
+            self._record(event, user, "other", "Updated fields: Events")
+        if words := [word for key, word in self.WORDS if key in changed]:
+            kind = {"Location": "update_location", "Time": "update_datetime"}.get(words[0], "other")
+            active = "unresolved" if was == "resolved" else "read"
+            kind = {"resolved": "resolved", "new": "mark_as_new", "active": active}.get(
+                changed.get("state"), kind
+            )
+            self._record(event, user, kind, f"Updated fields: {', '.join(words)}")
+
+    @staticmethod
+    def _record(event, user, kind, message):
+        update = {"time": datetime.now(UTC).isoformat(), "user": {"username": user}, "type": kind}
+        event["updates"] = [update | {"message": message}, *event["updates"]]
 
     @property
     def all(self):

@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 
 from soundfix.cluster.files.settings import SETTINGS_FILE, AlertSettings, load_settings
-from soundfix.connectors.alert import Alert, Undelivered
+from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.assembly import open_tool
 from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse
@@ -66,7 +66,7 @@ def _made_up(lat: float, lon: float) -> Alert:
 async def _try(settings: AlertSettings, alert: Alert) -> bool:
     try:
         async with contextlib.aclosing(open_tool(settings)) as tool:
-            await tool.send(alert)
+            await tool.send(alert, Memo())
     except (Undelivered, InputError) as error:
         click.echo(f"{settings.name}: FAILED: {error}", err=True)
         return False

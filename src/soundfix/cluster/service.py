@@ -42,8 +42,8 @@ from soundfix.site.incidents import Incident
 from soundfix.site.leader import Checkpoint
 from soundfix.site.reachability import Verdicts
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import find_unannounced, read_incident, read_incidents_of_kinds, restate
-from soundfix.store.archive_search import find_events, find_incidents, list_incidents, list_incidents_between
+from soundfix.store.archive_events import read_incident, read_incidents_of_kinds, restate
+from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
@@ -292,13 +292,6 @@ class Service(SendersDesk):
         await self.until_archived()
         return await self._archiver.read(read_incidents_of_kinds, names, kinds)
 
-    async def unannounced(
-        self, names: list[str], kinds: Collection[str], first_cursor: int, upgraded_cursor: int
-    ) -> list[str]:
-        """Return those of these incidents that have had no new sound of these kinds since a cursor."""
-        await self.until_archived()
-        return await self._archiver.read(find_unannounced, names, kinds, first_cursor, upgraded_cursor)
-
     async def incidents(self, query: Query) -> Page[StoredIncident]:
         """Return the incidents that have a matching event."""
         await self.until_archived()
@@ -308,11 +301,6 @@ class Service(SendersDesk):
         """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""
         await self.until_archived()
         return await self._archiver.search(list_incidents, query, after_cursor)
-
-    async def incident_ids_between(self, query: Query, after: int, before: int) -> tuple[list[str], int]:
-        """Return the newest few that began between two cursors, and where the rest end, or 0."""
-        await self.until_archived()
-        return await self._archiver.read(list_incidents_between, query, after, before, slow=True)
 
     async def restated_since(self, epoch: int) -> tuple[int, bool]:
         """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""

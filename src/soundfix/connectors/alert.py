@@ -1,18 +1,46 @@
-"""An alert, and what every rangers' tool must do with one."""
+"""What is sent to rangers' tools, and what every such tool must do with it."""
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
-from typing import Literal, Protocol
-from weakref import WeakValueDictionary
+from dataclasses import dataclass
+from typing import Literal, NamedTuple, Protocol
+
+import msgspec
+from pyproj import Geod
 
 from soundfix.formats.times import describe_doubt
+from soundfix.model.location import Ellipse
 from soundfix.site.incidents import Incident
+from soundfix.store.queries import Box
 
 TIMEOUT_S = 10.0
 """For one call to a tool."""
 TOO_SLOW = f"it did not answer in {TIMEOUT_S:.0f} s"
+
+_EARTH = Geod(ellps="WGS84")
+
+
+class Area(NamedTuple):
+    """Where on the Earth a ranger should look."""
+
+    lat: float
+    lon: float
+    ellipse: Ellipse
+
+    @classmethod
+    def of(cls, incident: Incident) -> "Area | None":
+        """Return an incident's ellipse, or the rough area of one that is not located yet. Both need ties."""
+        if incident.lat is not None and incident.lon is not None and incident.ellipse:
+            return cls(incident.lat, incident.lon, incident.ellipse)
+        return cls.round(incident.region_bbox) if incident.region_bbox else None
+
+    @classmethod
+    def round(cls, box: Box) -> "Area":
+        """Return the circle round a box of degrees."""
+        west, south, east, north = box
+        lat, lon = (south + north) / 2, (west + (east - west) % 360 / 2 + 180) % 360 - 180
+        radius_m = float(math.ceil(max(_EARTH.inv(lon, lat, west, edge)[2] for edge in (south, north))))
+        return cls(round(lat, 7), round(lon, 7), Ellipse(radius_m, radius_m, 0.0))
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,10 +53,16 @@ class Alert:
     """The feed's end plus the epoch, when the incident was read. Of two alerts, the higher is the newer."""
     time_s: float
     """When it was read, by the service's clock. The machine's may be wrong."""
-    only_check: bool = False
-    """Whether the tool has taken the same, and what its users have made of it since is to be left alone."""
     no_news: bool = False
-    """Whether it brings no new sound. An incident that was deleted or renamed there stays so."""
+    """Whether it brings no new sound. An incident that rangers have deleted from the tool then stays so."""
+    may_predate_tool: bool = False
+    """Whether the incident may be from before the tool was added, which release 0.3.0 did not record."""
+    link: str = ""
+    """Where the map page shows the incident."""
+
+    @property
+    def area(self) -> Area | None:
+        return Area.of(self.incident)
 
     @property
     def title(self) -> str:
@@ -39,8 +73,14 @@ class Alert:
             words += f", heard {incident.events} times"
         if incident.ellipse:
             words += f", within {math.ceil(incident.ellipse.semi_major_m)} m"
-        if incident.delayed:
+        if incident.status == "delayed":
+            words += ", place not yet known"
+            if area := self.area:
+                words += f" (within about {area.ellipse.semi_major_m / 1000:.1f} km of here)"
+        elif incident.delayed:
             words += " (reported late)"
+        if self.time_doubt:
+            words += " (time uncertain)"
         return f"TEST, not a real sound: {words}" if self.news == "test" else words
 
     @property
@@ -51,8 +91,22 @@ class Alert:
         return describe_doubt(incident.time_earliest, incident.time_latest, first_s, last_s)
 
 
+class Notice(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A message that is about the site, and not about one sound."""
+
+    id: str
+    """It is the same at a problem's beginning and at its end, and no other problem has it."""
+    topic: str
+    title: str
+    since: float
+    over: bool = False
+    bbox: Box | None = None
+    """The ground that it concerns, in degrees."""
+    link: str = ""
+
+
 class Undelivered(Exception):
-    """The tool did not take an alert. The message says why, and holds no secret."""
+    """The tool did not take a message. The text says why, and holds no secret."""
 
     def __init__(self, cause: str, wait_s: float = 0.0) -> None:
         super().__init__(cause)
@@ -64,38 +118,44 @@ async def _do_nothing() -> None:
     pass
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Memo:
-    """The incidents for which a tool has begun a change that takes several calls, with its note of each."""
+    """A tool's own note about one incident or notice. The log keeps it for the next leader."""
 
-    notes: dict[str, bytes] = field(default_factory=dict)
+    note: bytes = b""
     store: Callable[[], Awaitable[None]] = _do_nothing
-    """Returns once the next leader would know them, or raises `Undelivered`."""
-    confirm_lead: Callable[[], Awaitable[None]] = _do_nothing
-    """Raises `Undelivered` if another node may have taken the changes over."""
-    _turns: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
+    """Returns once the next leader would know the note. Raises `Undelivered` if this node no longer leads."""
 
-    def turn(self, incident: str) -> asyncio.Lock:
-        """Return what to hold from the first call of a change to its last."""
-        return self._turns.setdefault(incident, asyncio.Lock())
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Traits:
+    """How a kind of tool treats what it is sent."""
+
+    drops_repeats: bool = False
+    """It keeps only the first of an incident's openings, so a later one that says more is lost."""
+    last_write_wins: bool = False
+    """A write that lands late replaces a newer one."""
+    shown_for_s: float = math.inf
+    """How long it shows an alert."""
+    wakes_people: bool = False
+    """Each message rings a phone, so only a change of where to go is worth another."""
 
 
 class Tool(Protocol):
-    """Somewhere that alerts go. Sending one twice must not make two incidents there."""
+    """Somewhere that alerts go."""
 
     address: str
-    """Where it is. Tools with the same one share their incidents."""
-    needs_ties: bool
-    """Whether it can only show a latitude and longitude. An alert without them takes its position back."""
-    keeps_newest: bool
-    """Whether it goes by `revision`. Otherwise a write that lands late replaces a newer one."""
-    can_amend: bool
-    """Whether it heeds `Alert.no_news`. Any other opens each incident that it lacks."""
-    shown_for_s: float
-    """How long it shows an alert."""
+    """Where it is. Tables with the same one share their incidents."""
+    traits: Traits
 
-    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
+    def can_show(self, incident: Incident) -> bool:
+        """Return whether it can show an incident that stands. If not, an alert takes its position back."""
+
+    async def send(self, alert: Alert, memo: Memo) -> None:
         """Return once the tool has the alert, or raise `Undelivered`."""
 
+    async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
+        """Likewise for a notice. `time_s` is the service's present time."""
+
     async def aclose(self) -> None:
-        """Release any connections. The next alert opens new ones."""
+        """Release any connections. The next message opens new ones."""

@@ -16,10 +16,10 @@ from soundfix.cluster.files.settings import (
 from soundfix.cluster.service import Service
 from soundfix.connectors.alert import Tool
 from soundfix.connectors.cot import CotTool
-from soundfix.connectors.courier import AlertMetrics, Courier
+from soundfix.connectors.dispatch import Dispatch
 from soundfix.connectors.earthranger import EarthRangerTool
-from soundfix.connectors.memos import MemoKeeper
 from soundfix.connectors.mqtt import Subscription, sender_of
+from soundfix.connectors.tables import Table, destinations_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
 
@@ -35,18 +35,10 @@ def open_tool(settings: AlertSettings) -> Tool:
             return CotTool(settings)
 
 
-def add_couriers(service: Service, tools: Sequence[AlertSettings]) -> None:
+def add_couriers(service: Service, tools: Sequence[AlertSettings], page_url: str) -> None:
     """Call it before the service runs, so that its first term as leader has its couriers."""
-    metrics = AlertMetrics(service.registry)
-    opened = [(settings, open_tool(settings)) for settings in tools]
-    memos = {tool.address: MemoKeeper(service, tool.address) for _, tool in opened}
-    for settings, tool in opened:
-        # Tables that lead to one place write the same event there, so none may retract what another takes.
-        standing = [kind for each, other in opened if other.address == tool.address for kind in each.kinds]
-        courier = Courier(
-            service, settings.name, settings.kinds, standing, tool, memos[tool.address], metrics
-        )
-        service.while_leading(courier.run)
+    destinations = destinations_of(Table(settings, open_tool(settings)) for settings in tools)
+    service.while_leading(Dispatch(service, destinations, page_url).run)
 
 
 class Radios:

@@ -12,10 +12,11 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 from soundfix.cluster.files.settings import CotSettings, join_address
 from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Traits, Undelivered
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
+from soundfix.site.incidents import Incident
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"
@@ -26,7 +27,8 @@ _NOWHERE = (-90.0, 0.0)
 # taky replays what it has to whoever connects, heeds no deletion, and ignores an update that is already
 # stale by its own clock. The first of these allows for that clock being ahead, and the second is prompt.
 _WITHDRAWN_STALE_S = (300.0, 3.0)
-_RED, _FAINT_RED = "-65536", "872349696"  # ARGB, as signed integers
+_NOTICE_STALE_S = 30 * 86_400.0  # A problem is drawn once, and is deleted when it is over.
+_RED, _AMBER = ("-65536", "872349696"), ("-16640", "872398592")  # line and fill: ARGB, as signed integers
 # Long enough to hear a server turn our certificate down, which TLS 1.3 does only after the handshake.
 _LINGER_S = 0.3
 # OpenTAKServer starts a process for each connection, and can take this long to read it. Not all answer pings.
@@ -38,24 +40,35 @@ _TLS_PONG_WAIT_S = 5.0
 class CotTool:
     """One TAK server's streaming input."""
 
-    needs_ties = True
-    keeps_newest = False
-    can_amend = False
-
     def __init__(self, settings: CotSettings) -> None:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
         self.address = join_address(self._host, self._port)
         self._tls = client_tls(settings) if settings.tls else None
-        self.shown_for_s = settings.stale_s
+        self.traits = Traits(last_write_wins=True, shown_for_s=settings.stale_s)
 
-    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
-        """Write the alert's events."""
+    def can_show(self, incident: Incident) -> bool:
+        return Area.of(incident) is not None
+
+    async def send(self, alert: Alert, memo: Memo) -> None:
+        """Draw the incident, or delete it."""
+        incident, area = alert.incident, None if alert.news == "retracted" else alert.area
+        drawn = area and _drawing(incident.incident, area, alert.title, _remarks(alert), _RED)
+        await self._write(_render(incident.incident, drawn, alert.time_s, self.traits.shown_for_s))
+
+    async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
+        """Draw the ground that has a problem, or delete it. A map has no place for any other notice."""
+        if notice.bbox:
+            remarks = f"Since {format_time(notice.since)}. {notice.link}"
+            drawn = _drawing(notice.id, Area.round(notice.bbox), notice.title, remarks, _AMBER)
+            await self._write(_render(notice.id, None if notice.over else drawn, time_s, _NOTICE_STALE_S))
+
+    async def _write(self, events: bytes) -> None:
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 tls = self._tls() if self._tls else None
                 reader, writer = await asyncio.open_connection(self._host, self._port, ssl=tls)
                 with contextlib.closing(writer):
-                    writer.write(render(alert, self.shown_for_s))
+                    writer.write(events)
                     await writer.drain()
                     if not await _hear_pong(reader, _TLS_PONG_WAIT_S if self._tls else _PONG_WAIT_S):
                         await _hear_close(reader, writer)
@@ -92,15 +105,14 @@ async def _hear_close(reader: asyncio.StreamReader, writer: asyncio.StreamWriter
         await writer.wait_closed()
 
 
-def render(alert: Alert, stale_s: float) -> bytes:
-    """Return the events, dated by the alert: clients then ignore one that has been overtaken."""
-    name, now_s = alert.incident.incident, alert.time_s
-    marker, area = f"soundfix-{name}", f"soundfix-{name}-ellipse"
-    if alert.news == "retracted" or alert.incident.lat is None:
-        events = [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in (marker, area)]
-        events += [(_deletion(marker), stale_s), (_deletion(area), stale_s)]
+def _render(name: str, drawn: list[Element] | None, now_s: float, stale_s: float) -> bytes:
+    """Return the events that draw something or delete it. Clients ignore one that is outdated."""
+    if drawn is None:
+        uids = _uids(name)
+        events = [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in uids]
+        events += [(_deletion(uid), stale_s) for uid in uids]
     else:
-        events = [(_marker(marker, alert), stale_s), (_ellipse(area, alert), stale_s)]
+        events = [(event, stale_s) for event in drawn]
     ping, _ = _event(f"{_SENDER}-ping", _PING, 0.0, 0.0, _UNKNOWN)
     events = [(_greeting(), stale_s), *events, (ping, stale_s)]
     now = format_time(now_s)
@@ -123,31 +135,39 @@ def _event(uid: str, kind: str, lat: float | None, lon: float | None, ce: str) -
     return event, SubElement(event, "detail")
 
 
-def _marker(uid: str, alert: Alert) -> Element:
+def _uids(name: str) -> tuple[str, str]:
+    return f"soundfix-{name}", f"soundfix-{name}-ellipse"
+
+
+def _remarks(alert: Alert) -> str:
     incident = alert.incident
-    assert incident.ellipse and incident.first_time is not None and incident.last_time is not None
-    one_sigma_m = incident.ellipse.semi_major_m / SIGMAS_95
-    event, detail = _event(uid, _MARKER, incident.lat, incident.lon, f"{one_sigma_m:.1f}")
-    SubElement(detail, "contact", callsign=f"{alert.title} [{incident.incident}]")
-    SubElement(detail, "remarks").text = (
-        f"Incident {incident.incident}. First heard {format_time(incident.first_time)}, "
-        f"last heard {format_time(incident.last_time)}. The ellipse holds it 95% of the time."
-    ) + (alert.time_doubt and f" Its {alert.time_doubt}.")
-    return event
+    first, last = (format_time(time_s or 0.0) for time_s in (incident.first_time, incident.last_time))
+    doubt = f", but its {alert.time_doubt}" if alert.time_doubt else ""
+    place = (
+        "The ellipse holds it 95% of the time." if incident.ellipse else "The circle is only a rough area."
+    )
+    return (
+        f"Incident {incident.incident}. First heard {first}, last heard {last}{doubt}. {place} {alert.link}"
+    )
 
 
-def _ellipse(uid: str, alert: Alert) -> Element:
-    incident, ellipse = alert.incident, alert.incident.ellipse
-    assert ellipse
-    event, detail = _event(uid, _ELLIPSE, incident.lat, incident.lon, _UNKNOWN)
+def _drawing(name: str, area: Area, title: str, remarks: str, colours: tuple[str, str]) -> list[Element]:
+    """Return a marker and its ellipse."""
+    (marker_uid, ellipse_uid), ellipse = _uids(name), area.ellipse
+    marker, detail = _event(
+        marker_uid, _MARKER, area.lat, area.lon, f"{ellipse.semi_major_m / SIGMAS_95:.1f}"
+    )
+    SubElement(detail, "contact", callsign=f"{title} [{name}]")
+    SubElement(detail, "remarks").text = remarks.strip()
+    outline, detail = _event(ellipse_uid, _ELLIPSE, area.lat, area.lon, _UNKNOWN)
     # ATAK reads these as whole axes.
     major, minor = f"{2 * ellipse.semi_major_m:.2f}", f"{2 * ellipse.semi_minor_m:.2f}"
     shape = SubElement(detail, "shape")
     SubElement(shape, "ellipse", major=major, minor=minor, angle=f"{ellipse.azimuth_deg:.1f}")
-    SubElement(detail, "contact", callsign=f"95% area of {incident.incident}")
-    SubElement(detail, "strokeColor", value=_RED)
-    SubElement(detail, "fillColor", value=_FAINT_RED)
-    return event
+    SubElement(detail, "contact", callsign=f"Area of {name}")
+    SubElement(detail, "strokeColor", value=colours[0])
+    SubElement(detail, "fillColor", value=colours[1])
+    return [marker, outline]
 
 
 def _withdrawal(uid: str) -> Element:

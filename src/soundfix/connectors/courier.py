@@ -1,14 +1,13 @@
 """Carries one tool's alerts while this node leads. Each tool has its own, so none can hold up another.
 
-The place is stored after sending, so an alert may be sent twice but never missed. Only the leader's term
-can store it.
+An alert may be sent twice but is never missed. Only the leader's term can store a record, so a node that has
+been replaced unawares begins no new write.
 """
 
 import asyncio
+import dataclasses
 import logging
-import math
 import time
-from collections.abc import Collection
 from typing import NoReturn
 
 import msgspec
@@ -16,18 +15,18 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Tool, Undelivered
-from soundfix.connectors.memos import MemoKeeper
-from soundfix.connectors.outbox import RECENT_S, SWEPT_AT_ONCE, Outbox
-from soundfix.connectors.place import Place, digest_of, read_place
-from soundfix.connectors.reach import succeed, take_kinds
-from soundfix.store.queries import Query
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
+from soundfix.connectors.outbox import Outbox
+from soundfix.connectors.tables import Destination, Table
+from soundfix.connectors.told import Place, Records
+from soundfix.site.incidents import Incident
 
-_PLACES = "alerts/"
+PLACE_PREFIX = "tools/"
+_PAGE_PREFIX = "told/"
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
-_AHEAD_LINES = 4 * _PAGE_LINES
+_STORED_AT_ONCE = 32  # pages
 # From reading an incident to the end of its last call, so that a node that was paused sends nothing stale.
 _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
@@ -45,29 +44,52 @@ class AlertMetrics:
         self.owed = Gauge("soundfix_alerts_owed", "Incidents waiting for a tool", ["name"], registry=registry)
 
 
+class Shelf:
+    """One tool's place and records in the log. Its coroutines raise `Unavailable` unless this node leads."""
+
+    def __init__(self, service: Service, key: str) -> None:
+        self._service, self._place_key, self._pages_key = service, PLACE_PREFIX + key, f"{_PAGE_PREFIX}{key}/"
+        self._stored: dict[str, bytes] = {}
+        self._unstored: dict[str, bytes] = {}
+        self._busy = asyncio.Lock()
+
+    async def load(self) -> tuple[Place, Records]:
+        """Return what the log has."""
+        self._stored = await self._service.get_values(self._pages_key)
+        # On a thread, since a long history takes long enough to cost this node its seat.
+        records, self._unstored = await asyncio.to_thread(Records, self._stored.values()), {}
+        value = self._stored[self._place_key] = await self._service.get_value(self._place_key) or b""
+        return msgspec.msgpack.decode(value, type=Place), records
+
+    async def store(self, place: Place, records: Records) -> None:
+        """Store what has changed. The place goes last, since it vouches for the records."""
+        async with self._busy:
+            self._unstored |= {
+                f"{self._pages_key}{page}": data for page, data in records.changed_pages().items()
+            }
+            value, pages = msgspec.msgpack.encode(place), list(self._unstored.items())
+            for start in range(0, len(pages), _STORED_AT_ONCE):
+                await asyncio.gather(*(self._put(*page) for page in pages[start : start + _STORED_AT_ONCE]))
+            self._unstored = {}
+            await self._put(self._place_key, value)
+
+    async def _put(self, key: str, value: bytes) -> None:
+        if self._stored.get(key) != value:
+            self._stored.pop(key, None)
+            await self._service.put_value(key, value)
+            self._stored[key] = value
+
+
 class Courier:
-    """`run` is for `Service.while_leading`."""
+    """One destination's, for one term. The log must have its place."""
 
     def __init__(
-        self,
-        service: Service,
-        name: str,
-        kinds: Collection[str],
-        standing_kinds: Collection[str],
-        tool: Tool,
-        memos: MemoKeeper,
-        metrics: AlertMetrics,
+        self, service: Service, destination: Destination, key: str, metrics: AlertMetrics, page_url: str
     ) -> None:
-        """A sound of `kinds` is news. An incident stands while it has one of `standing_kinds`."""
-        self._service = service
-        self._name = name
-        self._key = _PLACES + name
-        self._kinds, self._standing_kinds = kinds, standing_kinds
-        self._tool, self._memos = tool, memos
-        self._metrics = metrics
+        self._service, self._destination, self._shelf = service, destination, Shelf(service, key)
+        self._metrics, self._page_url = metrics, page_url
         self._rest_until_s = 0.0
         self._trouble = ""
-        self._stored: Place | None = None
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -78,146 +100,102 @@ class Courier:
                 except Unavailable:
                     await asyncio.sleep(_REST_AFTER_FAILURE_S)
         finally:
-            self._metrics.owed.labels(self._name).set(0)
-            await self._tool.aclose()
+            self._metrics.owed.labels(self._destination.names[0]).set(0)
+            for table in self._destination.tables:
+                await table.tool.aclose()
 
     async def _carry(self) -> NoReturn:
-        place, tool = await self._load(), self._tool
-        await self._memos.load()
-        outbox = Outbox(
-            place,
-            self._service.cursor,
-            self._kinds,
-            repeats=not tool.keeps_newest,
-            shown_for_s=tool.shown_for_s,
-            can_amend=tool.can_amend,
-        )
-        stored_s, has_sent, epoch = time.monotonic(), False, outbox.epoch
+        service, destination = self._service, self._destination
+        outbox = Outbox(*await self._shelf.load(), destination.tool.traits, service.now_s())
+        stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
-            busy = await self._read(outbox)
-            moved = False
-            if epoch != self._service.epoch:
-                epoch = self._service.epoch
-                moved = await self._correct(outbox)
-            if outbox.take_corrections(self._service.now_s()) or moved:
-                # Were the ties undone during a takeover, a successor could not tell what is owed.
-                await self._store(outbox)
-            if not busy and await self._sweep(outbox):
-                await self._store(outbox)
-            if time.monotonic() >= self._rest_until_s and (
-                due := outbox.due(self._service.now_s(), _AT_ONCE)
-            ):
-                await self._send_round(outbox, due)
-                busy = has_sent = True
-            self._metrics.owed.labels(self._name).set(len(outbox))
-            if time.monotonic() > stored_s + (_STORE_GAP_S if has_sent else _IDLE_STORE_GAP_S):
-                await self._store(outbox)
-                stored_s, has_sent = time.monotonic(), False
-            await asyncio.sleep(0 if busy else _LOOK_EVERY_S)
+            lines = await service.lines_after(outbox.place.cursor, _PAGE_LINES)
+            outbox.read(lines, service.now_s())
+            if epoch != service.epoch:
+                epoch, has_moved = await service.restated_since(outbox.place.epoch)
+                if has_moved:
+                    outbox.correct(epoch)
+            due = outbox.due(service.now_s(), _AT_ONCE) if time.monotonic() >= self._rest_until_s else []
+            if due:
+                await self._send_round(outbox, due, epoch)
+                has_changed = True
+            self._metrics.owed.labels(destination.names[0]).set(len(outbox))
+            if time.monotonic() > stored_s + (_STORE_GAP_S if has_changed else _IDLE_STORE_GAP_S):
+                await self._shelf.store(outbox.place, outbox.records)
+                stored_s, has_changed = time.monotonic(), False
+            await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)
 
-    async def _load(self) -> Place:
-        """A tool that is new starts from now: it must not be sent the site's whole history."""
-        service, tool, address = self._service, self._tool, digest_of(self._tool.address)
-        places = {key: read_place(value) for key, value in (await service.get_values(_PLACES)).items()}
-        self._stored = places.pop(self._key, None)
-        others = [other for other in places.values() if other.address == address]
-        if self._stored:
-            return take_kinds(msgspec.structs.replace(self._stored, address=address), self._kinds, others)
-        cursor = service.cursor
-        place = Place(cursor, epoch=service.epoch, first_cursor=cursor, blank=True, address=address)
-        # Any other tool would take a correction of all that no table sent it, however old, for an opening.
-        if not (tool.can_amend or math.isfinite(tool.shown_for_s)):
-            others = []
-        unread = max(min((other.cursor for other in others), default=cursor), cursor - _PAGE_LINES)
-        place = succeed(place, self._kinds, others, await service.lines_after(unread, cursor - unread))
-        await service.put_value(self._key, msgspec.msgpack.encode(place))
-        self._stored = place
-        return place
-
-    async def _store(self, outbox: Outbox) -> None:
-        await self._memos.store()
-        if (place := outbox.place()) != self._stored:
-            await self._service.put_value(self._key, msgspec.msgpack.encode(place))
-            self._stored = place
-
-    async def _read(self, outbox: Outbox) -> bool:
-        """Read a page of the feed, and return whether there is more."""
-        service, limit = self._service, min(outbox.room, _PAGE_LINES)
-        lines = await service.lines_after(outbox.cursor, limit)
-        outbox.read(lines, service.now_s())
-        if len(lines) == limit < _PAGE_LINES:
-            after = max(outbox.cursor, outbox.ahead_cursor, service.cursor - _AHEAD_LINES)
-            lines = await service.lines_after(after, _PAGE_LINES)
-            outbox.read_ahead(lines, service.now_s())
-        return len(lines) == _PAGE_LINES
-
-    async def _correct(self, outbox: Outbox) -> bool:
-        """Return whether new ties or a merge have moved earlier incidents, which the feed does not say."""
-        service = self._service
-        epoch, restated = await service.restated_since(outbox.epoch)
-        if restated:
-            recent = Query(since_s=service.now_s() - RECENT_S, kinds=tuple(self._kinds))
-            outbox.correct(await service.incident_ids(recent, outbox.first_cursor), epoch)
-        return restated
-
-    async def _sweep(self, outbox: Outbox) -> bool:
-        """Return whether more of the older incidents have become debts."""
-        service, now_s = self._service, self._service.now_s()
-        if (span := outbox.sweep_span(now_s)) is None:
-            return False
-        older = Query(until_s=now_s - RECENT_S, kinds=tuple(self._kinds), limit=SWEPT_AT_ONCE)
-        names, rest_cursor = await service.incident_ids_between(older, *span)
-        outbox.sweep(names, rest_cursor, now_s)
-        return bool(names)
-
-    async def _send_round(self, outbox: Outbox, names: list[str]) -> None:
+    async def _send_round(self, outbox: Outbox, names: list[str], epoch: int) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
-        unannounced = outbox.may_not_concern(names)
-        for start, kinds in outbox.kinds_by_start().items():
-            if unannounced:
-                unannounced = await service.unannounced(unannounced, kinds, start, outbox.upgraded_cursor)
-        for name in unannounced:
-            outbox.pass_by(name)
-            names.remove(name)
         now_s = service.now_s()
-        revision, incidents = await service.incidents_of_kinds(names, self._standing_kinds)
-        alerts = []
-        for incident in incidents:
-            untied = self._tool.needs_ties and incident.status == "located" and incident.lat is None
-            if alert := outbox.draft(incident, revision, now_s, shown=not untied):
-                alerts.append(alert)
-            elif untied:
-                self._note("untied", "its map has no ties yet, so an incident has no latitude and longitude")
-        if alerts and outbox.blank:
-            outbox.blank = False
-            await self._store(outbox)
+        revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever)
+        if service.epoch != epoch:
+            # Were that epoch undone before it was noticed, nothing would correct what had been sent by it.
+            for name in names:
+                outbox.put_back(name, now_s)
+            return
+        drafts = [draft for each in incidents if (draft := self._draft(outbox, each, revision, now_s))]
+        if not drafts:
+            return
+        await self._shelf.store(outbox.place, outbox.records)
         async with asyncio.TaskGroup() as tasks:
-            sendings = [tasks.create_task(self._send(outbox, alert, deadline_s)) for alert in alerts]
-        if sendings and not any(sending.result() for sending in sendings):
+            sendings = [tasks.create_task(self._send(outbox, *draft, deadline_s)) for draft in drafts]
+        if not any(sending.result() for sending in sendings):
             self._rest(_REST_AFTER_FAILURE_S)
 
-    async def _send(self, outbox: Outbox, alert: Alert, deadline_s: float) -> bool:
-        try:
+    def _draft(
+        self, outbox: Outbox, incident: Incident, revision: int, now_s: float
+    ) -> tuple[Table, Alert] | None:
+        told, tables = outbox.records[incident.incident], self._destination.tables
+        fitting = [table for kind in (incident.kind, told.kind) for table in tables if table.takes(kind)]
+        table = (fitting or tables)[0]
+        can_show = table.tool.can_show(incident)
+        if outbox.is_opening(incident, can_show) and not fitting:
+            outbox.pass_over(incident)
+            return None
+        if alert := outbox.draft(incident, revision, now_s, can_show):
+            link = self._page_url and f"{self._page_url}/#incident={incident.incident}"
+            return table, dataclasses.replace(alert, link=link)
+        if incident.status == "located" and not can_show:
+            self._note(
+                table, "untied", "its map has no ties yet, so an incident has no latitude and longitude"
+            )
+        return None
+
+    async def _send(self, outbox: Outbox, table: Table, alert: Alert, deadline_s: float) -> bool:
+        name, records = alert.incident.incident, outbox.records
+
+        async def store_note() -> None:
+            records.touch(name).note = memo.note
             try:
-                async with asyncio.timeout_at(deadline_s):
-                    await self._tool.send(alert, self._memos.memo)
-            except TimeoutError:
-                raise Undelivered(TOO_SLOW) from None
-        except Undelivered as error:
-            self._rest(error.wait_s)
-            self._note("failed" if outbox.failed(alert, self._service.now_s()) else "given_up", str(error))
+                await self._shelf.store(outbox.place, records)
+                await self._service.confirm_lead()
+            except Unavailable as error:
+                raise Undelivered(str(error)) from None
+
+        memo = Memo(records[name].note, store_note)
+        try:
+            async with asyncio.timeout_at(deadline_s):
+                await table.tool.send(alert, memo)
+        except (Undelivered, TimeoutError) as error:
+            self._rest(error.wait_s if isinstance(error, Undelivered) else 0.0)
+            outbox.failed(alert, self._service.now_s())
+            self._note(table, "failed", str(error) or TOO_SLOW)
             return False
+        finally:
+            records.touch(name).note = memo.note
         outbox.delivered(alert, self._service.now_s())
-        self._note(alert.news)
+        self._note(table, alert.news)
         return True
 
     def _rest(self, wait_s: float) -> None:
         self._rest_until_s = max(self._rest_until_s, time.monotonic() + wait_s)
 
-    def _note(self, outcome: str, trouble: str = "") -> None:
-        self._metrics.alerts.labels(self._name, outcome).inc()
+    def _note(self, table: Table, outcome: str, trouble: str = "") -> None:
+        name = table.settings.name
+        self._metrics.alerts.labels(name, outcome).inc()
         if trouble and trouble != self._trouble:
-            _logger.warning("an alert did not reach %s: %s", self._name, trouble)
+            _logger.warning("an alert did not reach %s: %s", name, trouble)
         elif self._trouble and not trouble:
-            _logger.info("alerts reach %s again", self._name)
+            _logger.info("alerts reach %s again", name)
         self._trouble = trouble

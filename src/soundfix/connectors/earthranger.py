@@ -1,43 +1,34 @@
-"""Alerts as EarthRanger events.
+"""Alerts and notices as EarthRanger events.
 
 The event's id is made from the incident's, so any node can find it again and none can create it twice.
-Its state and priority are the rangers' once it exists: only a retraction, or the end of one, changes them.
+Whatever rangers have entered in it stays as they left it: see `earthranger_edits`.
 """
 
 import hashlib
-import math
-import re
 import time
 import uuid
-from datetime import datetime
 from typing import Any, TypeVar
 
 import msgspec
 
 from soundfix.cluster.files.settings import EarthRangerSettings
 from soundfix.connectors.access import renewable_secret
-from soundfix.connectors.alert import Alert, Memo, Undelivered
+from soundfix.connectors.alert import Alert, Area, Memo, Notice, Traits, Undelivered
+from soundfix.connectors.earthranger_edits import Event, Wish, Written
 from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
+from soundfix.site.incidents import Incident
 
-_RETRACTED, _UNPLACED = "RETRACTED: ", "POSITION WITHDRAWN: "
-_PRIORITY_RED, _PRIORITY_GREY = 300, 0
+_RETRACTED, _UNPLACED, _OVER = "RETRACTED: ", "POSITION WITHDRAWN: ", "OVER: "
+_PRIORITY_RED, _PRIORITY_AMBER, _PRIORITY_GREY = 300, 200, 0
 _OK, _NOT_FOUND = 200, 404
-_SAME_TIME_S = 1.0  # An event's time may come back without its fraction.
 _HELD_UP_S = 1.0
-_BRIEFLY = "?include_updates=false"
-
-
-class _Event(msgspec.Struct):
-    title: str | None = None
-    state: str | None = None
-    time: datetime | None = None
-    location: dict[str, Any] | None = None
-    event_details: dict[str, Any] | None = None
+# An edit, the putting back of the state that it changes, and the mending of a clash with a ranger in each.
+_MAX_EDITS = 4
 
 
 class _Found(msgspec.Struct):
-    data: _Event
+    data: Event
 
 
 class _Status(msgspec.Struct):
@@ -59,79 +50,103 @@ def event_id(incident: str) -> uuid.UUID:
 class EarthRangerTool(HttpTool):
     """One EarthRanger site."""
 
-    needs_ties = True
-    keeps_newest = False
-    can_amend = True
-    shown_for_s = math.inf
+    traits = Traits(last_write_wins=True)
 
     def __init__(self, settings: EarthRangerSettings) -> None:
         super().__init__(settings)
         self.address = settings.url.rstrip("/").removesuffix("/api/v1.0") + "/api/v1.0/activity/"
         self._token = renewable_secret(settings.token_file, "alerts.token_file")
         self._event_type = settings.event_type
-        self._memo = Memo()
         self._last_look_s = 0.0
 
-    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
+    def can_show(self, incident: Incident) -> bool:
+        """A shot that is not located yet is worth an event even with no place at all."""
+        return incident.lat is not None or incident.status == "delayed"
+
+    async def send(self, alert: Alert, memo: Memo) -> None:
         """Create the event, revise it, or resolve it as retracted."""
-        name, memo = alert.incident.incident, memo or self._memo
-        own_id = event_id(name)
-        async with memo.turn(name):
-            found = await self._look(f"event/{own_id}")
-            if found.status != _NOT_FOUND:
-                await self._revise(f"event/{own_id}", _event_in(found), alert, memo)
-            elif alert.incident.lat is None or alert.only_check or alert.no_news:
-                # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
-                _decode(found, _Refusal)
-            else:
-                priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
-                event = {"id": own_id, "event_type": self._event_type, "state": "new", "priority": priority}
-                (await self._ask("POST", "events", event | _facts(alert))).check()
-            memo.notes.pop(name, None)
+        wish = Wish({} if alert.news == "retracted" else _facts(alert), _RETRACTED)
+        priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
+        may_create = self.can_show(alert.incident) and not alert.no_news
+        await self._reconcile(alert.incident.incident, wish, priority if may_create else None, memo)
 
-    async def _revise(self, path: str, event: _Event, alert: Alert, memo: Memo) -> None:
-        """EarthRanger makes a new event active when it is edited, as if a ranger had taken it up."""
-        name = alert.incident.incident
-        if note := memo.notes.get(name):
-            # If the noted edit did not land, a ranger made the event active.
-            if _has_landed(note, event):
-                await self._put_state_back(path, event, memo)
-            del memo.notes[name]
-        if not (changes := _changes(alert, event)):
+    async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
+        """Create an event for a problem, or resolve it."""
+        facts = {
+            "title": notice.title,
+            "time": format_time(notice.since),
+            "location": _location(notice.bbox and Area.round(notice.bbox)),
+            "event_details": {"kind": notice.topic, "link": notice.link},
+        }
+        await self._reconcile(notice.id, Wish({} if notice.over else facts, _OVER), _PRIORITY_AMBER, memo)
+
+    async def _reconcile(self, name: str, wish: Wish, priority: int | None, memo: Memo) -> None:
+        """Make an event as right as it may be made. With no priority, one that is missing is not created."""
+        path = f"event/{event_id(name)}"
+        found = await self._look(path)
+        if found.status == _NOT_FOUND:
+            await self._create(name, wish, priority, found, memo)
             return
-        if stays_new := event.state == "new" and "state" not in changes:
-            memo.notes[name] = _note(event, changes)
-            await memo.store()
-        await self._edit(path, changes, memo)
-        if stays_new:
-            await self._put_state_back(path, _event_in(await self._look(path)), memo)
+        event = _event_in(found)
+        written = _read(memo) if memo.note else Written.inherited(event, wish.closed_as)
+        try:
+            await self._revise(path, event, wish, written, memo)
+        finally:
+            memo.note = msgspec.msgpack.encode(written)
 
-    async def _put_state_back(self, path: str, event: _Event, memo: Memo) -> None:
-        if event.state == "active":
-            await self._edit(path, {"state": "new"}, memo)
-            event.state = "new"
+    async def _create(self, name: str, wish: Wish, priority: int | None, missing: Answer, memo: Memo) -> None:
+        if priority is None or not wish.facts:
+            # There is nothing to take back, unless the 404 is that of a proxy whose EarthRanger is down.
+            _decode(missing, _Refusal)
+            return
+        written = _read(memo) if memo.note and not _read(memo).exists else Written()
+        event = {"id": event_id(name), "event_type": self._event_type, "state": "new", "priority": priority}
+        await self._write("POST", "events", event | wish.facts, None, written, memo)
+        memo.note = msgspec.msgpack.encode(written)
+
+    async def _revise(self, path: str, event: Event, wish: Wish, written: Written, memo: Memo) -> None:
+        for _ in range(_MAX_EDITS + 1):
+            written.observe(event)
+            if not (changes := written.changes(event, wish)):
+                break
+            await self._write("PATCH", path, changes, event, written, memo)
+            event = _event_in(await self._look(path))
+        else:
+            raise Undelivered("it does not keep what is written to an event")
+        if text := _note_for(wish, written):
+            await memo.store()
+            (await self._ask("POST", f"{path}/notes", {"text": text})).check()
+        written.says_closed, written.overwritten = not wish.facts, []
+
+    async def _write(
+        self, method: str, path: str, body: dict[str, Any], event: Event | None, written: Written, memo: Memo
+    ) -> None:
+        """The log knows each write before it is sent, so that no leader takes it for a ranger's."""
+        digests = written.begin(body, event)
+        memo.note = msgspec.msgpack.encode(written)
+        await memo.store()
+        (await self._ask(method, path, body)).check()
+        written.acknowledged(digests)
 
     async def _look(self, path: str) -> Answer:
         """An answer that was held up, as by a pause of this node, may be out of date. It is asked again."""
         usual_s = self._last_look_s
         for _ in range(2):
             began_s = time.monotonic()
-            answer = await self._ask("GET", path + _BRIEFLY)
+            answer = await self._ask("GET", f"{path}?include_updates=true")
             self._last_look_s = time.monotonic() - began_s
             if self._last_look_s < usual_s + _HELD_UP_S or answer.status != _OK:
                 break
         return answer
 
-    async def _edit(self, path: str, changes: dict[str, Any], memo: Memo) -> None:
-        """No repeat would mend the state that a former leader's edit leaves."""
-        await memo.confirm_lead()
-        (await self._ask("PATCH", path, changes)).check()
-
     async def _ask(self, method: str, path: str, body: dict[str, Any] | None = None) -> Answer:
         headers = {"Authorization": f"Bearer {self._token()}"}
-        return await self._call(
-            method, self.address + path, headers, None if body is None else msgspec.json.encode(body)
-        )
+        data = None if body is None else msgspec.json.encode(body)
+        return await self._call(method, self.address + path, headers, data)
+
+
+def _read(memo: Memo) -> Written:
+    return msgspec.msgpack.decode(memo.note, type=Written)
 
 
 def _decode(answer: Answer, envelope: type[_Envelope]) -> _Envelope:
@@ -141,69 +156,47 @@ def _decode(answer: Answer, envelope: type[_Envelope]) -> _Envelope:
         raise Undelivered("its answer is not EarthRanger's: check `url`") from None
 
 
-def _event_in(answer: Answer) -> _Event:
+def _event_in(answer: Answer) -> Event:
     answer.check()
     return _decode(answer, _Found).data
 
 
-def _note(event: _Event, changes: dict[str, Any]) -> bytes:
-    return _digest(changes.get("title", event.title)) + _digest(
-        [event.title, event.time, event.location, event.event_details]
-    )
+def _note_for(wish: Wish, written: Written) -> str:
+    """Return what rangers must learn and the event's fields cannot say, since those are theirs."""
+    sentences = []
+    if "title" in written.theirs and written.says_closed == bool(wish.facts):
+        again = f"soundfix reports this again: {wish.facts.get('title')}."
+        sentences.append(again if wish.facts else f"{wish.closed_as}soundfix no longer reports this.")
+    if written.overwritten:
+        fields = " and ".join(written.overwritten)
+        sentences.append(
+            f"An update by soundfix may have replaced a change to the {fields}. Please check it."
+        )
+    return " ".join(sentences)
 
 
-def _has_landed(note: bytes, event: _Event) -> bool:
-    """Return whether the event has the edit's title, and is no longer as it was before the edit."""
-    return note.startswith(_digest(event.title)) and note != _note(event, {})
-
-
-def _digest(value: object) -> bytes:
-    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).digest()[:4]
-
-
-def _changes(alert: Alert, event: _Event) -> dict[str, Any]:
-    """Return what to write, which is nothing if the event already says what the alert does."""
-    title = event.title or ""
-    is_renamed = not _is_own(title, alert.incident.kind)
-    if alert.only_check and is_renamed:
-        return {}
-    was_retracted = title.startswith(_RETRACTED)
-    if alert.news == "retracted":
-        return {} if was_retracted else {"state": "resolved", "title": _RETRACTED + title}
-    facts, details = _facts(alert), event.event_details or {}
-    if alert.no_news and is_renamed:
-        facts["title"] = title.removeprefix(_RETRACTED)
-    same_details = all(details.get(key, value) == value for key, value in facts["event_details"].items())
-    same_time = event.time and abs(event.time.timestamp() - (alert.incident.first_time or 0.0)) < _SAME_TIME_S
-    if title == facts["title"]:
-        del facts["title"]  # Should this write land late, it must not undo a later title.
-        if event.location == facts["location"] and same_time and same_details:
-            return {}
-    return facts | ({"state": "new"} if was_retracted and event.state == "resolved" else {})
-
-
-def _is_own(title: str, kind: str | None) -> bool:
-    """Return whether soundfix may have written a title, though perhaps when the sound had another kind."""
-    name = rf"(\w+|{re.escape((kind or '').capitalize())})"
-    placed = rf"{name}(, heard \d+ times)?, within \d+ m( \(reported late\))?"
-    return bool(re.fullmatch(rf"({_RETRACTED})?({_UNPLACED}{name}|{placed})", title))
+def _location(area: Area | None) -> dict[str, float] | None:
+    return area and {"latitude": area.lat, "longitude": area.lon}
 
 
 def _facts(alert: Alert) -> dict[str, Any]:
     """EarthRanger silently drops details that the event type lacks, so the title holds the main ones too."""
-    incident = alert.incident
-    assert incident.ellipse and incident.first_time is not None and incident.last_time is not None
-    placed = incident.lat is not None
+    incident, area = alert.incident, alert.area
+    assert incident.first_time is not None and incident.last_time is not None
+    ellipse = area.ellipse if area else incident.ellipse
+    is_withdrawn = incident.status == "located" and area is None
     return {
-        "title": alert.title if placed else _UNPLACED + (incident.kind or "sound").capitalize(),
+        "title": _UNPLACED + (incident.kind or "sound").capitalize() if is_withdrawn else alert.title,
         "time": format_time(incident.first_time),
-        "location": {"latitude": incident.lat, "longitude": incident.lon} if placed else None,
+        "location": _location(area),
         "event_details": {
             "incident": incident.incident,
             "kind": incident.kind,
             "events": incident.events,
             "last_heard": format_time(incident.last_time),
-            **({"time_doubt": alert.time_doubt} if alert.time_doubt else {}),
-            **msgspec.structs.asdict(incident.ellipse),
+            "time_doubt": alert.time_doubt,
+            "position": f"{area.lat:.5f}, {area.lon:.5f}" if area else "",
+            "link": alert.link,
+            **(msgspec.structs.asdict(ellipse) if ellipse else {}),
         },
     }

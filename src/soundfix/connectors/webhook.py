@@ -10,10 +10,11 @@ from standardwebhooks.webhooks import Webhook
 from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.cluster.files.tls import Renewable
 from soundfix.connectors.access import read_secret
-from soundfix.connectors.alert import Alert, Memo, Undelivered
+from soundfix.connectors.alert import Alert, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.http import MAX_REST_S, HttpTool
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
+from soundfix.site.incidents import Incident
 
 _MIN_SECRET_BYTES = 24  # the standard's least
 _GONE = 410
@@ -22,24 +23,35 @@ _GONE = 410
 class WebhookTool(HttpTool):
     """One endpoint."""
 
-    needs_ties = False
-    keeps_newest = True
-    can_amend = False
-    shown_for_s = math.inf
+    traits = Traits(drops_repeats=True)
 
     def __init__(self, settings: WebhookSettings) -> None:
         super().__init__(settings)
         self.address = settings.url
         self._signer = Renewable([settings.secret_file], lambda: Webhook(_read_key(settings)))
 
-    async def send(self, alert: Alert, memo: Memo | None = None) -> None:
-        """Post the alert, signed afresh so that a late one is not taken for a replay."""
-        incident, now = alert.incident, datetime.fromtimestamp(alert.time_s, UTC)
+    def can_show(self, incident: Incident) -> bool:
+        return True
+
+    async def send(self, alert: Alert, memo: Memo) -> None:
+        """Post the alert."""
+        incident = alert.incident
         message_id = f"{incident.incident}-{'opened' if alert.news == 'opened' else alert.revision}"
         data = {**msgspec.to_builtins(incident), "revision": str(alert.revision), "title": alert.title}
-        body = msgspec.json.encode(
-            {"type": f"incident.{alert.news}", "timestamp": format_time(incident.published), "data": data}
-        )
+        data |= {"link": alert.link} if alert.link else {}
+        # A receiver takes an update of an incident that it lacks for an opening.
+        news = "amended" if alert.may_predate_tool and alert.news == "updated" else alert.news
+        await self._post(message_id, f"incident.{news}", incident.published, data, alert.time_s)
+
+    async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
+        """Post the notice."""
+        news = "ended" if notice.over else "began"
+        await self._post(f"{notice.id}-{news}", f"notice.{news}", time_s, notice, time_s)
+
+    async def _post(self, message_id: str, kind: str, dated_s: float, data: object, now_s: float) -> None:
+        """Each try is signed afresh, so that a late one is not taken for a replay."""
+        now = datetime.fromtimestamp(now_s, UTC)
+        body = msgspec.json.encode({"type": kind, "timestamp": format_time(dated_s), "data": data})
         headers = {
             "webhook-id": message_id,
             "webhook-timestamp": str(math.floor(now.timestamp())),

@@ -47,6 +47,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
+    region_bbox: tuple[float, float, float, float] | None = None
+    """Only with the status `delayed`: the rough area, as west, south, east and north in degrees."""
     cursor: str
     """That of the newest line of its events. In history, also of one by which an event left it."""
 

@@ -119,37 +119,6 @@ def read_incidents_of_kinds(
     return state.cursor + state.epoch, incidents
 
 
-def find_unannounced(
-    archive: Archive, names: list[str], kinds: Collection[str], first_cursor: int, upgraded_cursor: int
-) -> list[str]:
-    """Return the incidents that have had no new sound of `kinds` since `first_cursor`.
-
-    A sound that was located by then is old, though it be retracted and return. Up to `upgraded_cursor`, an
-    earlier release took any line for news.
-    """
-    wanted = set(map(kind_key, kinds))
-
-    def is_wanted(line: Line, incident: int) -> bool:
-        at = line.location
-        is_own = at.incident is not None and number_of(at.incident) == incident
-        return is_own and at.status == "located" and kind_key(at.kind) in wanted
-
-    def was_news(lines: list[Line], incident: int) -> bool:
-        earlier = [line for line in lines if line.cursor <= first_cursor]
-        later = lines[len(earlier) :]
-        if incident <= first_cursor and earlier and is_wanted(earlier[-1], incident):
-            return any(line.cursor <= upgraded_cursor for line in later)
-        return any(is_wanted(line, incident) for line in later)
-
-    def is_unannounced(incident: int) -> bool:
-        own = archive.select(f"SELECT id FROM {BY_INCIDENT} WHERE incident = ?", incident)
-        events = {*(event for (event,) in own), *departures_from(archive, incident)}
-        found = revisions_of(archive, [make_id("e", event) for event in events])
-        return bool(found) and not any(was_news(lines, incident) for lines in found.values())
-
-    return [name for name in names if is_unannounced(number_of(name))]
-
-
 def _as_of_departures(archive: Archive, incident: Incident) -> Incident:
     """The line by which an event leaves changes its incident too."""
     cursor = max(departures_from(archive, number_of(incident.incident)).values(), default=0)

@@ -33,7 +33,6 @@ from soundfix.store.sieve import Sieve
 
 _PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18})(?:_([0-9]{1,18}))?")
 _CHUNKS_KEPT = 4
-_EVENTS_A_STEP = 10_000
 _LIST = "(SELECT value FROM json_each(?))"
 # Nearly every event has one of the service's own words, which spares it a call into Python.
 _KIND_KEY = (
@@ -85,20 +84,6 @@ def list_incidents(archive: Archive, query: Query, after_cursor: int) -> list[st
     sql = f"""SELECT DISTINCT incident FROM events INDEXED BY events_by_time
         WHERE {matching} AND id > ? AND incident NOT NULL ORDER BY incident"""
     return [make_id("i", number) for (number,) in archive.select(sql, *values, after_cursor)]
-
-
-def list_incidents_between(archive: Archive, query: Query, after: int, before: int) -> tuple[list[str], int]:
-    """Return the newest few of the matching incidents that began between two cursors.
-
-    Also return the cursor before which the rest began, or 0. Each call reads a bounded part of the index.
-    """
-    among = "FROM events INDEXED BY events_by_incident WHERE incident >= ? AND incident < ?"
-    sql = f"SELECT incident {among} ORDER BY incident DESC LIMIT 1 OFFSET {_EVENTS_A_STEP}"
-    ((rest,),) = archive.select(sql, after + 1, before) or [(0,)]
-    matching, values = _matching(query)
-    sql = f"SELECT DISTINCT incident {among} AND {matching} ORDER BY incident DESC LIMIT {query.limit}"
-    numbers = [number for (number,) in archive.select(sql, rest or after + 1, before, *values)]
-    return [make_id("i", number) for number in numbers], numbers[-1] if len(numbers) == query.limit else rest
 
 
 class _Row(NamedTuple):

@@ -78,7 +78,7 @@ def create_app(
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
     service.registry.register(receivers.registry)
-    add_couriers(service, tools)
+    add_couriers(service, tools, node_urls[0] if node_urls else "")
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
     add_siblings(app, node_urls, [call.path for call in CALLS])

@@ -1,0 +1,179 @@
+"""What the log keeps of one tool: its place in the feed, and a record of each incident that concerns it.
+
+A record is stored before each write to the tool, and again after it. So the tool has nothing that the records
+lack, and a new leader knows which writes may still be on their way. No I/O.
+"""
+
+import hashlib
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+
+from soundfix.connectors.alert import Area
+from soundfix.model.ids import number_of
+from soundfix.site.incidents import Incident
+
+# Records are stored in pages, by their incidents' cursors. The largest fits one value of the log.
+_PAGE_CURSORS = 64
+_TRIFLING = 0.25  # A move or a change of size below this share of the ellipse changes no ranger's path.
+_TRIFLING_S = 2.0  # Nor does a change of time below this.
+_METRES_A_DEGREE = 111_320.0
+
+
+class Place(msgspec.Struct, kw_only=True):
+    """Every line up to `cursor` has either left its mark in a record, or does not concern the tool."""
+
+    tool: str
+    """Its kind, as in the settings."""
+    address: str
+    """By `digest_of`."""
+    names: list[str]
+    """Those of its tables."""
+    cursor: int
+    epoch: int
+    """The records have been compared with history as this epoch gives it, unless `correcting`."""
+    correcting: bool = False
+    since: dict[str, int] = {}
+    """For each kind that it takes: the cursor after which a sound of that kind is news."""
+    kinds_ever: list[str] = []
+    """An incident stands in the tool for as long as it has a sound of one of these."""
+    absent: bool = False
+    """Whether a leader has run with no table for the tool."""
+    resumed_s: float = 0.0
+    """If its table has been put back since: the lines that were published before this time are no news."""
+
+
+class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """As much of an alert as tells whether another is needed."""
+
+    status: str
+    """An incident's, or `hidden` if the tool cannot show it."""
+    kind: str | None = None
+    events: int = 0
+    frame: str | None = None
+    first_s: float = 0.0
+    doubt_s: float = 0.0
+    """The width of its interval of time, beyond that of its sounds."""
+    xy_m: tuple[float, float] | None = None
+    lat_lon: tuple[float, float] | None = None
+    axes_m: tuple[float, float] = (0.0, 0.0)
+
+    @classmethod
+    def of(cls, incident: Incident, can_show: bool) -> "Summary":
+        if incident.status == "retracted" or not can_show:
+            return cls("retracted" if incident.status == "retracted" else "hidden")
+        area, first_s = Area.of(incident), incident.first_time or 0.0
+        ellipse = area.ellipse if area else incident.ellipse
+        bounds_s = (incident.time_latest or 0.0) - (incident.time_earliest or 0.0)
+        return cls(
+            incident.status,
+            incident.kind,
+            incident.events,
+            incident.frame,
+            first_s,
+            max(bounds_s - ((incident.last_time or 0.0) - first_s), 0.0),
+            None if incident.x is None or incident.y is None else (incident.x, incident.y),
+            area and (area.lat, area.lon),
+            (ellipse.semi_major_m, ellipse.semi_minor_m) if ellipse else (0.0, 0.0),
+        )
+
+    @property
+    def stands(self) -> bool:
+        """Whether the tool shows the incident."""
+        return self.status not in ("retracted", "hidden")
+
+    @property
+    def digest(self) -> int:
+        """A number above 0 that tells it from another."""
+        return zlib.crc32(msgspec.msgpack.encode(self)) + 1
+
+    def differs(self, new: "Summary") -> bool:
+        """Return whether a map that shows this needs the new one."""
+        stories = {
+            (each.status, each.frame, each.kind, each.events, not each.lat_lon) for each in (self, new)
+        }
+        redated_s = max(abs(new.first_s - self.first_s), abs(new.doubt_s - self.doubt_s))
+        changed_m = max(self._moved_m(new), abs(new.axes_m[0] - self.axes_m[0]))
+        return len(stories) > 1 or redated_s > _TRIFLING_S or changed_m > _TRIFLING * self.axes_m[1]
+
+    def misleads(self, new: "Summary") -> bool:
+        """Return whether a ranger who was told this would go to the wrong place, or for the wrong thing."""
+        stories = {(each.status, each.kind, not each.lat_lon) for each in (self, new)}
+        return len(stories) > 1 or (bool(new.lat_lon) and self._moved_m(new) > self.axes_m[0])
+
+    def _moved_m(self, new: "Summary") -> float:
+        if self.lat_lon and new.lat_lon:
+            east_deg = (new.lat_lon[1] - self.lat_lon[1] + 180) % 360 - 180
+            east_deg *= math.cos(math.radians(new.lat_lon[0]))
+            return _METRES_A_DEGREE * math.hypot(east_deg, new.lat_lon[0] - self.lat_lon[0])
+        return math.dist(self.xy_m, new.xy_m) if self.xy_m and new.xy_m else 0.0
+
+
+class Told(msgspec.Struct, array_like=True, gc=False):
+    """One incident's record. Its fields are stored by position, so new ones go at the end."""
+
+    kind: str
+    """That of the sound which made it concern the tool."""
+    heard_s: float
+    """When its newest sound of such a kind was published."""
+    owed: bool = True
+    """Whether it has changed since it was last compared with `shown`."""
+    sent: bool = False
+    """Whether any write has begun. If not, the tool has never heard of it."""
+    opened: bool = False
+    """Whether the tool has acknowledged an opening."""
+    shown: Summary | None = None
+    """What the tool last acknowledged. None if that is nothing, or is not known."""
+    unanswered: bool = False
+    """Whether a write has begun since then."""
+    opening: int = 0
+    """The digest of all that was sent before `opened`, or -1 if that was not always the same."""
+    last_event: int = 0
+    """The number of the newest event that the tool has been told of. A later one is news."""
+    num_alerts: int = 0
+    opened_s: float = 0.0
+    sent_s: float = 0.0
+    doubted_s: float = 0.0
+    """When the tool first acknowledged a write after one that may still land."""
+    check_s: float = 0.0
+    """When it is to be sent again for that reason, or 0."""
+    folded: bool = False
+    """Whether it was left out of a flood, and is still to be counted in the message about that."""
+    may_predate_tool: bool = False
+    note: bytes = b""
+    """The tool's `Memo`."""
+
+
+class Records(dict[str, Told]):
+    """One tool's, by incident. Whoever adds or changes one calls `touch`."""
+
+    def __init__(self, pages: Iterable[bytes] = ()) -> None:
+        super().__init__()
+        self._names: defaultdict[int, set[str]] = defaultdict(set)
+        self._changed: set[int] = set()
+        for page in pages:
+            self.update(msgspec.msgpack.decode(page, type=dict[str, Told]))
+        for name in self:
+            self._names[number_of(name) // _PAGE_CURSORS].add(name)
+
+    def touch(self, name: str) -> Told:
+        """Return a record, which will be in the next `changed_pages`."""
+        self._names[page := number_of(name) // _PAGE_CURSORS].add(name)
+        self._changed.add(page)
+        return self[name]
+
+    def changed_pages(self) -> dict[int, bytes]:
+        """Return by number the pages that have been touched since the last call."""
+        changed, self._changed = self._changed, set()
+        return {
+            page: msgspec.msgpack.encode({name: self[name] for name in sorted(self._names[page])})
+            for page in changed
+        }
+
+
+def digest_of(address: str) -> str:
+    """Return what the log keeps of a tool's address, which may hold a secret."""
+    return hashlib.sha256(address.encode()).hexdigest()[:16]
