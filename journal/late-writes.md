@@ -23,6 +23,6 @@ worked on the event, so these repeats create nothing in EarthRanger, and leave a
 **Cost.** Up to six more calls for each incident in doubt. For EarthRanger they are reads, unless the event is wrong. A ranger's change to
 the location alone is undone by them, as by any update. A TAK marker in doubt shows for up to 3 h longer.
 
-**Left.** A write that lands over a day late stands until the incident next changes. (With TAK's default `stale_s` it is stale by then.)
-Neither tool offers a fence, and waits without end would keep every doubt of a site's life. The test
-`test_a_write_that_lands_very_late_is_put_right` is expected to fail for two days.
+**Since 0.6.0.** The waits ended after a day, because the place had room for only 500 doubts, so a later write stood. Each incident now has
+[a record](what-a-tool-was-told.md), and the repeats go on daily, and from the eighth day at an eighth of the doubt's age. They leave alone whatever
+rangers have changed. `test_a_write_that_lands_very_late_is_put_right` passes for 2 and for 100 days.

@@ -6,5 +6,5 @@
   was right, and the new leader trusted that.
 - **Fix.** A courier's place has version 2. After one of version 1, the incidents of the last day are sent again as
   corrections.
-- **Test.** `tests/connectors/test_tools_end_right.py`:
+- **Test.** `test_an_upgrade_opens_nothing_that_a_tool_lacks` in `tests/connectors/test_earlier_releases.py`.
   `test_what_an_earlier_release_sent_is_sent_again_as_this_one_places_it`.

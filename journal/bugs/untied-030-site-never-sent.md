@@ -5,4 +5,4 @@
 - **Cause.** Release 0.3.0 did not record when a tool was added, so only the last day's counted as owed, for fear of [a flood](upgrade-floods-earthranger.md).
 - **Fix.** That special case is gone. What is still untied at the upgrade is owed, as after 0.4.0. A site that was tied is sent nothing more.
 - **Cost.** Such a tool also gets, once, the untied incidents from before it was added. A missed alert is the worse fault.
-- **Test.** `test_a_site_of_0_3_0_sends_at_its_first_ties_what_it_never_could` in `tests/connectors/test_tables_of_one_tool.py`.
+- **Test.** `test_what_was_never_sent_for_want_of_ties_is_opened_once` in `tests/connectors/test_earlier_releases.py`.

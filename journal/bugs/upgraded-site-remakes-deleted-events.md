@@ -4,4 +4,4 @@
 - **How it showed.** 7 to 9 of 10 deleted events came back, and 10 of 10 titles were replaced.
 - **Cause.** What an earlier release might have passed over counted as unsent for ever.
 - **Fix.** It counts only until the first correction has been through it, which records what is still unsent (`upgrade_reviewed`).
-- **Test.** `test_what_an_earlier_release_passed_over_is_opened_only_once` in `tests/connectors/test_only_a_new_sound_is_news.py`.
+- **Test.** `test_what_was_never_sent_for_want_of_ties_is_opened_once` in `tests/connectors/test_earlier_releases.py`.

@@ -99,21 +99,20 @@ def test_each_faulty_device_is_named_with_its_cause_also_after_a_restart(tmp_pat
         return json.dumps(json.loads(CLEAN) | {"array": array} | fields)
 
     lines = [report("millis", time=1.8e12), report("probe", temperature_c="n/a"), report("sound")]
-    lines += [report("coarse", time=1.8e9 + seq) for seq in range(5)] + [report("resent", time=1.8e9)] * 5
     with Node(tmp_path) as node:
         node.ask("POST", "/v1/reports", "\n".join(lines), token="device")
         node.ask("POST", "/v1/reports", lines[2], token="mistyped")
         post(node, chirpstack(frame(1, time_s=time.time()), port=1))
         post(node, chirpstack(frame(1).hex().encode()).replace(EUI.lower(), "modem"))
         post(node, chirpstack(b"cattle tag.", port=1).replace(EUI.lower(), "cow"))
-        found = faults(node, 6)
-    causes = {"millis": "milliseconds", "probe": "temperature_c", "coarse": "no fraction", None: "unknown"}
+        found = faults(node, 5)
+    causes = {"millis": "milliseconds", "probe": "temperature_c", None: "unknown"}
     for array, cause in (causes | {EUI.lower(): "port 1", "modem": "hexadecimal"}).items():
         assert cause in found[array]["cause"] and found[array]["lost"] == (array != "probe")
     with Node(tmp_path) as node:
         assert node.ask("GET", "/v1/device-faults", token="viewer").status == 403
         said = CliRunner().invoke(main, ["device-faults", "--url", node.url, "--token", "admin"]).output
-    assert len(said.splitlines()) == 7 and "millis" in said
+    assert len(said.splitlines()) == 6 and "millis" in said
 
 
 def test_a_habit_of_very_many_devices_fills_neither_the_list_nor_the_log(node, caplog):

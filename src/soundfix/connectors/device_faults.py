@@ -6,13 +6,10 @@ such device, logs it once, and shares its list through the log, from where any n
 
 import logging
 import time
-from collections.abc import Sequence
 
 import msgspec
 
 from soundfix.cluster.service import Service
-from soundfix.model.kinds import HEARTBEAT, kind_of
-from soundfix.model.report import MAX_ARRAYS, Report
 
 KEPT_S = 86_400.0
 """A device is listed for this long after it last showed a fault."""
@@ -20,11 +17,6 @@ _PREFIX = "device-faults/"
 _MAX_NAMED = 100  # One node's list must fit one record. Further devices are listed by their sender alone.
 _MAX_CAUSE_CHARACTERS = 200
 _SHARE_AGAIN_S = 300.0  # A fault that goes on is written to the log no more often than this.
-# Of times that are kept to a millisecond, one in a thousand is whole, so a run of these is no chance.
-_WHOLE_TIMES = 5
-_COARSE_TIME = (
-    "`time` has no fraction, so its sounds cannot be placed: send milliseconds or finer, from a 64-bit float"
-)
 
 _logger = logging.getLogger(__name__)
 
@@ -58,8 +50,6 @@ class DeviceFaults:
 
     def __init__(self) -> None:
         self._faults: dict[tuple[str, str | None, bool], DeviceFault] = {}
-        self._whole_times = dict[str, set[float]]()
-        """By array: the times of its last sounds, as far back as all were whole numbers."""
 
     def note(self, sender: str, array: str | None, cause: str, *, lost: bool = True) -> None:
         """A device has shown a fault."""
@@ -71,20 +61,6 @@ class DeviceFaults:
         fault.cause, fault.last = cause, now_s
         if fault is new:
             _logger.warning("%s %s: %r", new.device, "loses reports" if lost else "has a faulty hint", cause)
-
-    def inspect(self, sender: str, reports: Sequence[Report]) -> None:
-        """Look among valid reports for a habit that makes them useless."""
-        runs = self._whole_times
-        for report in reports:
-            if report.time % 1:
-                runs.pop(report.array, None)
-            elif kind_of(report.kind) != HEARTBEAT:
-                if len(times := runs.setdefault(report.array, set())) < _WHOLE_TIMES:
-                    times.add(report.time)
-                if len(times) == _WHOLE_TIMES:
-                    self.note(sender, report.array, _COARSE_TIME)
-        if len(runs) > MAX_ARRAYS:
-            runs.clear()
 
     async def share(self, service: Service) -> None:
         """Add to what the log has of this node's list, if there is anything new. Raises `Unavailable`."""

@@ -185,12 +185,12 @@ class Uplinks:
         if refusal:
             self.faults.note(held.uplink.sender, held.uplink.array, refusal)
 
+    @staticmethod
     async def _submit(
-        self, service: Service, batch: list[Held], sender: Sender
+        service: Service, batch: list[Held], sender: Sender
     ) -> tuple[Mapping[str, str], frozenset[str]]:
         """Return the cause for each array that is refused, and the arrays that must wait."""
         reports = [each for held in batch for each in _reports_of(held)]
-        self.faults.inspect(sender.name, reports)
         try:
             causes = await service.submit(reports, sender)
         except Flooding as error:

@@ -80,7 +80,6 @@ async def post_reports(request: web.Request) -> web.Response:
                 raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
             admit(reports)
             refused = await service.submit(reports, sender) if reports else {}
-    faults.inspect(sender.name, reports)
     for index, cause in refused.items():
         note(reports[index].array, cause, True)
     rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
