@@ -82,7 +82,7 @@ def replay_alone(
     rounds = calibrate(spool.recording, ties, options, InProcess(), test_sounds)
     with tempfile.TemporaryFile() as feed:
         yield from spool.paged_out(
-            replay(spool.recording, rounds, executor, InProcess(), map, _FileShelf(feed))
+            replay(spool.recording, rounds, executor, InProcess(), map, _FileShelf(feed), ties)
         )
 
 
@@ -105,7 +105,7 @@ def replay_shared(
         ThreadPoolExecutor(num_workers) as threads,
         tempfile.TemporaryFile() as feed,
     ):
-        outputs = replay(spool.recording, rounds, executor, workers, threads.map, _FileShelf(feed))
+        outputs = replay(spool.recording, rounds, executor, workers, threads.map, _FileShelf(feed), ties)
         yield from spool.paged_out(outputs)
 
 

@@ -150,8 +150,11 @@ class Incidents:
     def choose(self, line: Location, old: Location | None, kin: Kin) -> str | None:
         """Return the incident of a line that revises `old`, if any, or None if it begins one."""
         place = _Place.of(line)
-        if old and old.incident and old.kind == line.kind and not self._has_left(old.incident, place):
-            return old.incident
+        own = old.incident if old and old.kind == line.kind else None
+        # An incident that was begun with no position is where the first of its events proves to be.
+        is_taken = old is not None and old.ellipse is None and (own, place.frame) in self._spots
+        if own and not is_taken and not self._has_left(own, place):
+            return own
         if (name := _carried_on(place, kin)) and not self._is_second_run(name, place, kin):
             return name
         found = None if place.is_engine else self._find_bang(place)

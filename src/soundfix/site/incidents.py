@@ -23,7 +23,7 @@ _TYPICAL_QUANTILE = 0.25
 
 
 class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
-    """An incident as it stands. It is `retracted`, and has no position, when all its events are."""
+    """An incident as it stands. It has no position while it is `delayed`, or once it is `retracted`."""
 
     incident: str
     status: str
@@ -58,25 +58,28 @@ def summarise(events: Sequence[Location]) -> Incident:
     newest = max(events, key=lambda event: int(event.cursor))
     assert newest.incident is not None
     located = [event for event in events if event.status == "located"]
-    times = [event.time for event in located or events if event.time is not None]
-    latest = max(located or events, key=lambda event: int(event.cursor))
-    engines = [event for event in located or events if event.sort or event.kind == SAW]
+    live = located or [event for event in events if event.status == "delayed"]
+    times = [event.time for event in live or events if event.time is not None]
+    latest = max(live or events, key=lambda event: int(event.cursor))
+    engines = [event for event in live or events if event.sort or event.kind == SAW]
     summary = Incident(
         incident=newest.incident,
-        status="located" if located else "retracted",
+        status=latest.status,
         kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind,
-        events=len(located),
+        events=len(live),
         first_time=min(times),
         last_time=max(times),
         published=newest.published,
-        delayed=bool(located) and all(event.delayed for event in located),
+        delayed=bool(live) and all(event.delayed for event in live),
         cursor=newest.cursor,
     )
-    if not located:
+    if not live:
         return summary
-    bounds_s = [bound_s for event in located for bound_s in (event.time_earliest, event.time_latest)]
+    bounds_s = [bound_s for event in live for bound_s in (event.time_earliest, event.time_latest)]
     if len(known_s := [bound_s for bound_s in bounds_s if bound_s is not None]) == len(bounds_s):
         summary = msgspec.structs.replace(summary, time_earliest=min(known_s), time_latest=max(known_s))
+    if not located:
+        return msgspec.structs.replace(summary, region=latest.region, region_bbox=latest.region_bbox)
     placed = [event for event in located if event.frame == latest.frame]
     runs = sorted((event for event in placed if event.sort), key=lambda event: event.time or 0.0)
     if not runs:

@@ -20,6 +20,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
 from soundfix.site.arbiter import Arbiter
 from soundfix.site.backfill import Backfill
+from soundfix.site.bursts import Bursts
 from soundfix.site.copies import Copies
 from soundfix.site.corrections import Corrections
 from soundfix.site.debts import Debts
@@ -40,6 +41,7 @@ from soundfix.site.refit import read_reports, refit
 from soundfix.site.regions import is_news
 from soundfix.site.speaker import Track
 from soundfix.site.spoiled import spoiled_since
+from soundfix.site.unplaced import Places, Unplaced
 from soundfix.site.unsettled import Unsettled
 from soundfix.site.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
 
@@ -145,6 +147,7 @@ class Leader:
         )
         self.narrowing = Narrowing(published, pen, spans)
         self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
+        self._unplaced = Unplaced(roster, pen, published, self.withdrawals)
         self._epoch = epoch
         self._epoch_in_force = head.epoch
         self._regions = head.regions
@@ -224,6 +227,11 @@ class Leader:
             if self._now_s is None:
                 self._pen.advance(proposal.decided_s)
             self._follow(turn, proposal, solved)
+
+    def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
+        """Write a line for each new shot that has none. Call it about once a second."""
+        self._pen.advance(now_s)
+        self._unplaced.tell(bursts, places, self._epoch)
 
     def do_chores(
         self,

@@ -5,8 +5,10 @@ Which event a line is for is the arbiter's business.
 """
 
 from collections.abc import Set
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
@@ -19,13 +21,26 @@ from soundfix.site.labels import Labels
 from soundfix.site.live_spans import LiveSpans
 from soundfix.site.outages import Outages
 from soundfix.site.published import Published
-from soundfix.site.regions import region_boxes
+from soundfix.site.regions import UNPLACED, region_boxes
 from soundfix.site.time_bounds import Bounds, Onsets
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
 _WIDE_S = 10.0  # closer bounds on a time are not worth a revision of their own
 _MOST_WIDE = 20_000  # lines that wait to be narrowed, at 3 kB each
+
+Box = tuple[float, float, float, float]
+
+
+class Unlocated(NamedTuple):
+    """A sound that is known only from the receipt of its reports."""
+
+    report_ids: list[int]
+    kind: str
+    time_s: float
+    time_doubt_s: float
+    area: Box | None
+    """West, south, east and north in degrees."""
 
 
 class Pen:
@@ -89,6 +104,7 @@ class Pen:
             status="located" if fix else "delayed",
             delayed=delayed,
             kind=kind,
+            incident=old.incident if old and not fix else None,
             sort=SORT_NAMES[proposal.sort],
             time=time_s,
             time_earliest=bounds.earliest_s,
@@ -129,6 +145,34 @@ class Pen:
             cursor=str(self._cursor),
         )
         self._commit_bounded(Revision(location, standing.report_ids), onsets, bounds)
+
+    def write_unlocated(self, sound: Unlocated, previous: Revision | None, incident: str | None) -> None:
+        """Publish a `delayed` line that belongs to no frame. With no `incident`, it begins one."""
+        self._cursor += 1
+        old, time_s = previous.location if previous else None, round(sound.time_s, 4)
+        reports = self._labels.reports(sound.report_ids)
+        bounds = Onsets(time_s, sound.time_doubt_s, 0.0, reports, np.full(len(reports), time_s)).bounds(
+            self._spans
+        )
+        location = Location(
+            event=old.event if old else make_id("e", self._cursor),
+            revision=self._next_revision(old),
+            epoch=self.epoch,
+            status="delayed",
+            delayed=True,
+            kind=sound.kind,
+            incident=incident or make_id("i", self._cursor),
+            time=time_s,
+            time_earliest=bounds.earliest_s,
+            time_latest=bounds.latest_s,
+            published=self.now_s,
+            region=UNPLACED,
+            region_bbox=sound.area,
+            heard_by=len(sound.report_ids),
+            reports=self._labels.of(reports),
+            cursor=str(self._cursor),
+        )
+        self._commit(Revision(location, sound.report_ids))
 
     def arrays_of(self, report_ids: list[int]) -> set[str]:
         """Return the names of the arrays that made these reports."""

@@ -112,7 +112,7 @@ class _Cursor:
             self._coming = self._signs.find(reports[self._unsigned_id : self._unsigned_id + _SIGN_REPORTS])
             self._unsigned_id += _SIGN_REPORTS
             if self._unsigned_id >= len(reports):
-                self._coming = np.append(self._coming, np.array((self.end_s, Sign.SOUND), SIGN))
+                self._coming = np.append(self._coming, np.array((self.end_s, Sign.SOUND, self.end_s), SIGN))
         return float(self._coming["received_s"][0]) if len(self._coming) else math.inf
 
     def next_receipt_s(self, arrays: Mask, until_s: float) -> float:
@@ -181,16 +181,18 @@ def replay(
     workers: Workers,
     run: Run = map,
     shelf: Shelf | None = None,
+    ties: Sequence[Tie] = (),
 ) -> Iterator[Batch | Adopted]:
     """Yield what a live service would have committed, in order, given what `calibrate` yields.
 
     `executor` runs the backfill's jobs, and alone hears of one that fails.
     A large site shares those among `workers`, and its locating by `run`. Neither changes the output.
-    The feed is kept on the `shelf`, or else in memory.
+    The feed is kept on the `shelf`, or else in memory. The `ties` give sounds with no position their areas.
     """
     cursor = _Cursor(recording, shelf)
     parts = Parts(MOST_PARTS, run, _PART_LOAD_HZ)
     site = Site(cursor.roster, cursor.history, executor, parts, workers=workers, instant=True)
+    site.set_ties(lambda: ties)
     site.lead()
     now_s, sounded_s, pending = cursor.start_s, cursor.start_s, next(rounds, None)
     while now_s < math.inf:

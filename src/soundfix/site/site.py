@@ -6,7 +6,7 @@ leader's makes batches. It has no sockets, disks or clocks: a node and a replay 
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -21,6 +21,8 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import widened
+from soundfix.model.tie import Tie
+from soundfix.site.bursts import Bursts
 from soundfix.site.chair import Chair
 from soundfix.site.deafness import Deafness
 from soundfix.site.epoch import Epoch
@@ -33,6 +35,7 @@ from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
 from soundfix.site.regions import Regions
 from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
+from soundfix.site.unplaced import Places
 from soundfix.site.withdrawals import Withdrawn, without_withdrawn
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
@@ -87,6 +90,7 @@ class Site:
         self._spans = LiveSpans(roster)
         self._reachability = Reachability(_guidance(head.checkpoint))
         self._deafness: Deafness | None = None
+        self._bursts, self._places = Bursts(), Places(roster)
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
         self._checkpoint: bytes | None = None
@@ -153,6 +157,10 @@ class Site:
         if self._leader and withdrawals != self._withdrawals:
             self._leader.withdraw(withdrawals, self.next_report_id)
         self._withdrawals, self._absent = withdrawals, absent
+
+    def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
+        """Replace the ties. Until an epoch places their arrays, they give a sound its rough area."""
+        self._places.set_ties(read_ties)
 
     def take(self, message: Call | Answer, now_s: float) -> None:
         """Take what another node's core has sent."""
@@ -237,6 +245,7 @@ class Site:
     def _hear(self, reports: Table) -> None:
         self._reachability.hear(reports)
         self._spans.observe(reports)
+        self._bursts.hear(reports)
         if self._deafness:
             self._deafness.hear(reports)
 
@@ -285,6 +294,7 @@ class Site:
         self._chores_s = now_s
         self._labels.trim(self._heard_s)
         self._speaker.forget(self._heard_s)
+        self._bursts.advance(self._heard_s, len(self._roster.arrays))
         while self._replaced and self._replaced[0][0] < self._heard_s - MEMORY_S:
             del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
@@ -302,6 +312,7 @@ class Site:
         )
         if self._leader and self._chair:
             spoken_s = self._chair.do_chores(self._progress(), now_s)
+            self._leader.tell_unplaced(self._bursts, self._places, now_s)
             verdicts = self._reachability.verdicts(self.next_report_id)
             self._leader.do_chores(
                 self._heard_s, spoken_s, states, verdicts, self.next_report_id, self._parts.plan()

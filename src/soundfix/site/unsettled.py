@@ -11,9 +11,14 @@ from soundfix.model.location import Location
 from soundfix.site.history import History, Revision
 from soundfix.site.pen import Pen
 from soundfix.site.published import Published
+from soundfix.site.regions import UNPLACED
 
 # One is retracted once its region has been healthy this long, and what had come in by then is swept.
 _BACKLOG_WAIT_S = 60.0
+# A sound that no map has placed was still real, so its line stands while a map may yet come. But a new leader
+# reads the feed back to it, and a feed that has grown by so many lines has long had its map.
+_UNPLACED_WAIT_S = 7 * 86_400.0
+_UNPLACED_WAIT_LINES = 50_000
 _RETRACTIONS_A_SECOND, _RETRACT_SPAN_S = 200, 30.0  # and the span of sound time that they may lie in
 
 
@@ -47,8 +52,9 @@ class Unsettled:
 
     @property
     def pending(self) -> bool:
-        """Whether time alone will settle any."""
-        return any(line.region not in self._pen.degraded for line in self._open.values())
+        """Whether time alone will soon settle any."""
+        waiting = {UNPLACED, *self._pen.degraded}
+        return any(line.region not in waiting for line in self._open.values())
 
     def note(self, lines: list[Revision]) -> None:
         """Take the lines that this leader has written."""
@@ -69,7 +75,7 @@ class Unsettled:
         self._due = {
             event: self._due.get(event, next_report_id)
             for event, line in self._open.items()
-            if now_s - max(line.seen_s, self._degraded_s.get(line.region, line.seen_s)) > _BACKLOG_WAIT_S
+            if self._has_waited(line, now_s)
         }
         stop_id = swept_id() if self._due else 0
         ready = sorted(
@@ -82,6 +88,14 @@ class Unsettled:
             if (newest := self._published.events.get(event)) and newest.location.status == "delayed":
                 self._pen.retract(newest)
             del self._open[event]
+
+    def _has_waited(self, line: _Open, now_s: float) -> bool:
+        if line.region == UNPLACED:
+            is_buried = self._pen.cursor > line.cursor + _UNPLACED_WAIT_LINES
+            return now_s > line.time_s + _UNPLACED_WAIT_S or (
+                is_buried and now_s > line.seen_s + _BACKLOG_WAIT_S
+            )
+        return now_s - max(line.seen_s, self._degraded_s.get(line.region, line.seen_s)) > _BACKLOG_WAIT_S
 
     def _keep(self, line: Location) -> None:
         assert line.time is not None

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from soundfix.calibrate.signs import Signs
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
@@ -27,6 +28,7 @@ def warm_up() -> None:
         (Frame(""),), np.zeros(1, REGION), placements=np.zeros(1, PLACEMENT), clocks=clocks
     )
     ClockIndex(calibration.clocks).read(reports)
+    Signs().read(reports)
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))

@@ -190,13 +190,14 @@ class Withdrawals:
         report_ids = proposal.report_ids
         if not report_ids or report_ids[0] >= self._clean_from_id:
             return proposal, solved
-        if len(kept := self._kept(report_ids)) == len(report_ids):
+        if len(kept := self.kept(report_ids)) == len(report_ids):
             return proposal, solved
         if again := self._refit(kept, proposal.sort):
             return msgspec.structs.replace(again[0], track=proposal.track), again[1]
         return msgspec.structs.replace(proposal, report_ids=[], fix=None), solved
 
-    def _kept(self, report_ids: list[int]) -> list[int]:
+    def kept(self, report_ids: list[int]) -> list[int]:
+        """Return those of these reports that count."""
         reports = read_reports(report_ids, self._history)
         kept: list[int] = reports["id"][~is_withdrawn(reports, self._all)].tolist()
         return kept
@@ -226,7 +227,7 @@ class Withdrawals:
     def _put_right(self, line: Revision) -> Steps[None]:
         """The event may have been revised since this line, so it is judged as it stands."""
         while event := (yield from self._corrections.standing(line)):
-            if len(kept := self._kept(event.report_ids)) == len(event.report_ids):
+            if len(kept := self.kept(event.report_ids)) == len(event.report_ids):
                 return
             yield from self._corrections.put_right(event, kept)
 

@@ -174,7 +174,11 @@ class _Search:
     def matching(self, row: _Row) -> Line | None:
         """Return an event restated, unless it is then outside the box."""
         line = self._atlas.restate(self._line(row))
-        return line if self._sieve is None or row.x is None or self._sieve.holds(line.location) else None
+        if self._sieve is None:
+            return line
+        if row.x is None:
+            return line if row.frame or self._query.may_hold(line.location.region_bbox) else None
+        return line if self._sieve.holds(line.location) else None
 
     def _line(self, row: _Row) -> Line:
         # The archive does not keep its open chunk, which a page of new events would unpack for each.
@@ -190,7 +194,7 @@ class _Search:
             return in_frame
         located, values = self._sieve.condition()
         unlocated, more = _all_of(in_frame, (f"region IN {_LIST}", [self._near]))
-        return f"CASE WHEN x NOT NULL THEN {located} ELSE {unlocated} END", values + more
+        return f"CASE WHEN x NOT NULL THEN {located} ELSE frame IS NULL OR {unlocated} END", values + more
 
     def _learn_frames(self, rows: list[_Row]) -> bool:
         """Return whether the rows have frames that the sieve had yet to learn."""

@@ -86,6 +86,10 @@ class Query:
         if not 1 <= self.limit <= MAX_PAGE:
             raise InputError(f"limit must be from 1 to {MAX_PAGE}")
 
+    def may_hold(self, area: Box | None) -> bool:
+        """Return whether a sound of no frame may be in the box, given its rough area in degrees."""
+        return self.bbox is None or self.frame is not None or area is None or overlap(self.bbox, area)
+
     def overlaps(self, region: RegionState) -> bool:
         """Return whether the region may have ground in the box. One of unknown extent may."""
         extent = region.bbox if self.frame is None else region.bbox_m

@@ -110,6 +110,8 @@ class Shortlists:
 def _touches(delayed: Location, wanted: FeedFilter) -> bool:
     """Return whether a line with no position may be in the box. If it gives no region's, it may be in any."""
     assert wanted.box is not None
+    if delayed.frame is None:
+        return bool(wanted.frame) or delayed.region_bbox is None or overlap(delayed.region_bbox, wanted.box)
     if wanted.frame not in (None, delayed.frame):
         return False
     box = delayed.region_bbox_m if wanted.frame else delayed.region_bbox

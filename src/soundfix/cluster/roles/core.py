@@ -21,6 +21,7 @@ from soundfix.cluster.roles.messages import (
     Pulse,
     Spare,
     Status,
+    Tied,
 )
 from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, WorkerEnded
 from soundfix.cluster.serving.census import Census
@@ -31,8 +32,9 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
 from soundfix.site.withdrawals import before_awaited, names_of
+from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Record
+from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
 
 # A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
@@ -187,6 +189,7 @@ class CoreRole:
         worker.send(Begin(self._presence.name, path, status, *names, masked_id, held, self._exclude))
         self._worker, self._sent_id, self._read_id = worker, status.archived_id, status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
+        self._send_ties()
         self._send_reports()
 
     def _take(self, message: Message) -> None:
@@ -209,6 +212,8 @@ class CoreRole:
         elif isinstance(record, Feed):
             # The core can work on the entry's reports while the node writes its lines to the clients.
             self._offer_reports()
+        elif isinstance(record, Put) and record.key == TIES.key:
+            self._send_ties()
         elif isinstance(record, Beat) and record.origin == self._replica.origin:
             self._send_status()
 
@@ -239,6 +244,12 @@ class CoreRole:
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
             self._worker.send(Heard(rows.tobytes(), arrays[self._num_arrays :], kinds[self._num_kinds :]))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
+
+    def _send_ties(self) -> None:
+        if self._worker:
+            ties = self._ledger.setting(TIES.key).value
+            keys = [TIES.block_prefix + piece for piece in TIES.pieces(ties) if isinstance(piece, str)]
+            self._worker.send(Tied(ties, {key: self._ledger.setting(key) for key in keys}))
 
     def _exclusions(self) -> Exclude:
         return Exclude.of(self._census.withdrawals, self._census.absent())

@@ -23,6 +23,7 @@ from soundfix.cluster.roles.messages import (
     Pulse,
     Spare,
     Status,
+    Tied,
     Warm,
 )
 from soundfix.cluster.roles.room import Room
@@ -33,6 +34,7 @@ from soundfix.site.site import Prepared, Site
 from soundfix.site.speaker import Answer, Call
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
+from soundfix.store.fix_sets import TIES
 from soundfix.store.records import encode_steps
 
 _TICK_S = 0.01
@@ -132,6 +134,8 @@ class CoreHost:
                 self._absent: bytes = message.absent
                 self._history.withdrawals = message.withdrawals
                 self._site.exclude(message.withdrawals, message.absent_mask())
+            case Tied(ties, blocks):
+                self._site.set_ties(lambda: TIES.rows(blocks, TIES.pieces(ties)))
             case Letter():
                 # A node of another release may write what this one cannot read. It then seems silent.
                 with contextlib.suppress(msgspec.DecodeError):

@@ -10,6 +10,7 @@ import numpy as np
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.arrays import Mask
 from soundfix.site.withdrawals import Withdrawn
+from soundfix.store.state import Setting
 
 _LENGTH_BYTES = 4
 
@@ -79,6 +80,13 @@ class Spare(_Message):
             )
             for each, (at, patch) in zip(withdrawals, self.patches, strict=True)
         ]
+
+
+class Tied(_Message):
+    """To the core: the setting that names the ties in force, and the blocks that it names."""
+
+    ties: bytes | None
+    blocks: dict[str, Setting]
 
 
 class Begin(_Message):
@@ -184,6 +192,7 @@ Message = (
     | Status
     | Exclude
     | Spare
+    | Tied
     | Begin
     | Heard
     | Lead
