@@ -1,20 +1,25 @@
 """`soundfix status`: the site at a glance."""
 
 import json
+from http import HTTPStatus
 
 import click
 
 from soundfix.cli.remote import print_table, with_client
-from soundfix.client import Client, Unreachable
+from soundfix.client import Client, Refused, Unreachable
 
 
 @click.command()
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answers.")
-@with_client("viewer")
+@with_client("admin")
 async def status(client: Client, as_json: bool) -> None:
-    """Show the nodes, the calibration and the regions. It fails if no node can serve."""
+    """Show the nodes, the calibration and the regions. It fails if no node can serve.
+
+    With an admin's token it also says what the calibration is waiting for.
+    """
     try:
         site = await client.call("GET", "/v1/status") | await client.call("GET", "/v1/regions")
+        site |= await _needs(client)
     except Unreachable as error:
         raise click.ClickException(f"no node can serve: {error}") from error
     if as_json:
@@ -48,3 +53,14 @@ async def status(client: Client, as_json: bool) -> None:
             for region in site["regions"]
         ],
     )
+    if summary := site.get("needs", {}).get("summary"):
+        click.echo("\n" + "\n".join(summary))
+
+
+async def _needs(client: Client) -> dict[str, object]:
+    try:
+        return {"needs": await client.call("GET", "/v1/calibration/needs")}
+    except Refused as error:
+        if error.status != HTTPStatus.FORBIDDEN:
+            raise
+        return {}

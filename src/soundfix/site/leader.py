@@ -35,13 +35,14 @@ from soundfix.site.narrowing import Narrowing
 from soundfix.site.outages import Outages
 from soundfix.site.parts import Plan
 from soundfix.site.pen import Pen
+from soundfix.site.places import Places
 from soundfix.site.published import Published
 from soundfix.site.reachability import Verdicts
 from soundfix.site.refit import read_reports, refit
 from soundfix.site.regions import is_news
 from soundfix.site.speaker import Track
 from soundfix.site.spoiled import spoiled_since
-from soundfix.site.unplaced import Places, Unplaced
+from soundfix.site.unplaced import Unplaced
 from soundfix.site.unsettled import Unsettled
 from soundfix.site.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
 

@@ -31,11 +31,11 @@ from soundfix.site.labels import Labels
 from soundfix.site.leader import Guidance, Leader
 from soundfix.site.live_spans import LiveSpans
 from soundfix.site.parts import CUT_SHORT_S, Parts, part_of
+from soundfix.site.places import Places
 from soundfix.site.published import Published
 from soundfix.site.reachability import Reachability
 from soundfix.site.regions import Regions
 from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
-from soundfix.site.unplaced import Places
 from soundfix.site.withdrawals import Withdrawn, without_withdrawn
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first

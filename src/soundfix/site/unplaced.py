@@ -5,24 +5,21 @@ an incident, and so brings an alert. It has a rough area if any of the hearers h
 """
 
 import math
-from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.report import Roster
-from soundfix.model.tie import Tie
 from soundfix.site.bursts import LONGEST_WAY_S, Burst, Bursts
 from soundfix.site.epoch import Epoch
 from soundfix.site.history import Revision
 from soundfix.site.incidents import ALERT_KINDS
 from soundfix.site.pen import Box, Pen, Unlocated
+from soundfix.site.places import EARTH_RADIUS_M, Places
 from soundfix.site.published import Published
 from soundfix.site.regions import UNPLACED
 from soundfix.site.withdrawals import Withdrawals
 
-_EARTH_RADIUS_M = 6_371_000.0
 _FLIGHT_S = 1.5  # from a sound to its median hearer, and over the radio at its quickest
 _TIME_DOUBT_S = 5.0  # covers any such flight, and a radio that is never quicker than a few seconds
 _FIRST_HEARERS = 3  # the median of so many places is near the source, though one be a stray or a wrong fix
@@ -32,43 +29,6 @@ _GRID_DEG = 0.005  # an area is rounded outward to this, about 550 m, so that it
 _SAME_INCIDENT_S = 30.0
 _MOST_AT_ONCE = 10  # new events; after these, one more for each of the next
 _EVENT_GAP_S = 60.0
-
-
-class Places:
-    """Where on the Earth each array is, as far as the ties or the epoch say."""
-
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
-        self._read_ties: Callable[[], Sequence[Tie]] = tuple
-        self._known_for: tuple[Epoch, int] | None = None
-        self.lat_lon, self.xyz_m = np.zeros((0, 2)), np.zeros((0, 3))
-        """By array, NaN where unknown. The second is from the centre of the Earth."""
-
-    def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
-        """Replace the ties. They are read only when a burst needs them, which on a busy site is never."""
-        self._read_ties, self._known_for = read_ties, None
-
-    def update(self, epoch: Epoch) -> None:
-        """Bring the tables up to this epoch, and to the roster."""
-        names = self._roster.arrays.names
-        if self._known_for == (epoch, len(names)):
-            return
-        self._known_for = epoch, len(names)
-        ties = sorted(self._read_ties(), key=lambda tie: tie.time or 0.0)
-        newest = {tie.array: (tie.lat, tie.lon) for tie in ties}
-        self.lat_lon = np.array([newest.get(name, (np.nan, np.nan)) for name in names]).reshape(-1, 2)
-        calibration = epoch.calibration
-        placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
-        for row, frame in enumerate(calibration.frames):
-            if frame.origin_lat_lon:
-                own = placements[calibration.regions["frame"][placements["region"]] == row]
-                x_m, y_m, _ = own["position_m"].T
-                lon, lat = earth.projection(frame.origin_lat_lon)(x_m, y_m, inverse=True)
-                self.lat_lon[own["array"]] = np.column_stack([lat, lon])
-        lat, lon = np.radians(self.lat_lon).T
-        self.xyz_m = _EARTH_RADIUS_M * np.column_stack(
-            [np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
-        )
 
 
 class Unplaced:
@@ -140,7 +100,7 @@ def _area(lat_lon: Floats, hearers: Ints) -> Box | None:
         return None
     middle = first[0] + np.median((first - first[0] + 180) % 360 - 180, axis=0)
     reach_m = _AREA_REACH_M if known[: 2 * _FIRST_HEARERS].sum() >= _FIRST_HEARERS else _LONE_REACH_M
-    reach = np.degrees(reach_m / _EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
+    reach = np.degrees(reach_m / EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
     corners = np.array([np.floor((middle - reach) / _GRID_DEG), np.ceil((middle + reach) / _GRID_DEG)])
     (south, west), (north, east) = ((corners * _GRID_DEG + 180) % 360 - 180).round(3).tolist()
     return west, south, east, north

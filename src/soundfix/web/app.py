@@ -23,6 +23,7 @@ from soundfix.web import (
     history,
     ingest,
     known_sounds,
+    needs,
     radios,
     senders,
     ties,
@@ -40,6 +41,7 @@ CALLS = (
     *ties.calls,
     *known_sounds.calls,
     *condition.calls,
+    *needs.calls,
     *senders.calls,
     *devices.calls,
     *health.calls,
@@ -79,6 +81,7 @@ def create_app(
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
     service.registry.register(receivers.registry)
     add_couriers(service, tools, node_urls[0] if node_urls else "")
+    needs.log_needs(service)
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
     add_siblings(app, node_urls, [call.path for call in CALLS])

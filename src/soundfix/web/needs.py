@@ -1,0 +1,55 @@
+"""What the calibration is waiting for: as a call for admins, and in the leader's log."""
+
+import asyncio
+import functools
+import logging
+from typing import NoReturn
+
+from aiohttp import web
+
+from soundfix.cluster.service import Service
+from soundfix.site.epoch import Epoch
+from soundfix.site.needs import Needs, find_needs
+from soundfix.web.calls import SERVICE, Calls, reply
+
+_LOOK_EVERY_S = 60.0
+_NEWS_RATIO = 1.5  # a count that has changed by less is not logged again
+
+_logger = logging.getLogger(__name__)
+calls = Calls()
+
+
+@calls.add("GET /v1/calibration/needs", "admin", gives=Needs)
+async def get_needs(request: web.Request) -> web.Response:
+    """Get what the calibration is waiting for, and where the next test sounds would help most."""
+    return reply(await _look(request.app[SERVICE]))
+
+
+def log_needs(service: Service) -> None:
+    """Have the leader log them whenever they have changed much."""
+    service.while_leading(functools.partial(_keep_logging, service))
+
+
+async def _keep_logging(service: Service) -> NoReturn:
+    logged = Needs(0, [], [], [])
+    while True:
+        await asyncio.sleep(_LOOK_EVERY_S)
+        if is_news(needs := await _look(service), logged):
+            _logger.info("calibration: %s", " ".join(needs.summary) or "It is waiting for nothing.")
+            logged = needs
+
+
+def is_news(needs: Needs, logged: Needs) -> bool:
+    """Return whether something else is lacking, or is lacking in many more or fewer arrays."""
+    new, old = ({need.lacks: need.arrays for need in each.waiting_for} for each in (needs, logged))
+    return new.keys() != old.keys() or any(
+        max(new[lack], old[lack]) > _NEWS_RATIO * min(new[lack], old[lack]) for lack in new
+    )
+
+
+async def _look(service: Service) -> Needs:
+    stored = await service.calibration()
+    assert stored is not None
+    ties, made = await service.ties.in_force(), await service.test_sounds.in_force()
+    epoch, present = Epoch(stored.number, stored.calibration), ~service.census.absent()
+    return await asyncio.to_thread(find_needs, epoch, service.roster, present, ties.rows, made.rows)
