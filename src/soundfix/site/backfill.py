@@ -101,6 +101,11 @@ class Backfill:
         """Whether all that is owed waits for a clock, or for another try."""
         return not self._sweeps and self.swept_id() == LAST_ID and self._misreadings.settled
 
+    @property
+    def idle_until_s(self) -> float:
+        """A time before which it will do nothing, unless it is told more."""
+        return -np.inf if self._sweeps or not self._misreadings.settled else self._debtors.next_sweep_s()
+
     def swept_id(self) -> int:
         """Return an id before which all that is owed waits for a clock, or for another try."""
         return self._debtors.swept_id()

@@ -65,6 +65,14 @@ class Debtors:
         spans = [self._owed[: len(self._due)][self._due], *self._sweeping]
         return int(min(each["first_id"].min(initial=LAST_ID) for each in spans))
 
+    def next_sweep_s(self) -> float:
+        """Return a time before which no sweep will begin, unless more is owed or an epoch comes."""
+        if self._ripe_since_s is not None:
+            lulled_s = min(self._grew_s + _LULL_S, self._ripe_since_s + _LONGEST_WAIT_S)
+            return max(lulled_s, self._joining_until_s)
+        ripe_s = np.nan_to_num(self._ripe_s[: len(self._due)][self._due], nan=-np.inf)
+        return float(ripe_s.min(initial=self._retry_s))
+
     def owe(self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, since_s: float = np.nan) -> None:
         """Widen the debts of these arrays, which may repeat. `since_s` dates a debt that is not new."""
         if (num_new := int(arrays.max(initial=-1)) + 1 - len(self._owed)) > 0:

@@ -169,6 +169,13 @@ class Leader:
         """Whether time alone will bring no more lines, open tracks aside."""
         return self.backfill.settled and self.narrowing.settled and not self._unsettled.pending
 
+    @property
+    def idle_until_s(self) -> float:
+        """A time before which time alone will bring no line, open tracks aside."""
+        if self._unsettled.pending or self.withdrawals.busy:
+            return -math.inf
+        return min(self.backfill.idle_until_s, self._aftermaths[0].faded_s if self._aftermaths else math.inf)
+
     def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
         """Owe the backfill all that these arrays have reported since the last that is surely done with."""
         self.backfill.owe(arrays, self._progress[0][1], next_report_id)

@@ -208,9 +208,9 @@ def replay(
             yield pending
             yield from _decide(site, cursor.history, now_s)
             pending = next(rounds, None)
-        if now_s - sounded_s < _IDLE_S or not site.settled:
+        if now_s - sounded_s < _IDLE_S or site.busy:
             now_s += _BUSY_STEP_S if site.busy else _STEP_S
-        elif cursor.is_over(now_s):
+        elif cursor.is_over(now_s) and site.settled:
             now_s = math.inf
         else:
             now_s = max(now_s + _STEP_S, _stride_end_s(cursor, site, now_s, now_s - sounded_s))
@@ -219,6 +219,8 @@ def replay(
 
 def _stride_end_s(cursor: _Cursor, site: Site, now_s: float, quiet_s: float) -> float:
     steady_until_s, awaited = site.outlook()
+    if steady_until_s <= now_s:
+        return now_s
     until_s = min(now_s + max(_STRIDE_S[0], min(quiet_s, _STRIDE_S[1])), cursor.end_s + _LAST_WAIT_S)
     until_s = min(until_s, steady_until_s, cursor.next_sign_s())
     return cursor.next_receipt_s(awaited, until_s) if awaited.any() else until_s

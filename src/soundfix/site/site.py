@@ -124,8 +124,11 @@ class Site:
         return self._speaker.call
 
     def outlook(self) -> tuple[float, Mask]:
-        """Return until when the regions keep their states, unless a sound comes or certain arrays report."""
-        return self._reachability.outlook()
+        """Return until when nothing new will be published, unless a sound comes or certain arrays report."""
+        steady_until_s, awaited = self._reachability.outlook()
+        if self._leader is None or self._chores_s < self._received_s:
+            return -math.inf, awaited
+        return min(steady_until_s, self._leader.idle_until_s), awaited
 
     def adopt(self, epoch: int, calibration: Calibration) -> None:
         """Locate with this calibration from now on. It comes into force with the next batch."""
