@@ -47,7 +47,7 @@ def test_a_backlog_is_located_although_its_arrays_have_since_rebooted():
 def test_a_backlog_that_came_while_the_services_clock_was_slow_is_located_once_that_is_set():
     stage = Stage(shots(300, 400, received_s=START_S + 5))
     stage.until(60)
-    assert not stage.feed
+    assert not stage.standing()
     stage.leap(660)
     stage.until(680)
     assert stage.times_s() == [300, 400]
@@ -73,7 +73,7 @@ def test_sounds_between_two_frames_are_located_although_the_leader_changes_as_th
     apart = replace(GROVE, frames=(Frame("a"), Frame("b")), regions=regions, placements=placements)
     stage = Stage(reports, calibration=apart)
     stage.until(42)
-    assert not stage.feed
+    assert not stage.standing()
     stage.adopt(GROVE)
     stage.until(42.5)
     stage.restart()

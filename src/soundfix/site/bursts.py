@@ -14,8 +14,9 @@ from scipy.special import bdtrc, pdtrc
 
 from soundfix.calibrate.signs import Signs
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
-from soundfix.model.tables import joined, widened
+from soundfix.model.tables import joined, recast, widened
 
 LONGEST_WAY_S = 10.0
 """A report that the radio has held for longer is left out, so a burst's time is always near its receipts."""
@@ -76,15 +77,14 @@ class Bursts:
         """Take the next `REPORT` rows."""
         self._unread.append(reports)
 
-    def advance(self, now_s: float, num_arrays: int) -> None:
+    def advance(self, now_s: float, num_arrays: int, clocks: ClockIndex) -> None:
         """Read what was heard. Call it about once a second."""
         if math.isnan(self._now_s):
             self._since_s = self._now_s = now_s
-        if self._unread:
-            self._read(joined(*self._unread))
-            self._unread = []
+        unread, self._unread, most = self._unread, [], _MOST_KEPT + num_arrays / 100
+        is_whole = not unread or self._read(joined(*unread), clocks, most)
         count = int(self._recent["made_s"].searchsorted(now_s - _KEPT_S))
-        if len(self._recent) - count > _MOST_KEPT + num_arrays / 100:
+        if not is_whole or len(self._recent) - count > most:
             count, self._since_s = len(self._recent), now_s
         old, self._recent = self._recent[:count], self._recent[count:]
         self._learn(old[~old["claimed"]], now_s - self._now_s, num_arrays)
@@ -105,19 +105,27 @@ class Bursts:
         has_flank = (made_s >= self._since_s + flank_s) | (made_s <= self._now_s - flank_s)
         return np.asarray(np.searchsorted(_LOOKS_S, self._now_s - made_s) * has_flank)
 
-    def _read(self, reports: Table) -> None:
+    def _read(self, reports: Table, clocks: ClockIndex, most: float) -> bool:
+        """Keep the prompt detections. Return False, and keep none, if they alone are too many."""
         made_s = self._signs.read(reports)["made_s"]
-        rows = np.flatnonzero(
-            (reports["kind"] != HEARTBEAT_KIND) & (reports["received_s"] - made_s < LONGEST_WAY_S)
+        rows = np.flatnonzero(reports["kind"] != HEARTBEAT_KIND)
+        rows = (
+            rows[reports["received_s"][rows] > reports["received_s"][-1] - _KEPT_S]
+            if len(rows) > most
+            else rows
         )
-        new = np.zeros(len(rows), _DETECTION)
-        for name in ("id", "array", "kind"):
-            new[name] = reports[name][rows]
-        new["made_s"] = made_s[rows]
+        if len(rows) > most:
+            return False
+        detected = reports.take(rows)
+        earliest_s = np.fmin(clocks.read(detected)[1], detected["received_s"] - detected["age_s"])
+        prompt = detected["received_s"] - np.minimum(earliest_s, made_s[rows]) < LONGEST_WAY_S
+        new = recast(detected[prompt], _DETECTION)
+        new["made_s"] = made_s[rows[prompt]]
         # The first reports of a backlog pass for prompt ones if nothing earlier is known of their arrays.
         recent = joined(self._recent, new)
         recent = recent[~np.isin(recent["array"], reports["array"][np.isnan(made_s)])]
         self._recent = recent.take(np.argsort(recent["made_s"], kind="stable"))
+        return True
 
     def _learn(self, strays: Table, span_s: float, num_arrays: int) -> None:
         kept = math.exp(-span_s / _HABIT_S)
