@@ -13,7 +13,7 @@ from scipy.spatial import KDTree
 
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Mask
-from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, State, clock_sigma_s
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tables import widened
@@ -134,7 +134,7 @@ def _lacking(calibration: Calibration, num_arrays: int) -> dict[Lack, Mask]:
         "ties": among(placed, ~tied),
         "headings": among(placed, own["heading_sigma_rad"] > _VAGUE_HEADING_RAD),
         "clocks": among(timed, vague) | (placed & ~timed),
-        "confirmation": among(placed, own["provisional"]),
+        "confirmation": among(placed, own["provisional"]) | (arrays["state"] == State.UNCONFIRMED),
     }
 
 
