@@ -16,6 +16,14 @@ from soundfix.store.disk import OWNER_ONLY, replacing
 
 _FORMATS = ("geojson", "gpx", "csv")
 _FORMAT_BY_SUFFIX = {f".{name}": name for name in _FORMATS} | {".json": "geojson", "": "csv"}
+_OF_SOUNDS = ("since", "until", "kind", "bbox", "frame")
+_FILTERS = {
+    "incidents": (*_OF_SOUNDS, "verdict"),
+    "events": _OF_SOUNDS,
+    "arrays": ("state",),
+    "reports": ("since", "until"),
+    "calibration": (),
+}
 _STANDARD_OUTPUT = Path("-")
 _ANYBODY = 0o666  # less the umask
 # A node sends nothing until it has found a whole page, at low priority and maybe in years of history.
@@ -23,7 +31,7 @@ _PAGE_S = 120.0
 
 
 @click.command()
-@click.argument("what", type=click.Choice(["incidents", "events", "reports", "calibration"]))
+@click.argument("what", type=click.Choice(list(_FILTERS)))
 @click.option(
     "--out",
     type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
@@ -33,25 +41,28 @@ _PAGE_S = 120.0
 @click.option("--format", "form", type=click.Choice(_FORMATS), help="By default the file's suffix, or csv.")
 @click.option("--since", help="Unix seconds, or ISO 8601 with a zone, such as 2027-01-04T18:00Z.")
 @click.option("--until", help="Likewise.")
+@click.option("--state", help="Only arrays in these states, such as silent,suspect.")
+@click.option("--verdict", help="Only incidents with these verdicts: confirmed, false, seen or none.")
 @filter_options
 @with_client("admin", _PAGE_S)
 async def export(client: Client, what: str, out: Path, form: str | None, **query: str | None) -> None:
-    """Save incidents or events as GeoJSON, GPX or CSV, or reports or the calibration as JSON Lines.
+    """Save incidents, events or arrays as GeoJSON, GPX or CSV, or reports or the calibration as JSON Lines.
 
-    A viewer token is enough for incidents and events. The other two show where the arrays are, so only
+    A viewer token is enough for incidents and events. The others show where the arrays are, so only
     you can read their files.
     """
     suffix = out.suffix.lower()
-    unusable = {"reports": ["kind", "bbox", "frame"], "calibration": list(query)}.get(what)
-    shows_arrays = what in ("reports", "calibration")
-    if unusable is None:
+    if given := [name for name, value in query.items() if value and name not in _FILTERS[what]]:
+        raise click.UsageError(f"--{given[0]} does not apply to {what}")
+    shows_arrays = what not in ("incidents", "events")
+    if what not in ("reports", "calibration"):
         if not form and suffix not in _FORMAT_BY_SUFFIX:
             raise click.UsageError(f"{what} cannot be saved as {suffix}: use .csv, .gpx or .geojson")
         query["format"] = form or _FORMAT_BY_SUFFIX[suffix]
     elif suffix in (".csv", ".gpx", ".geojson"):
         raise click.UsageError(f"{what} cannot be saved as {suffix}: use .jsonl")
-    elif given := [name for name in unusable if query[name]] + (["format"] if form else []):
-        raise click.UsageError(f"--{given[0]} does not apply to {what}")
+    elif form:
+        raise click.UsageError(f"--format does not apply to {what}")
     # A download that is cut short leaves no file that could pass for the whole.
     with _whole_or_nothing(out, shows_arrays) as file:
         async for piece in client.download(f"/v1/{what}", query):

@@ -22,6 +22,7 @@ COMMANDS = {
     "score": ("score", "Score a result against a simulated world."),
     "replay": ("replay", "Run the service's logic over a recording."),
     "status": ("status", "Show the nodes, the calibration and the regions."),
+    "arrays": ("arrays", "Find an array, or those that need a visit."),
     "device-faults": ("device_faults", "List the devices whose reports are refused, and why."),
     "watch": ("watch", "Print locations as they are published."),
     "ties": ("ties", "Add, show or remove the phone fixes that put the map on the Earth."),

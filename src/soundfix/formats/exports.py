@@ -1,4 +1,4 @@
-"""Events and incidents as GeoJSON, GPX and CSV, written piece by piece so that any number can stream.
+"""Events, incidents and arrays as GeoJSON, GPX and CSV, written piece by piece so that any number can stream.
 
 Text that came from users, such as a kind or a ranger's note, stays text in every format.
 """
@@ -20,7 +20,7 @@ from soundfix.formats.times import describe_doubt, format_time
 from soundfix.model.arrays import Floats, Mask
 
 Row = Mapping[str, Any]
-"""An event or an incident: its values by column, None where unknown, times in Unix seconds."""
+"""An event, an incident or an array: its values by column, None where unknown, times in Unix seconds."""
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 _BOUNDS = ("time_earliest", "time_latest")
@@ -54,7 +54,8 @@ INCIDENT_COLUMNS = (
     *_BOUNDS,
     "z_unsure",
 )
-_TIMES = ("time", "first_time", "last_time", *_BOUNDS)
+ARRAY_COLUMNS = ("array", "state", "reason", "last_heard", *_PLACE, "clock_offset_s", "clock_drift_ppm")
+_TIMES = ("time", "last_heard", "first_time", "last_time", *_BOUNDS)
 
 _GEOD = pyproj.Geod(ellps="WGS84")
 _RING_RAD = np.linspace(0, 2 * math.pi, 32, endpoint=False)
@@ -76,7 +77,7 @@ class Format:
 
 
 def flatten(record: msgspec.Struct, columns: Sequence[str]) -> Row:
-    """Return a location or an incident as a row of these columns."""
+    """Return a location, an incident or an array as a row of these columns."""
     values = msgspec.to_builtins(record)
     values, marks = values.get("ellipse", {}) | values, values.get("marks", ())
     values["note"] = next((mark["note"] for mark in reversed(marks) if mark["note"]), None)
@@ -100,6 +101,8 @@ def _readable(row: Row) -> dict[str, Any]:
 def _csv_cells(row: Row) -> dict[str, Any]:
     """A spreadsheet has no nested values, so the original place gets columns of its own."""
     cells = _readable(row)
+    if "as_published" not in cells:
+        return cells
     original = cells.pop("as_published", None) or {}
     original = original | original.get("ellipse", {})
     # The bounds come last, so that a program which counts columns finds the older ones in their places.
@@ -177,9 +180,26 @@ def _span_s(row: Row) -> tuple[float, float]:
 
 
 def _gpx_waypoint(row: Row) -> str:
-    name = row.get("event") or row["incident"]
     if row["lat"] is None:
-        return f"<!-- {name} is left out: it has no latitude and longitude -->\n"
+        # An array's name is its user's text, and a comment may not hold two hyphens together.
+        name = NOT_XML.sub("", row.get("event") or row.get("incident") or row["array"])
+        return f"<!-- {re.sub('-(?=-)', '- ', name)} is left out: it has no latitude and longitude -->\n"
+    tags = _array_tags(row) if "array" in row else _sound_tags(row)
+    body = "".join(f"<{tag}>{escape(NOT_XML.sub('', text))}</{tag}>" for tag, text in tags.items())
+    return f'<wpt lat="{row["lat"]:.7f}" lon="{row["lon"]:.7f}">{body}</wpt>\n'
+
+
+def _array_tags(row: Row) -> dict[str, str]:
+    remarks = [
+        f"95% within {math.ceil(row['semi_major_m'])} m",
+        row["reason"],
+        f"last heard {format_time(row['last_heard'])}",
+    ]
+    return {"name": row["array"], "desc": "; ".join(filter(None, remarks)), "type": row["state"]}
+
+
+def _sound_tags(row: Row) -> dict[str, str]:
+    name = row.get("event") or row["incident"]
     remarks = [f"95% within {math.ceil(row['semi_major_m'])} m", row.get("verdict"), row.get("note")]
     remarks.append(describe_doubt(row.get("time_earliest"), row.get("time_latest"), *_span_s(row)))
     if row.get("marks"):
@@ -187,14 +207,12 @@ def _gpx_waypoint(row: Row) -> str:
     if original := row.get("as_published"):
         where = "at {lat}, {lon}".format(**original) if "lat" in original else "with no latitude"
         remarks.append(f"first published {where}")
-    tags = {
+    return {
         "time": format_time(row["time"] if "time" in row else row["last_time"]),
         "name": f"{row['kind']} {name}",
         "desc": "; ".join(filter(None, remarks)),
         "type": row["kind"],
     }
-    body = "".join(f"<{tag}>{escape(NOT_XML.sub('', text))}</{tag}>" for tag, text in tags.items())
-    return f'<wpt lat="{row["lat"]:.7f}" lon="{row["lon"]:.7f}">{body}</wpt>\n'
 
 
 FORMATS = {

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.model.report import Roster
 from soundfix.site.calibration_lines import ArrayLine, calibration_lines
@@ -34,8 +35,8 @@ class Shelf:
     """What this node keeps in memory for the operator's view."""
 
     overlay: Overlay = field(default_factory=Overlay)
-    calibration: tuple[int, bytes] = (0, b"")
-    """The epoch last asked for, and its lines."""
+    calibration: tuple[int, dict[str, bytes]] = field(default_factory=lambda: (0, {}))
+    """The epoch last asked for, and its lines by array."""
 
 
 SHELF = web.AppKey("shelf", Shelf)
@@ -58,22 +59,33 @@ _CALIBRATION_QUERY = {
 @calls.add("GET /v1/calibration", "admin", gives=_JSON_LINES, query=_CALIBRATION_QUERY)
 async def get_calibration(request: web.Request) -> web.Response:
     """Get one epoch, a line for each array. Epoch 0 has no lines, unless they are live."""
-    service, shelf, number = request.app[SERVICE], request.app[SHELF], params.count_of(request, "epoch")
+    service, number = request.app[SERVICE], params.count_of(request, "epoch")
     live = params.choice_of(request, "live", ("false", "true")) == "true"
     if live and number is not None:
         raise InputError("`live` is of the epoch in force, so leave `epoch` out")
     epoch = await service.calibration(number)
     if epoch is None:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
-    if shelf.calibration[0] != epoch.number:
-        shelf.calibration = epoch.number, await asyncio.to_thread(_encode_epoch, epoch, service.roster)
-    body = shelf.calibration[1]
+    body = b"".join((await encoded_lines(request.app, epoch)).values())
     if live:
-        heard_s, verdicts = service.last_heard()
-        present = ~service.census.absent()[: len(heard_s)]
-        now = Present(service.roster.arrays.names, heard_s.copy(), present, verdicts)
-        body = await asyncio.to_thread(_encode_live, epoch, body, now)
+        body = await asyncio.to_thread(_encode_live, epoch, body, present(service))
     return web.Response(body=body, content_type=_JSON_LINES)
+
+
+async def encoded_lines(app: web.Application, epoch: StoredEpoch) -> dict[str, bytes]:
+    """Return an epoch's lines by array, each with its line end."""
+    number, lines = app[SHELF].calibration
+    if number != epoch.number:
+        lines = await asyncio.to_thread(_encode_epoch, epoch, app[SERVICE].roster)
+        app[SHELF].calibration = epoch.number, lines
+    return lines
+
+
+def present(service: Service) -> Present:
+    """Return what is known of the arrays now, in a form that another thread may read."""
+    heard_s, verdicts = service.last_heard()
+    counted = ~service.census.absent()[: len(heard_s)]
+    return Present(service.roster.arrays.names, heard_s.copy(), counted, verdicts)
 
 
 def _encode_live(epoch: StoredEpoch, encoded: bytes, now: Present) -> bytes:
@@ -81,11 +93,11 @@ def _encode_live(epoch: StoredEpoch, encoded: bytes, now: Present) -> bytes:
     return msgspec.json.Encoder().encode_lines(live_lines(epoch.number, epoch.published_s, lines, now))
 
 
-def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
+def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> dict[str, bytes]:
     lines = calibration_lines(
         epoch.number, epoch.published_s, epoch.calibration, roster, widened=epoch.widened
     )
-    return msgspec.json.Encoder().encode_lines(lines)
+    return {line.array: msgspec.json.encode(line) + b"\n" for line in lines}
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

@@ -15,6 +15,7 @@ from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Radios, add_couriers
 from soundfix.web import (
     admin,
+    arrays,
     basemap,
     condition,
     devices,
@@ -38,6 +39,7 @@ CALLS = (
     *feed.calls,
     *history.calls,
     *admin.calls,
+    *arrays.calls,
     *ties.calls,
     *known_sounds.calls,
     *condition.calls,

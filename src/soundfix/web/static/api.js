@@ -80,6 +80,14 @@ export const put = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "PUT", body });
 export const post = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "POST", body });
+
+/** Have the browser save an export, whose `format` is in the query. */
+export async function save(path, query) {
+  const href = URL.createObjectURL(await (await call(path, query)).blob());
+  Object.assign(document.createElement("a"), { href, download: `${path}.${query.format}` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), CALL_TIMEOUT_MS);
+}
+
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export async function status() {

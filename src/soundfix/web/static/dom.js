@@ -25,6 +25,15 @@ export function fill(list, rows) {
   if (!same && !list.matches(":active")) list.replaceChildren(...rows);
 }
 
+/** Fill a description list with those of an object's entries that have a value. */
+export function fillFacts(list, facts) {
+  const given = Object.entries(facts).filter(([, value]) => value);
+  fill(
+    list,
+    given.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]),
+  );
+}
+
 /** Show the text, or hide the node if there is none. */
 export function say(node, text) {
   node.hidden = !text;

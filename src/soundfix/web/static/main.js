@@ -287,7 +287,7 @@ class Page {
     if (this.#ranger.position.fix) entries.push(["own", "You"]);
     if (operating) {
       entries.push(
-        ...["calibrated", "calibrating", "suspect", "silent"].map((state) => [state, capital(state)]),
+        ...["calibrated", "unconfirmed", "calibrating", "suspect", "silent"].map((state) => [state, capital(state)]),
       );
       entries.push(["weak", `Under ${ENOUGH_ARRAYS} arrays in range`]);
       if (this.#operator.overlay) entries.push(["truth", `From ${this.#operator.overlay.label}`]);

@@ -1,41 +1,27 @@
 // The operator's panel, for admins only: the calibration, arrays in trouble, the nodes and the ties.
 
 import { call, get, nowS } from "./api.js";
+import { ArrayList } from "./arrays.js";
 import { TOGETHER, describeChange, groupChanges } from "./changes.js";
 import { coverageOf } from "./coverage.js";
 import { byId, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
 import { EARTH, fromMetres, latLonOf, spaceOf } from "./map.js";
 import { Ties } from "./ties.js";
 
-const MAX_TROUBLE_ROWS = 100;
+const MAX_CHANGE_ROWS = 100;
 // The page asks every few seconds. After this long without an answer, it no longer vouches for any node.
 const STALE_S = 8;
 // A calibration is some 350 bytes an array. This keeps a large site from costing more than 1 Mbit/s.
 const ARRAYS_PER_S = 400;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
 
-const URGENCY = ["suspect", "silent", "calibrating"];
-const WHY = {
-  unlinked: "Has not shared enough sounds with its neighbours yet.",
-  weak_geometry: "Has heard too few sounds, or all from one side.",
-  rebooted: "Rebooted, and its clock is being relearned.",
-  clock_stepped: "Its clock jumped, and is being relearned.",
-  moved: "Has been moved, and its new place is being learned.",
-  turned: "Has been turned, and its new heading is being learned.",
-  residuals: "Its reports disagree with its neighbours'. Check its mount and microphones.",
-  shared_name: "Two devices report under this name. Give one of them another.",
-  second_name: "Its device also reports under another name, which is the one in use. Send it by one route.",
-  detached: "Sounds no longer hold it to the rest of its map. Its place is being checked.",
-  doubled: "Sounds came out double here. This part of the map is being checked.",
-  unexplained: "The map does not fit what its district hears. Its place is being checked.",
-  silent: "Has stopped reporting. Check its battery and radio.",
-};
-
 export class Operator {
   /** The arrays that have a position. */
   placed = [];
   coverage = null;
   overlay = null;
+  /** What the calibration is waiting for, and where test sounds would help most. */
+  needs = null;
   /** Why the site's status could not be had, until it next can. */
   failure = null;
   /** The epoch's lines, and the same with the arrays that are known to be silent since. */
@@ -45,6 +31,7 @@ export class Operator {
   #status = null;
   #condition = null;
   #ties;
+  #list;
   #fetched = { epoch: 0, atS: -Infinity };
   #page;
 
@@ -52,7 +39,7 @@ export class Operator {
   constructor(page) {
     this.#page = page;
     byId("coverage").onchange = () => page.render();
-    this.#ties = new Ties(page);
+    [this.#ties, this.#list] = [new Ties(page), new ArrayList(page)];
   }
 
   async refresh(status) {
@@ -63,6 +50,7 @@ export class Operator {
       get("condition"),
       get("overlay"),
       this.#ties.refresh(),
+      this.#list.refresh(),
     ]);
     const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
     if (isDue) [this.#fetched, this.#changes] = [{ epoch: status.epoch, atS: nowS() }, groupChanges(lines)];
@@ -79,8 +67,9 @@ export class Operator {
     this.overlay = placeOverlay(overlay);
   }
 
-  /** Start a tie for an array that was tapped on the map. */
+  /** Open an array that was tapped on the map, and start a tie for it. */
   choose(array) {
+    this.#list.open(array);
     byId("tie-array").value = array.array;
   }
 
@@ -95,7 +84,9 @@ export class Operator {
     fill(byId("figures"), this.#figures(total));
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
-    this.#renderTrouble(total);
+    // An array that has reported has no line until the next epoch.
+    this.#list.render(this.#arrays, Math.max(0, total - this.#arrays.length), this.#condition);
+    fill(byId("needs"), (this.needs?.summary ?? []).map((text) => element("li", "", text)));
     this.#renderChanges();
     this.#ties.render(this.#lines);
   }
@@ -137,38 +128,6 @@ export class Operator {
     byId("progress-from").textContent = `${duration(untilS - fromS)} ago`;
   }
 
-  #renderTrouble(total) {
-    const trouble = URGENCY.flatMap((state) => this.#arrays.filter((array) => array.state === state));
-    const row = (array) =>
-      item({
-        tone: array.state,
-        title: array.array,
-        aside: array.state,
-        text: this.#whyOf(array),
-        onClick:
-          array.frame &&
-          (() => this.#page.goTo(this.placed.find((each) => each.array === array.array) ?? array)),
-      });
-    // An array that has reported has no line until the next epoch.
-    const numNew = Math.max(0, total - this.#arrays.length);
-    const rows = trouble.slice(0, MAX_TROUBLE_ROWS).map(row);
-    const title = plural(numNew, "new array");
-    if (numNew) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
-    const count = trouble.length + numNew;
-    byId("trouble-count").textContent = count ? plural(count, "array") : "none";
-    fill(byId("trouble"), rows);
-  }
-
-  #whyOf({ array, state, reason, refusal }) {
-    if (refusal === "whole_seconds") return "Its times are whole seconds, which cannot place it. Have it send milliseconds.";
-    const { silent, all_quiet: allQuiet } = this.#condition;
-    if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
-    const advice = allQuiet
-      ? "No array is reporting. Check the gateways, unless the forest is just quiet."
-      : "It cannot be reached. Check its battery, its radio and its gateway.";
-    return `Last heard ${moment(silent[array])}. ${advice}`;
-  }
-
   #renderChanges() {
     const row = ({ arrays, change }) => {
       const place = arrays.length === 1 && this.placed.find((each) => each.array === arrays[0]);
@@ -180,7 +139,7 @@ export class Operator {
         onClick: place ? () => this.#page.goTo(place) : null,
       });
     };
-    fill(byId("changes"), this.#changes.slice(0, MAX_TROUBLE_ROWS).map(row));
+    fill(byId("changes"), this.#changes.slice(0, MAX_CHANGE_ROWS).map(row));
   }
 }
 

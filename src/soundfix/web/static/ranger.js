@@ -1,8 +1,8 @@
 // The ranger's panel: filters, the list of incidents, one incident's details, and exports.
 
 import { Alarm } from "./alarm.js";
-import { BRIEF, call, get, nowS } from "./api.js";
-import { byId, capital, coordinates, duration, element, fill, metres, moment, say, toneOf } from "./dom.js";
+import { BRIEF, get, nowS, save } from "./api.js";
+import { byId, capital, coordinates, duration, fillFacts, metres, moment, say, toneOf } from "./dom.js";
 import { countOf, IncidentList } from "./list.js";
 import { Marking } from "./marking.js";
 import { OwnPosition } from "./position.js";
@@ -243,11 +243,7 @@ export class Ranger {
     const text = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== text) byId("coordinates").value = text;
     this.marking.render();
-    const rows = Object.entries(incident ? facts(incident, mark) : {}).filter(([, value]) => value);
-    fill(
-      byId("facts"),
-      rows.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]),
-    );
+    fillFacts(byId("facts"), incident ? facts(incident, mark) : {});
   }
 
   async #more() {
@@ -269,14 +265,7 @@ export class Ranger {
     const format = byId("export").value;
     byId("export").value = "";
     const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
-    const response = await call("incidents", { ...timesOf(this.#span), ...this.kinds, verdict, format });
-    const link = element("a", "");
-    Object.assign(link, {
-      href: URL.createObjectURL(await response.blob()),
-      download: `incidents.${format}`,
-    });
-    link.click();
-    setTimeout(() => URL.revokeObjectURL(link.href), 60000);
+    await save("incidents", { ...timesOf(this.#span), ...this.kinds, verdict, format });
   }
 }
 

@@ -1,0 +1,117 @@
+// The operator's list of arrays: those in trouble, or those whose names match a search. One can be opened.
+
+import { BRIEF, get, save } from "./api.js";
+import { describeChange } from "./changes.js";
+import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say } from "./dom.js";
+
+const ROWS = 100;
+const URGENCY = ["suspect", "silent", "calibrating", "unconfirmed"];
+const TO_VISIT = "suspect,silent";
+const WHY = {
+  unlinked: "Has not shared enough sounds with its neighbours yet.",
+  weak_geometry: "Has heard too few sounds, or all from one side.",
+  rebooted: "Rebooted, and its clock is being relearned.",
+  clock_stepped: "Its clock jumped, and is being relearned.",
+  moved: "Has been moved, and its new place is being learned.",
+  turned: "Has been turned, and its new heading is being learned.",
+  residuals: "Its reports disagree with its neighbours'. Check its mount and microphones.",
+  shared_name: "Two devices report under this name. Give one of them another.",
+  second_name: "Its device also reports under another name, which is the one in use. Send it by one route.",
+  detached: "Sounds no longer hold it to the rest of its map. Its place is being checked.",
+  doubled: "Sounds came out double here. This part of the map is being checked.",
+  unexplained: "The map does not fit what its district hears. Its place is being checked.",
+  silent: "Has stopped reporting. Check its battery and radio.",
+  few_sounds: "Its place rests on few sounds so far.",
+  misses_sounds: "Its neighbours hear sounds that it does not. It may have been moved or covered.",
+  quiet: "Has been silent for unusually long. It may have stopped, or the forest is quiet.",
+};
+
+export class ArrayList {
+  #rows = ROWS;
+  /** The name of the array that is open, and its line as of now once that has come. */
+  #open = null;
+  #line = null;
+  #page;
+
+  /** `page` has goTo(place), render() and report(promise). */
+  constructor(page) {
+    this.#page = page;
+    byId("array-search").oninput = () => {
+      [this.#rows, this.#open, this.#line] = [ROWS, null, null];
+      page.render();
+    };
+    byId("more-arrays").onclick = () => {
+      this.#rows += ROWS;
+      page.render();
+    };
+    byId("array-export").onchange = ({ target }) => {
+      const [format, which] = target.value.split(" ");
+      target.value = "";
+      page.report(save("arrays", { format, search: searched(), state: which && TO_VISIT }));
+    };
+  }
+
+  open(array) {
+    [this.#open, this.#line] = [array.array, array];
+    this.#page.render();
+    this.#page.report(this.refresh());
+  }
+
+  async refresh() {
+    const name = this.#open;
+    if (name === null) return;
+    const { arrays } = await get("arrays", { search: name, limit: 1000 }, BRIEF);
+    if (name === this.#open) this.#line = arrays.find(({ array }) => array === name) ?? null;
+  }
+
+  /** `numNew` have reported, but are in no epoch yet. `condition` says which are silent, and since when. */
+  render(arrays, numNew, condition) {
+    const search = searched().toLowerCase();
+    const listed = search
+      ? arrays.filter(({ array }) => array.toLowerCase().includes(search))
+      : URGENCY.flatMap((state) => arrays.filter((array) => array.state === state));
+    const row = (array) =>
+      item({
+        tone: array.state,
+        title: array.array,
+        aside: array.state,
+        text: whyOf(array, condition) ?? (array.frame ? coordinates(array) : ""),
+        onClick: () => {
+          const latest = arrays.find((each) => each.array === array.array);
+          if (latest.frame) this.#page.goTo(latest);
+          this.open(latest);
+        },
+      });
+    const [rows, numUnlisted] = [listed.slice(0, this.#rows).map(row), search ? 0 : numNew];
+    const title = plural(numUnlisted, "new array");
+    if (numUnlisted) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
+    const count = listed.length + numUnlisted;
+    byId("trouble-count").textContent = count ? plural(count, "array") : "none";
+    byId("more-arrays").hidden = listed.length <= this.#rows;
+    fill(byId("trouble"), rows);
+    say(byId("array-name"), this.#line?.array);
+    fillFacts(byId("array-facts"), this.#line ? factsOf(this.#line) : {});
+  }
+}
+
+const searched = () => byId("array-search").value.trim();
+
+function whyOf({ array, state, reason, refusal }, { silent, all_quiet: allQuiet }) {
+  if (refusal === "whole_seconds") return "Its times are whole seconds, which cannot place it. Have it send milliseconds.";
+  if (refusal === "clock_restarts") return "Its clock starts afresh too often to be learned. Keep it running between wakes.";
+  if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
+  const advice = allQuiet
+    ? "No array is reporting. Check the gateways, unless the forest is just quiet."
+    : "Check its battery, its radio and its gateway.";
+  return `Last heard ${moment(silent[array])}. ${advice}`;
+}
+
+function factsOf(line) {
+  const changes = (line.changes ?? []).map((change) => `${moment(change.time)}: ${describeChange(change)}`);
+  return {
+    State: [line.state, WHY[line.reason]].filter(Boolean).join(". "),
+    "Last heard": line.last_heard && moment(line.last_heard),
+    Place: line.frame ? `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}` : "Not known",
+    Changes: changes.reverse().join(" "),
+  };
+}
