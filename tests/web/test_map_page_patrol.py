@@ -115,3 +115,24 @@ def test_banners_leave_most_of_a_phone_s_map_in_view(node, relay, visit):
     )
     expect(page.locator("#legend")).to_be_visible()
     relay.flowing.set()
+
+
+def test_a_shot_with_no_place_yet_rings_and_gives_its_area_and_then_its_place(node, visit):
+    page = visit(node.url, **PHONE)
+    expect(page.locator("#link")).to_have_text("Live")
+    rough = {
+        "region": "unplaced",
+        "frame": None,
+        "incident": "iz",
+        "region_bbox": (-2.01, 53.99, -1.98, 54.01),
+    }
+    (heard,) = node.publish(node.line(status="delayed", **rough))
+    expect(rows(page)).to_contain_text(["in the dashed area"])
+    page.tap("#cue-open")
+    expect(page.locator("#detail-when")).to_contain_text("Its place is not known yet")
+    bounds = {"time_earliest": heard.time - 600, "time_latest": heard.time, "region_bbox": None}
+    node.publish(
+        node.line(revises=heard, frame="f1", region="r1", **bounds), regions=[region(state="unconfirmed")]
+    )
+    expect(page.locator("#facts")).to_contain_text("Not sure: between")
+    expect(page.locator("#degraded")).to_contain_text("r1")

@@ -28,7 +28,7 @@ async def arrays(
     `soundfix export arrays` saves them as CSV, GeoJSON or GPX.
     """
     query = {"search": name, "state": state, "limit": str(limit), "page": after}
-    found = await client.call("GET", "/v1/arrays", query=query)
+    found = await client.call("GET", "/v1/arrays", query)
     lines = found["arrays"]
     if as_json:
         click.echo(json.dumps(found, indent=2))

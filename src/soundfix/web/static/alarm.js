@@ -28,7 +28,7 @@ export class Alarm {
     byId("cue-open").onclick = () => {
       const newest = [...this.#unseen.values()].at(-1);
       this.#unseen.clear();
-      onOpen(newest?.status === "located" ? newest.incident : null);
+      onOpen(newest?.incident ?? null);
     };
     byId("cue-close").onclick = () => this.#unseen.clear();
   }

@@ -14,7 +14,7 @@ export class IncidentList {
   #movedMs = -Infinity;
   #onTap;
 
-  /** `onTap` is given an incident. `onChange` draws the page again. */
+  /** `onTap` is given an incident's id. `onChange` draws the page again. */
   constructor(onTap, onChange) {
     this.#onTap = onTap;
     addEventListener("pointermove", () => (this.#movedMs = performance.now()), { passive: true });
@@ -38,7 +38,7 @@ export class IncidentList {
     const rowOf = (id) => {
       const [line, incident] = [store.unlocated.get(id), store.incidents.get(id)];
       if (incident) return this.#row(store, incident, live);
-      return line ? unlocatedRow(line) : item({ tone: "silent", title: "No longer listed" });
+      return line ? unlocatedRow(line, this.#onTap) : item({ tone: "silent", title: "No longer listed" });
     };
     if (!this.#isHeld() || !this.#listed.some((id) => wanted.includes(id))) this.#listed = wanted;
     const numNew = wanted.filter((id) => !this.#listed.includes(id)).length;
@@ -68,9 +68,11 @@ export class IncidentList {
   }
 }
 
-function unlocatedRow(line) {
-  const [aside, text] = [`${duration(nowS() - line.time)} ago`, `Heard in region ${line.region}, not located yet`];
-  return item({ tone: toneOf(line.kind), title: capital(line.kind), tags: ["delayed"], aside, text });
+function unlocatedRow({ kind, time, region, incident, region_bbox: area }, onTap) {
+  const where = region !== "unplaced" ? ` in region ${region}` : area ? " in the dashed area" : "";
+  const [aside, text] = [`${duration(nowS() - time)} ago`, `Heard${where}, not located yet`];
+  const onClick = incident && (() => onTap(incident));
+  return item({ tone: toneOf(kind), title: capital(kind), tags: ["delayed"], aside, text, onClick });
 }
 
 export const countOf = (incidents, unlocated) =>

@@ -120,6 +120,8 @@ class Page {
       incidents: ranger.shown,
       selected: ranger.selected,
       live: ranger.live,
+      unlocated: ranger.unlocated,
+      spots: operating ? (operator.needs?.test_sounds ?? []) : [],
       own: ranger.position.fix,
       arrays: operating ? operator.placed : [],
       coverage: operating && byId("coverage").checked ? operator.coverage : null,
@@ -220,6 +222,8 @@ class Page {
     for (const region of regions)
       sizes.set(spaceOf(region), (sizes.get(spaceOf(region)) ?? 0) + region.arrays);
     if (sizes.size) this.#leaveFormerSpaces([...sizes.keys()]);
+    const areas = this.#ranger.unlocated.filter((line) => line.region_bbox).map((line) => ({ bbox: line.region_bbox }));
+    if (areas.length && !sizes.has(EARTH)) sizes.set(EARTH, 0);
     if (this.#chosenSpace && !sizes.has(this.#chosenSpace)) sizes.set(this.#chosenSpace, 0);
     const spaces = [...sizes.keys()].sort((a, b) => sizes.get(b) - sizes.get(a));
     const space = this.#chosenSpace ?? spaces[0] ?? overlay?.space ?? this.#map.space;
@@ -229,7 +233,7 @@ class Page {
     this.#map.setSpace(space);
     if (this.#map.moved) return;
     const here = (each) => spaceOf(each) === space;
-    const boxes = regions.filter(here).map(boundsOf);
+    const boxes = (regions.some(here) ? regions : areas).filter(here).map(boundsOf);
     const points = this.#ranger.shown
       .map(({ place }) => place)
       .filter(here)
@@ -262,7 +266,7 @@ class Page {
     const cause = api.isUnavailable ? " The service is starting, or has no majority of its machines running." : "";
     const trouble = feed?.isConnected ? " The page is catching up." : ` New sounds cannot reach you.${cause} Trying again…`;
     say(byId("lost"), lost && age + trouble);
-    const degraded = regions.filter((region) => region.state === "degraded");
+    const degraded = regions.filter((region) => region.state === "degraded" || region.state === "unconfirmed");
     say(byId("degraded"), warningsOf(degraded).join(" "));
     say(byId("notice"), api.nowS() < this.#failure.untilS ? this.#failure.text : this.#notice());
   }
@@ -289,6 +293,7 @@ class Page {
       entries.push(
         ...["calibrated", "unconfirmed", "calibrating", "suspect", "silent"].map((state) => [state, capital(state)]),
       );
+      if (this.#operator.needs?.test_sounds.length) entries.push(["spot", "Sound a horn here"]);
       entries.push(["weak", `Under ${ENOUGH_ARRAYS} arrays in range`]);
       if (this.#operator.overlay) entries.push(["truth", `From ${this.#operator.overlay.label}`]);
     }

@@ -41,6 +41,9 @@ export class SiteMap {
     overlay: null,
     live: true,
     own: null,
+    /** Sounds with no position yet, and the places where a test sound would help most. */
+    unlocated: [],
+    spots: [],
   };
   /** Whether the user has moved the map, after which it is no longer fitted to the site for them. */
   moved = false;
@@ -115,10 +118,11 @@ export class SiteMap {
     this.#fitted = fitted;
   }
 
-  /** Centre a place, close enough to see its ellipse. */
+  /** Centre a place, close enough to see its ellipse. It may also be a `bbox`. */
   goTo(place) {
     this.setSpace(spaceOf(place));
     this.moved = true;
+    if (place.bbox) return void this.#map.fitBounds(boundsOf(place).pad(0.1), { animate: false });
     const spanM = Math.max(200, 8 * place.ellipse.semi_major_m);
     this.#map.fitBounds(L.latLng(latLonOf(place)).toBounds(spanM), { animate: false });
   }
@@ -157,6 +161,8 @@ export class SiteMap {
     this.#paintRegions();
     this.#paintOverlay();
     this.#paintArrays();
+    this.#paintRoughAreas();
+    this.#paintSpots();
     this.#paintOwnPosition();
     this.#paintIncidents();
     this.#paintPointers();
@@ -194,15 +200,15 @@ export class SiteMap {
     pen.fill();
   }
 
-  /** The site's outline, unless the coverage shows it better, and each degraded region. */
+  /** The site's outline, unless the coverage shows it better, and each region that is degraded or unconfirmed. */
   #paintRegions() {
     const regions = this.scene.regions.filter((region) => spaceOf(region) === this.space);
     const pen = this.#begin("good", 0.04);
     for (const region of this.scene.coverage ? [] : regions) pen.roundRect(...this.#box(region), 10);
     pen.fill();
-    for (const region of regions.filter(({ state }) => state === "degraded")) {
+    for (const region of regions.filter(({ state }) => state === "degraded" || state === "unconfirmed")) {
       const [left, top, width, height] = this.#box(region);
-      this.#begin("warn", 0.13, 1.5).roundRect(left, top, width, height, 10);
+      this.#begin(region.state === "degraded" ? "warn" : "silent", 0.13, 1.5).roundRect(left, top, width, height, 10);
       pen.fill();
       pen.globalAlpha = 0.9;
       pen.stroke();
@@ -274,6 +280,26 @@ export class SiteMap {
       this.#targets.push({ x, y, thing: incident });
     }
     this.#pulsed = pulsed;
+  }
+
+  #paintRoughAreas() {
+    if (this.space !== EARTH) return;
+    for (const line of this.scene.unlocated.filter((each) => each.incident && each.region_bbox)) {
+      const pen = this.#begin(toneOf(line.kind), 0.9, 2);
+      pen.setLineDash([8, 6]);
+      pen.strokeRect(...this.#box({ bbox: line.region_bbox }));
+      pen.setLineDash([]);
+    }
+  }
+
+  #paintSpots() {
+    for (const [index, spot] of this.scene.spots.entries()) {
+      if (spaceOf(spot) !== this.space) continue;
+      const [[x, y], pen] = [this.#pixel(latLonOf(spot)), this.#begin("text", 1, 1.5)];
+      pen.rect(x - 9, y - 9, 18, 18);
+      pen.stroke();
+      pen.fillText(`${index + 1}`, x - 3.5, y + 4.5);
+    }
   }
 
   #paintOwnPosition() {

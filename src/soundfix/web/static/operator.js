@@ -13,6 +13,8 @@ const MAX_CHANGE_ROWS = 100;
 const STALE_S = 8;
 // A calibration is some 350 bytes an array. This keeps a large site from costing more than 1 Mbit/s.
 const ARRAYS_PER_S = 400;
+// New arrays, ties and test sounds change what the calibration needs, also with no new epoch.
+const NEEDS_EVERY_S = 10;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
 
 export class Operator {
@@ -32,6 +34,7 @@ export class Operator {
   #condition = null;
   #ties;
   #list;
+  #needsS = -Infinity;
   #fetched = { epoch: 0, atS: -Infinity };
   #page;
 
@@ -45,10 +48,11 @@ export class Operator {
   async refresh(status) {
     const dueS = this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
     const isDue = status.epoch !== this.#fetched.epoch && nowS() >= dueS;
-    const [lines, condition, overlay] = await Promise.all([
+    const [lines, condition, overlay, needs] = await Promise.all([
       isDue ? calibration() : this.#lines,
       get("condition"),
       get("overlay"),
+      isDue || nowS() > this.#needsS + NEEDS_EVERY_S ? get("calibration/needs") : null,
       this.#ties.refresh(),
       this.#list.refresh(),
     ]);
@@ -65,6 +69,7 @@ export class Operator {
     }
     [this.#status, this.#lines, this.#condition, this.failure] = [status, lines, condition, null];
     this.overlay = placeOverlay(overlay);
+    if (needs) [this.needs, this.#needsS] = [needs, nowS()];
   }
 
   /** Open an array that was tapped on the map, and start a tie for it. */

@@ -20,12 +20,15 @@ const [DUSK_HOUR, DAWN_HOUR] = [18, 6];
 const MARKS_OVERLAP_S = 60;
 // A sound that is older than this when it is located, as after an outage, is listed without an alarm.
 const NEWS_S = 3600;
+const VAGUE_TIME_S = 10;
 const SUMMARY = { timeoutMs: 15000 };
 
 export class Ranger {
   store = new Store();
   /** The incidents that pass the filters, newest first. */
   shown = [];
+  /** The lines of sounds with no position yet that pass them. */
+  unlocated = [];
   selected = null;
   #span = chosenSpan() ?? { lastS: 0 };
   #next = null;
@@ -170,7 +173,8 @@ export class Ranger {
 
   #arrive(id) {
     const incident = this.store.incidents.get(id);
-    if (incident && (this.#awaited === null || this.#isAwaitedWanted)) this.#page.goTo(incident.place);
+    const [area, isWanted] = [this.store.unplaced.get(id)?.region_bbox, this.#awaited === null || this.#isAwaitedWanted];
+    if (isWanted && (incident || area)) this.#page.goTo(incident?.place ?? { bbox: area });
     [this.#awaited, this.#isAwaitedWanted] = [null, false];
   }
 
@@ -205,6 +209,7 @@ export class Ranger {
     const selected = this.store.incidents.get(this.selected);
     this.shown = all.filter((incident) => (!backward && wanted(incident)) || incident === selected);
     if (selected && !this.shown.includes(selected)) this.shown.push(selected);
+    this.unlocated = [...this.store.unlocated.values()].filter((line) => byId(toneOf(line.kind)).checked);
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
     else this.#renderDetail();
@@ -212,8 +217,7 @@ export class Ranger {
   }
 
   #renderList() {
-    const { shown, store } = this;
-    const unlocated = [...store.unlocated.values()].filter((line) => byId(toneOf(line.kind)).checked);
+    const { shown, store, unlocated } = this;
     this.#list.render(store, shown.slice(0, this.#rows), unlocated, this.live);
     const { since, until } = this.#span;
     byId("count").textContent =
@@ -228,20 +232,22 @@ export class Ranger {
       this.store.incidents.get(this.selected),
       this.store.standingMark(this.selected),
     ];
-    const isAwaited = !incident && this.#awaited !== null;
+    const unplaced = !incident && this.store.unplaced.get(this.selected);
+    const [title, text] = incident
+      ? [capital(incident.kind), `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`]
+      : unplaced
+        ? [capital(unplaced.kind), `Heard ${moment(unplaced.last_time)}. ${whereabouts(unplaced)}`]
+        : this.#awaited !== null
+          ? ["Loading…", ""]
+          : ["Withdrawn", "Its sounds have been retracted, or now belong to another incident."];
+    [byId("detail-title").textContent, byId("detail-when").textContent] = [title, text];
     byId("detail").className = incident ? toneOf(incident.kind) : "silent";
-    byId("detail-title").textContent = incident ? capital(incident.kind) : isAwaited ? "Loading…" : "Withdrawn";
-    byId("detail-when").textContent = incident
-      ? `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`
-      : isAwaited
-        ? ""
-        : "Its sounds have been retracted, or now belong to another incident.";
     const { lat, lon, ellipse } = incident?.place ?? {};
     const href = `geo:${lat},${lon};u=${Math.ceil(ellipse?.semi_major_m)}?q=${lat},${lon}`;
     Object.assign(byId("navigate"), lat === undefined ? { hidden: true } : { hidden: false, href });
     say(byId("way"), incident && this.position.wayTo(incident.place));
-    const text = incident ? coordinates(incident.place) : "";
-    if (byId("coordinates").value !== text) byId("coordinates").value = text;
+    const where = incident ? coordinates(incident.place) : "";
+    if (byId("coordinates").value !== where) byId("coordinates").value = where;
     this.marking.render();
     fillFacts(byId("facts"), incident ? facts(incident, mark) : {});
   }
@@ -288,11 +294,16 @@ function chosenSpan() {
 
 const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - span.lastS });
 
-function facts({ id, place, count, firstS, lastS, delayed, summary }, mark) {
+const whereabouts = ({ region_bbox: area }) =>
+  `Its place is not known yet${area ? ", but it is somewhere in the dashed area" : ""}.`;
+
+function facts({ id, place, count, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
+  const isTimeVague = Math.max(firstS - earliestS, latestS - lastS) > VAGUE_TIME_S;
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
+    Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,

@@ -1,4 +1,4 @@
-// Why a region is degraded, in words.
+// Why a region is degraded or unconfirmed, in words.
 
 import { plural } from "./dom.js";
 
@@ -23,7 +23,7 @@ export function labelOf(region) {
   return reason === "unreachable" ? `${Math.round(100 * region.reachable)}% reachable` : reason;
 }
 
-/** A sentence or two for each reason that these degraded regions have. */
+/** A sentence or two for each reason that these regions have. */
 export function warningsOf(regions) {
   return [...Map.groupBy(regions, reasonOf)].map(([reason, own]) => {
     const names =

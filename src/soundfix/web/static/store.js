@@ -24,7 +24,7 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS, count, delayed, cursor and joined. */
+  /** Work out kind, place, firstS, lastS and their bounds, count, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
@@ -43,6 +43,9 @@ class Incident {
     this.firstS = Math.min(summary?.first_time ?? Infinity, ...times);
     this.lastS = Math.max(summary?.last_time ?? -Infinity, ...times);
     const isNew = (event) => !summary || idNumber(event.event) > Number(summary.cursor);
+    const all = [summary, ...newer].filter(Boolean);
+    this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
+    this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
@@ -60,8 +63,10 @@ class Incident {
 
 export class Store {
   incidents = new Map();
-  /** Events that were heard in a degraded region and have no position yet, by id. */
+  /** Events that have no position yet, by id. */
   unlocated = new Map();
+  /** The summary of each incident that has no position yet, once that has been fetched. */
+  unplaced = new Map();
   /** Ids of incidents whose summary should be fetched again. */
   stale = new Set();
   /** Whether older incidents have been dropped to keep the page light. */
@@ -138,6 +143,8 @@ export class Store {
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
     for (const mark of known) this.addMark(mark, incident.id);
+    if (summary.status === "delayed") this.unplaced.set(incident.id, summary);
+    else this.unplaced.delete(incident.id);
     const leftNoEvents = summary.status !== "located";
     if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
