@@ -57,13 +57,14 @@ def test_a_row_stays_under_the_finger_while_others_come_and_go(node, visit):
     page = visit(node.url, **PHONE)
     expect(page.locator("#link")).to_have_text("Live")
     expect(rows(page)).to_have_count(3)
-    box = rows(page).nth(1).bounding_box()
+    top = f"document.querySelector('#list [data-id={read.incident}]').getBoundingClientRect().top"
+    before = page.evaluate(top)
     node.publish(
         node.line(900, 900), node.line(status="delayed"), node.line(revises=newer, status="retracted")
     )
     expect(page.locator("#newer")).to_have_text("Show 2 new")
     expect(rows(page).first).to_have_text("No longer listed")
-    assert rows(page).nth(1).bounding_box() == box
+    assert page.evaluate(top) == before
     rows(page).nth(1).tap()
     expect(page.locator("#facts")).to_contain_text(read.incident)
     page.tap("#back")
