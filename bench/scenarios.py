@@ -45,7 +45,11 @@ HEADLINES = {
     "cpu": "replay.cpu_s",
 }
 BY_FIGURE = {row.figure: row for row in (*ROWS, *COST_ROWS, Row("recall.spell", "", "%"))}
-BUSY_SCENARIOS = [name for name, scenario in SCENARIOS.items() if name != "park" and not scenario.quiet]
+BUSY_SCENARIOS = [
+    name
+    for name, scenario in SCENARIOS.items()
+    if scenario.num_arrays < SCENARIOS["park"].num_arrays and not scenario.quiet
+]
 MOST_SEEDS = {"rollout": 5}
 ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 

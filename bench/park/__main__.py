@@ -6,20 +6,26 @@
     python -m bench.park calibrate NODE_DIR --start T ...        on a stopped node, to skip the cold start
     python -m bench.park local DIR ...                           all of it, on this machine
 
+The scenarios `province` and `reserve` are made, played and scored by districts, so no process holds either.
+`judge DIR --scenario reserve --start T ...` scores such a record again, or one made with --no-judge.
+
 Without --crowd-at, `play` is `soundfix simulate park --shard I/N --to URL...`.
 """
 
 import argparse
 import json
+import os
 from dataclasses import replace
 from pathlib import Path
+from typing import get_args
 
 import uvloop
 
-from bench.park import calibrated, local, record, usage, verdict
+from bench.park import calibrated, local, record, tiled, usage, verdict
 from bench.park.crowd import draw_park
 from soundfix.simulator.player import Playback, play
 from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.senders import UPLINK_WAYS, Way
 
 
 def parse_arguments():
@@ -27,9 +33,11 @@ def parse_arguments():
     commands = parser.add_subparsers(dest="command", required=True)
     world = argparse.ArgumentParser(add_help=False)
     world.add_argument("--scenario", default="park")
-    world.add_argument("--arrays", type=int, default=20_000)
+    world.add_argument("--arrays", type=int, help="by default 20,000, or the province's or the reserve's own")
     world.add_argument("--seed", type=int, default=1)
     world.add_argument("--duration", type=float, default=1200.0)
+    world.add_argument("--uneven", action=argparse.BooleanOptionalAction, help="busy and quiet districts")
+    world.add_argument("--via", choices=get_args(Way), default="batches", help="as for `soundfix simulate`")
     timed = argparse.ArgumentParser(add_help=False, parents=[world])
     timed.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
     timed.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
@@ -38,6 +46,7 @@ def parse_arguments():
     here.add_argument("--nodes", type=int, default=8)
     here.add_argument("--cores", type=int, default=4, help="for each node")
     here.add_argument("--clients", type=int, default=2000)
+    here.add_argument("--lead", type=float, default=25.0, help="seconds from the nodes' start to the world's")
     here.add_argument("--lose-at", type=float, help="seconds until a node is lost for good")
     here.add_argument("--victim", choices=("leader", "follower"), default="leader")
     here.add_argument("--cache", type=Path, help="start with the true calibration, which is kept here")
@@ -48,10 +57,17 @@ def parse_arguments():
     playing = commands.add_parser("play", parents=[timed], help="send one share of the reports")
     playing.add_argument("site", type=Path, help="the site's cluster.json")
     playing.add_argument("shard", type=int, nargs=2)
-    recording = commands.add_parser("record", parents=[timed], help="follow the feed, and then judge it")
+    playing.add_argument("--broker", default="mqtt://127.0.0.1", help="for --via mqtt")
+    scoring = argparse.ArgumentParser(add_help=False, parents=[timed])
+    scoring.add_argument("--jobs", type=int, default=min(os.cpu_count(), 8), help="the reserve's scorers")
+    commands.add_parser("judge", parents=[scoring], help="score the reserve").add_argument(
+        "folder", type=Path
+    )
+    recording = commands.add_parser("record", parents=[scoring], help="follow the feed, and then judge it")
     recording.add_argument("site", type=Path, help="the site's cluster.json")
     recording.add_argument("folder", type=Path)
     recording.add_argument("--clients", type=int, default=2000, help="each on a 2 km square")
+    recording.add_argument("--no-judge", action="store_true", help="leave the reserve to `judge`")
     seeding = commands.add_parser("calibrate", parents=[timed], help="store the true calibration")
     seeding.add_argument("node_dir", type=Path)
     seeding.add_argument("--cache", type=Path, required=True, help="keeps it for another start")
@@ -64,18 +80,39 @@ def main():
         return usage.sample(options.pid, options.file)
     if options.command == "summary":
         return usage.summarise(options.file)
-    scenario = replace(SCENARIOS[options.scenario], num_arrays=options.arrays, duration_s=options.duration)
+    scenario = SCENARIOS[options.scenario]
+    options.arrays = options.arrays or (scenario.num_arrays if scenario.district_arrays else 20_000)
+    options.uneven = scenario.uneven if options.uneven is None else options.uneven
+    size = {"num_arrays": options.arrays, "duration_s": options.duration}
+    scenario = replace(scenario, **size, uneven=options.uneven, framed=options.via in UPLINK_WAYS)
     if options.command == "local":
+        if options.via == "mqtt":
+            raise SystemExit("`local` starts no broker: for --via mqtt, use `play` and `record`")
         return local.run(options, scenario)
     if options.command == "calibrate":
         return calibrated.store(options.node_dir, scenario, options.seed, options.start, options.cache)
+    if scenario.district_arrays and options.crowd_at is not None:
+        raise SystemExit("--crowd-at moves sounds across the whole site, so it needs --scenario park")
+    stage = draw_park(scenario, options.seed, options.crowd_at, options.start)
+    if options.command == "judge":
+        return (
+            tiled.judge(stage, options.folder, options.jobs)
+            if scenario.district_arrays
+            else verdict.judge(options.folder)
+        )
     described = json.loads(options.site.read_text())
     urls, tokens = [node["url"] for node in described["nodes"]], described["tokens"]
-    stage = draw_park(scenario, options.seed, options.crowd_at, options.start)
     if options.command == "play":
-        playback = Playback(urls=tuple(urls), token=tokens["device"], shard=tuple(options.shard))
+        urls = [options.broker] if options.via == "mqtt" else urls
+        playback = Playback(
+            urls=tuple(urls), token=tokens["device"], way=options.via, shard=tuple(options.shard)
+        )
         return print(json.dumps(uvloop.run(play(stage, playback))))
-    record.record(record.Site(urls, tokens["admin"]), stage, options.clients, options.folder)
+    site = record.Site(urls, tokens["admin"])
+    if scenario.district_arrays:
+        tiled.follow(site, stage, options.clients, options.folder, options.jobs)
+        return None if options.no_judge else tiled.judge(stage, options.folder, options.jobs)
+    record.record(site, stage, options.clients, options.folder)
     return verdict.judge(options.folder)
 
 

@@ -6,7 +6,9 @@ import time
 from dataclasses import replace
 
 from soundfix.cluster.files.origin import Untried, declare_origin, incoming_archive
-from soundfix.simulator.stage import DEFAULT_START_UNIX_S
+from soundfix.simulator.districts import Districts
+from soundfix.simulator.excerpts import districted_calibration
+from soundfix.simulator.stage import DEFAULT_START_UNIX_S, draw_stage
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration
@@ -14,10 +16,13 @@ from soundfix.store.state import Changes, State
 
 
 def make(scenario, seed, cache):
-    if not cache.exists():
-        world = make_world(
-            scenario.name, seed, num_arrays=scenario.num_arrays, duration_s=scenario.duration_s
-        )
+    if cache.exists():
+        return
+    if scenario.district_arrays:
+        cache.write_bytes(pickle.dumps(districted_calibration(Districts(draw_stage(scenario, seed)))))
+    else:
+        size = {name: getattr(scenario, name) for name in ("num_arrays", "duration_s", "uneven")}
+        world = make_world(scenario.name, seed, **size)
         cache.write_bytes(pickle.dumps((true_calibration(world), world.roster)))
 
 

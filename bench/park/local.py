@@ -14,7 +14,6 @@ from bench.park import calibrated, usage
 from soundfix.client import Client
 
 BENCH = (sys.executable, "-m", "bench.park")
-LEAD_S = 25.0  # for the nodes to start
 NUM_SHARDS = 4
 
 
@@ -26,10 +25,10 @@ def run(options, scenario):
         cluster = Cluster(folder, options.nodes, laying_out)
     if options.cache:
         calibrated.make(scenario, options.seed, options.cache)
-    start_s = time.time() + LEAD_S
+    start_s = time.time() + options.lead
     if options.cache:
         calibrated.store(Path(cluster.nodes[0]["dir"]), scenario, options.seed, start_s, options.cache)
-    world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration")]
+    world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration", "via")]
     world.append(f"--start={start_s}")
     with contextlib.ExitStack() as stack:
 
@@ -49,8 +48,10 @@ def run(options, scenario):
             start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
         for shard in range(NUM_SHARDS):
             sharing = [f"--shard={shard}/{NUM_SHARDS}", "--to", *cluster.urls]
-            start(*SOUNDFIX, "simulate", scenario.name, *world, *sharing, log="players.log")
+            traffic = "--uneven" if scenario.uneven else "--even"
+            start(*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
+        watching.append("--uneven" if scenario.uneven else "--no-uneven")
         recorder = start(*BENCH, "record", *watching, f"--scenario={scenario.name}", *world)
         if options.lose_at:
             time.sleep(start_s + options.lose_at - time.time())

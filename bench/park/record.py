@@ -117,16 +117,20 @@ async def watch_areas(site, numbers, folder):
 
 
 async def fetch_calibration(site, result):
-    """Fetch each frame's first epoch, the first few of all, and others spread evenly."""
     firsts, decode = {}, msgspec.json.Decoder(Location).decode
     with (result / "locations.jsonl").open("rb") as lines:
         for line in map(decode, lines):
             if line.solved_epoch:
                 firsts.setdefault(line.frame, line.solved_epoch)
-    spread = np.linspace(1, line.epoch, EPOCHS_FETCHED).round().astype(int).tolist()
+    await fetch_epochs(site, result, firsts.values(), line.epoch)
+
+
+async def fetch_epochs(site, result, firsts, last):
+    """Fetch each frame's first epoch, the first few of all, and others spread evenly."""
+    spread = np.linspace(1, last, EPOCHS_FETCHED).round().astype(int).tolist()
     with (result / "calibration.jsonl").open("wb") as file:
         async with site.client(len(site.urls) - 1) as client:
-            for epoch in sorted({*firsts.values(), *spread, *range(1, min(line.epoch, 4))}):
+            for epoch in sorted({*firsts, *spread, *range(1, min(last, 4))}):
                 async for piece in client.download("/v1/calibration", {"epoch": epoch}):
                     file.write(piece)
 
@@ -140,7 +144,8 @@ class Identity(msgspec.Struct, gc=False):
 
 def keys_of(name_checksums, boots, seqs, times_s):
     """One number for each report, which two different reports hardly ever share."""
-    key = np.array(times_s, np.float64).view(np.uint64)
+    # A frame gives the time exactly, and a world's files to the microsecond.
+    key = np.array(times_s, np.float64).round(6).view(np.uint64)
     for column in (name_checksums, boots, seqs):
         key = key * np.uint64(0x9E3779B97F4A7C15) + np.array(column, np.uint64)
     return key

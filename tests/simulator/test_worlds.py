@@ -161,7 +161,7 @@ def test_a_world_without_received_still_loads(tmp_path):
 @pytest.mark.parametrize(
     ("option", "cause"),
     [
-        ("--arrays=3", "8 to 100,000 arrays"),
+        ("--arrays=3", "8 to 400,000 arrays"),
         ("--duration=nan", "duration"),
         ("--duration=1e12", "at most"),
         ("--false-share=1", "false detections"),

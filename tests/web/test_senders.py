@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from soundfix.cli.main import main
 from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.cluster.serving import census
+from soundfix.simulator.scenario import SCENARIOS
 from soundfix.store import ledger
 from tests.connectors.tools import KEY, Receiver
 from tests.web.locating import NAMES, LocatingNode, calibration, heartbeats, spot
@@ -281,3 +282,8 @@ def test_a_withdrawal_that_places_rest_on_waits_for_the_admin_to_keep_or_forget_
         assert [each.forgets for each in node.service.census.withdrawals] == [""]
         command(node, "withdraw", "--of-array", nearest, "--since", "0", "--places", "forget")
         assert [each.forgets for each in node.service.census.withdrawals] == [kept["id"]]
+
+
+def test_a_new_sites_first_device_token_has_room_for_the_reserve_to_start_cold(node):
+    (first,) = (each for each in node.ask("GET", "/v1/tokens").json["tokens"] if each["role"] == "device")
+    assert SCENARIOS["reserve"].num_arrays < first["max_unplaced"] < census.MAX_ARRAYS

@@ -4,19 +4,22 @@ import re
 import time
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 import msgspec
 import uvloop
 
 from soundfix.cli.remote import ca_option, trusting
+from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.player import LEAD_S, Playback, play
 from soundfix.simulator.scenario import EFFECTS, SCENARIOS
+from soundfix.simulator.senders import UPLINK_WAYS, Way
 from soundfix.simulator.stage import DEFAULT_START_UNIX_S, draw_stage
 
 _LAST_START_S = 2.0**32
+_ARRAYS_LAID_OUT_PER_S = 20_000  # with room to spare, before the first report can be made
 
 
 def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -> tuple[int, int]:
@@ -37,6 +40,14 @@ def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -
 )
 @click.option(
     "--to", "urls", metavar="URL...", multiple=True, help="Play the world to these nodes in real time."
+)
+@click.option(
+    "--via",
+    "way",
+    type=click.Choice(get_args(Way)),
+    default="batches",
+    show_default=True,
+    help="How reports are sent. With webhook or mqtt, each goes once, in a radio frame of its own.",
 )
 @click.option("--token", envvar="SOUNDFIX_TOKEN", show_envvar=True, help="A device token, for --to.")
 @ca_option
@@ -65,6 +76,7 @@ def simulate(
     seed: int,
     out: Path | None,
     urls: tuple[str, ...],
+    way: Way,
     token: str | None,
     ca: Path | None,
     shard: tuple[int, int],
@@ -75,28 +87,34 @@ def simulate(
 ) -> None:
     """Write a simulated world, or play it. Options left out take the scenario's own values."""
     changes["effects"] = SCENARIOS[scenario].effects.union(effects)
+    changes["framed"] = way in UPLINK_WAYS
     chosen = replace(
         SCENARIOS[scenario], **{name: value for name, value in changes.items() if value is not None}
     )
     if start is not None and not 0 < start < _LAST_START_S:
         raise click.BadParameter("give Unix seconds", param_hint="--start")
     if urls:
-        playback = Playback(urls=urls + more_urls, token=token or "", shard=shard, out=out, tls=trusting(ca))
-        stage = draw_stage(chosen, seed, start or _default_start_s(shard))
+        playback = Playback(
+            urls=urls + more_urls, token=token or "", way=way, shard=shard, out=out, tls=trusting(ca)
+        )
+        stage = draw_stage(chosen, seed, start or _default_start_s(shard, chosen.num_arrays))
         click.echo(msgspec.json.encode(uvloop.run(play(stage, playback))))
     elif out and not more_urls and shard == (0, 1):
         stage = draw_stage(chosen, seed, start or DEFAULT_START_UNIX_S)
         count = write_world(stage, out, received=received)
         num_sounds = len(stage.sounds) + len(stage.sources)
+        if chosen.district_arrays:
+            districts = Districts(stage)
+            num_sounds = sum(len(districts.sounds(each)) for each in range(districts.count))
         click.echo(f"{out}: {chosen.num_arrays:,} arrays, {num_sounds:,} sounds, {count:,} reports")
     else:
         raise click.UsageError("give --out DIR, or --to URL... with any --shard")
 
 
-def _default_start_s(shard: tuple[int, int]) -> float:
+def _default_start_s(shard: tuple[int, int], num_arrays: int) -> float:
     """A few seconds from now. Shards started within the same minute agree on the next whole one."""
     if shard[1] == 1:
-        return time.time() + LEAD_S
+        return time.time() + LEAD_S + num_arrays / _ARRAYS_LAID_OUT_PER_S
     start_s = (time.time() // 60 + 1) * 60
     click.echo(f"Starting at {start_s:.0f}. Every shard must say the same; --start makes sure.", err=True)
     return start_s

@@ -19,11 +19,12 @@ PORT = 83
 KINDS = (HEARTBEAT, "other", "gunshot", "chainsaw", "horn", "vehicle", "voice", "dog")
 HEADER_BYTES, RECORD_BYTES = 4, 7
 MAX_BOOT = 2**14 - 1
+SEQ_MODULUS = 256
+TICKS_PER_S = 4096
 
 _HEADER_BITS = (14, 18)  # boot; the time's high part
 _LOW_TIME_BITS = 26
 _RECORD_BITS = (8, _LOW_TIME_BITS, 3, 3, 16)  # seq; the time's low part; kind; reliability; value
-_TICKS_PER_S = 4096
 _RECENT_S = 1800.0  # Few arrays' clocks are further out.
 _AZIMUTH_STEPS, _ELEVATION_STEPS, _RELIABILITY_STEPS = 512, 128, 7
 _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermometer
@@ -75,7 +76,7 @@ def _decode_record(array: str, boot: int, high_time: int, record: bytes) -> Repo
         array=array,
         boot=boot,
         seq=seq,
-        time=(high_time << _LOW_TIME_BITS | low_time) / _TICKS_PER_S,
+        time=(high_time << _LOW_TIME_BITS | low_time) / TICKS_PER_S,
         doa=doa,
         reliability=reliability,
         kind=KINDS[kind],
@@ -95,11 +96,13 @@ def _encode_record(report: Report) -> bytes:
     elif report.reliability and report.doa:
         grade, value = math.ceil(report.reliability * _RELIABILITY_STEPS), _encode_direction(*report.doa)
     kind = KINDS.index(report.kind if report.kind in KINDS else "other")
-    return _pack((report.seq % 256, _ticks(report) % 2**_LOW_TIME_BITS, kind, grade, value), _RECORD_BITS)
+    return _pack(
+        (report.seq % SEQ_MODULUS, _ticks(report) % 2**_LOW_TIME_BITS, kind, grade, value), _RECORD_BITS
+    )
 
 
 def _ticks(report: Report) -> int:
-    return round(report.time * _TICKS_PER_S)
+    return round(report.time * TICKS_PER_S)
 
 
 def _decode_direction(value: int) -> tuple[float, float, float]:

@@ -22,7 +22,7 @@ from soundfix.model.firmware_json import PADDING, standard_json
 from soundfix.model.kinds import HEARTBEAT, kind_of
 
 MAX_LINE_BYTES = 4096  # ten times a report with every hint
-MAX_ARRAYS = 200_000  # at one time; ten times the largest site that was measured
+MAX_ARRAYS = 500_000  # at one time; the reserve of 260,000, with room for as many again
 MAX_KINDS = 256  # the log holds a kind in one byte
 # Until the year 2242 a float64 holds a microsecond. A time in milliseconds lies far beyond it.
 MAX_TIME_S = 2.0**33

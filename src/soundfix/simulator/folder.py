@@ -10,6 +10,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.simulator import lines
+from soundfix.simulator.districts import Districts
 from soundfix.simulator.laws import BIRD, CRACK, DIRECT, ECHO, KINDS, PATHS
 from soundfix.simulator.phones import TAP_ERROR_S
 from soundfix.simulator.radio import deliveries
@@ -26,22 +27,20 @@ def write_world(stage: Stage, folder: Path, *, received: bool = True) -> int:
 
 def written_deliveries(stage: Stage, folder: Path, *, received: bool = True) -> Iterator[Table]:
     """The world's deliveries, each slice handed on once it is in the folder."""
+    stage, slices = Districts(stage).whole() if stage.scenario.district_arrays else (stage, deliveries(stage))
     _write_stage(stage, folder)
     with (
         (folder / "reports.jsonl").open("wb") as reports,
         (folder / "truth/origins.jsonl").open("wb") as origins,
     ):
-        for delivered in deliveries(stage):
+        for delivered in slices:
             reports.write(report_lines(stage, delivered, received=received))
             origins.write(_origin_lines(stage, delivered))
             yield delivered
 
 
-def _write_stage(stage: Stage, folder: Path) -> None:
-    """Write the ties, and all the truth that does not depend on what was heard."""
-    truth = folder / "truth"
-    truth.mkdir(parents=True, exist_ok=True)
-    header = lines.Header(
+def header_of(stage: Stage) -> lines.Header:
+    return lines.Header(
         format=lines.FORMAT,
         scenario=stage.scenario.name,
         seed=stage.seed,
@@ -52,7 +51,13 @@ def _write_stage(stage: Stage, folder: Path) -> None:
         effects=tuple(sorted(stage.scenario.effects)),
         spells=_spells(stage),
     )
-    (truth / "world.json").write_bytes(_ENCODER.encode_lines([header]))
+
+
+def _write_stage(stage: Stage, folder: Path) -> None:
+    """Write the ties, and all the truth that does not depend on what was heard."""
+    truth = folder / "truth"
+    truth.mkdir(parents=True, exist_ok=True)
+    (truth / "world.json").write_bytes(_ENCODER.encode_lines([header_of(stage)]))
     (truth / "arrays.jsonl").write_bytes(_placement_lines(stage))
     (truth / "changes.jsonl").write_bytes(_change_lines(stage))
     (folder / "ties.csv").write_text(ties_csv(stage))

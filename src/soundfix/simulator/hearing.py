@@ -24,7 +24,7 @@ _RAY = np.dtype(
     ]
 )
 
-_MAX_RANGE_M = 1500.0  # about one array in a thousand would detect a shot from here
+MAX_RANGE_M = 1500.0  # about one array in a thousand would detect a shot from here
 _PATH_CELL_M = 150.0  # sources much nearer each other than this share their path to an array
 _REFERENCE_RANGE_M = 600.0
 _NEAR_REFLECTORS = 3
@@ -44,7 +44,7 @@ class Hearing:
         self._devices = stage.fleet.devices[placements["array"]]
         self._tree = KDTree(placements["position_m"])
         rng = random_stream(stage.scenario, stage.seed, "paths")
-        reflectors_m = stage.land.draw_reflectors(rng)
+        reflectors_m = stage.land.draw_reflectors(rng) if stage.reflectors_m is None else stage.reflectors_m
         self._reflectors_m = reflectors_m[
             KDTree(reflectors_m).query(placements["position_m"], _NEAR_REFLECTORS)[1]
         ]
@@ -77,7 +77,7 @@ class Hearing:
         first, last = np.searchsorted(self._stage.sounds["time_s"], [from_s, until_s])
         sounds = self._stage.sounds[first:last]
         pairs = KDTree(sounds["position_m"]).sparse_distance_matrix(
-            self._tree, _MAX_RANGE_M, output_type="ndarray"
+            self._tree, MAX_RANGE_M, output_type="ndarray"
         )
         sound = pairs["i"]
         half_range_m = (self._stage.laws.half_range_m[sounds["kind"]] * sounds["loudness"])[sound]
@@ -129,7 +129,7 @@ class Hearing:
         if not len(bullets):
             return heard
         muzzles = KDTree(stage.sounds["position_m"][bullets["event"]])
-        pairs = muzzles.sparse_distance_matrix(self._tree, _MAX_RANGE_M, output_type="ndarray")
+        pairs = muzzles.sparse_distance_matrix(self._tree, MAX_RANGE_M, output_type="ndarray")
         bullets, placement = bullets[pairs["i"]], pairs["j"]
         muzzle_m, time_s = (stage.sounds[name][bullets["event"]] for name in ("position_m", "time_s"))
         along_m, after_s = shock_origins(

@@ -6,7 +6,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.spatial.transform import Rotation
 
-from soundfix.model.arrays import Floats, Ints
+from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.simulator.world import World
 
 MIN_REPORTS = 3
@@ -71,10 +71,10 @@ class OracleFixes:
     covariance_m2: Floats  # (n, 2, 2)
 
 
-def oracle_fixes(world: World) -> OracleFixes:
+def oracle_fixes(world: World, wanted: Mask | np.bool_ = np.True_) -> OracleFixes:
     fixes = OracleFixes(np.full((len(world.events), 2), np.nan), np.full((len(world.events), 2, 2), np.nan))
     rows = np.flatnonzero(world.direct)
-    rows = rows[(world.bangs & (world.num_direct() >= MIN_REPORTS))[world.origins["event"][rows]]]
+    rows = rows[(wanted & world.bangs & (world.num_direct() >= MIN_REPORTS))[world.origins["event"][rows]]]
     num_batches = -(-len(rows) // _REPORTS_PER_BATCH)
     for batch in range(num_batches):
         sightings = Sightings(world, rows[world.origins["event"][rows] % num_batches == batch])

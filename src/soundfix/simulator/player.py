@@ -5,135 +5,111 @@ waits are counted from then. Another process makes the world, so that its bursts
 """
 
 import asyncio
-import logging
+import bisect
 import re
-import ssl
 import time
-from array import array
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import AsyncExitStack, aclosing, closing
-from dataclasses import dataclass, field, replace
-from itertools import cycle
+from contextlib import aclosing, closing
+from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
-from soundfix.client import Client, ClientOptions, Refused, Unreachable
 from soundfix.cluster.helpers import Stream
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.errors import InputError
+from soundfix.model.report import Report
+from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import report_lines, written_deliveries
 from soundfix.simulator.radio import deliveries
 from soundfix.simulator.scoring.figures import Figures, percentile
+from soundfix.simulator.senders import (
+    SEND_COLUMNS,
+    UPLINK_WAYS,
+    Destination,
+    Due,
+    Sender,
+    Way,
+    as_uplink,
+    sending,
+)
 from soundfix.simulator.stage import Stage
 
 LEAD_S = 5.0
 """How far ahead a world should start, so that its first slice is ready in time."""
 
-_LOG = logging.getLogger(__name__)
 _NODE_URL = re.compile(r"https?://[^\s/@?#]+(/[^\s?#]*)?")
+_BROKER_URL = re.compile(r"mqtts?://[^\s/@?#:]+(:[0-9]{1,5})?/?")
 _TICK_S = 0.004
-_GATEWAY = ClientOptions(patience_s=0.1)  # several times a healthy acknowledgement
-_WARNING_PERIOD_S = 10.0
-_MAX_OPEN_BATCHES = 64  # beyond this, reports that are due wait and leave together
-_SEND_COLUMNS = ("due", "sent", "acknowledged", "reports", "rejected")
-_PIECE_LINES = 2000  # taking over a piece this small holds the loop for well under a millisecond
+_PIECE_LINES = 2000  # taking over a piece this small holds the loop for about a millisecond
 _PIECES_AHEAD = 30
 
-_Piece = tuple[Floats, list[bytes]]
-"""Report lines, and the Unix times at which they fall due."""
+_Piece = tuple[list[float], list[int], list[str], list[bytes]]
+"""The columns of some `Due` reports, which pass between processes faster than their rows would."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class Playback:
-    urls: tuple[str, ...]
-    token: str = field(repr=False)
-    shard: tuple[int, int] = (0, 1)  # this player has every array whose number is I modulo N
-    out: Path | None = None  # gets the whole world, and sends.csv with this player's batches
-    tls: ssl.SSLContext | None = None
+class Playback(Destination):
+    way: Way = "batches"
+    shard: tuple[int, int] = (0, 1)  # see `shard_deliveries`
+    out: Path | None = None  # gets the whole world, and sends.csv with this player's requests
 
     def __post_init__(self) -> None:
-        for url in self.urls:
-            if not _NODE_URL.fullmatch(url):
-                raise InputError("a node's address looks like http://127.0.0.1:8401")
-        if not re.fullmatch(r"[!-~]+", self.token):
+        if self.way == "mqtt":
+            if len(self.urls) != 1 or not _BROKER_URL.fullmatch(self.urls[0]):
+                raise InputError("give one broker's address, such as mqtt://127.0.0.1:1883")
+        elif not all(map(_NODE_URL.fullmatch, self.urls)):
+            raise InputError(
+                "a node's address looks like http://127.0.0.1:8401. For a broker, give --via mqtt"
+            )
+        elif not re.fullmatch(r"[!-~]+", self.token):
             raise InputError("playing needs a device token: give --token, or set SOUNDFIX_TOKEN")
 
 
-class _Uplink:
-    """One gateway for each node. Each prefers its own node, and moves on from one that fails."""
-
-    def __init__(self, gateways: list[Client]) -> None:
-        self._gateways = cycle(gateways)
-        self._warned_s = 0.0
-        self.room = asyncio.Semaphore(_MAX_OPEN_BATCHES)
-        self.sends = array("d")  # rows of _SEND_COLUMNS, end to end
-
-    async def send(self, due_s: float, lines: list[bytes]) -> None:
-        """Send until acknowledged, then give back the room that the caller took."""
-        gateway, sent_s, receipt = next(self._gateways), time.time(), None
-        while receipt is None:
-            try:
-                receipt = await gateway.call("POST", "/v1/reports", body=b"".join(lines))
-            except Refused as error:
-                raise InputError(f"the service refused the reports: {error}") from error
-            except Unreachable as error:
-                if time.time() - self._warned_s > _WARNING_PERIOD_S:
-                    self._warned_s = time.time()
-                    _LOG.warning("No node is taking reports; still trying. %s", error)
-        self.sends.extend((due_s, sent_s, time.time(), len(lines), len(receipt["rejected"])))
-        self.room.release()
-
-
 async def play(stage: Stage, playback: Playback) -> Figures:
-    """Return, with the counts and waits of the run, once every report has been acknowledged."""
-    async with AsyncExitStack() as stack:
-        urls, token = playback.urls, playback.token
-        options = replace(_GATEWAY, tls=playback.tls)
-        rotations = [urls[first:] + urls[:first] for first in range(len(urls))]
-        uplink = _Uplink([await stack.enter_async_context(Client(own, token, options)) for own in rotations])
-        pieces = await stack.enter_async_context(aclosing(_fetch_pieces(stage, playback)))
-        try:
-            async with asyncio.TaskGroup() as batches:
-                async for piece in pieces:
-                    await _send_when_due(piece, uplink, batches)
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
-    sends = np.reshape(uplink.sends, (-1, len(_SEND_COLUMNS)))
+    """Return, with the counts and waits of the run, once every report has been sent."""
+    assert stage.scenario.framed or playback.way not in UPLINK_WAYS, "the world must hold what frames carry"
+    async with sending(playback.way, playback) as sender, aclosing(_fetch_pieces(stage, playback)) as pieces:
+        async for piece in pieces:
+            await _send_when_due(piece, sender)
+    sends = np.reshape(sender.sends, (-1, len(SEND_COLUMNS)))
     if playback.out:
-        header = ",".join(_SEND_COLUMNS)
+        header = ",".join(SEND_COLUMNS)
         np.savetxt(playback.out / "sends.csv", sends, "%.15g", ",", header=header, comments="")
     return _figures(sends)
 
 
-async def _send_when_due(piece: _Piece, uplink: _Uplink, batches: asyncio.TaskGroup) -> None:
-    due_s, lines = piece
-    first = 0
-    while first < len(lines):
+async def _send_when_due(piece: _Piece, sender: Sender) -> None:
+    due_s, reports, first = piece[0], list(map(Due, *piece)), 0
+    while first < len(reports):
         await asyncio.sleep(max(due_s[first] - time.time(), _TICK_S))
-        await uplink.room.acquire()
-        last = max(int(np.searchsorted(due_s, time.time())), first + 1)
-        batches.create_task(uplink.send(due_s[first], lines[first:last]))
+        await sender.until_room()
+        last = max(bisect.bisect(due_s, time.time()), first + 1)
+        await sender.take(reports[first:last])
         first = last
 
 
 def _figures(sends: Floats) -> Figures:
     due_s, sent_s, acknowledged_s, reports, rejected = sends.T
-    return {
-        "reports": float(reports.sum()),
-        "rejected": float(rejected.sum()),
-        "batches": len(sends),
+    figures = {
+        "reports": reports.sum(),
+        "rejected": rejected.sum(),
+        "unacknowledged": reports[np.isnan(acknowledged_s)].sum(),
         "ack_p50_s": percentile(acknowledged_s - sent_s, 50),
         "ack_p99_s": percentile(acknowledged_s - sent_s, 99),
         "ack_worst_s": percentile(acknowledged_s - sent_s, 100),
         "send_lag_p99_s": percentile(sent_s - due_s, 99),
     }
+    return {name: float(value) for name, value in figures.items()} | {"batches": len(sends)}
 
 
 async def _fetch_pieces(stage: Stage, playback: Playback) -> AsyncGenerator[_Piece, None]:
     """The maker's pieces, each fetched while the one before is played."""
     loop = asyncio.get_running_loop()
-    with closing(Stream(_PIECES_AHEAD, _make_pieces, stage, playback.shard, playback.out)) as pieces:
+    with closing(
+        Stream(_PIECES_AHEAD, _make_pieces, stage, playback.way, playback.shard, playback.out)
+    ) as pieces:
         fetching = loop.run_in_executor(None, next, pieces, None)
         try:
             while piece := await fetching:
@@ -143,10 +119,34 @@ async def _fetch_pieces(stage: Stage, playback: Playback) -> AsyncGenerator[_Pie
             fetching.cancel()
 
 
-def _make_pieces(stage: Stage, shard: tuple[int, int], out: Path | None) -> Iterator[_Piece]:
-    for delivered in written_deliveries(stage, out) if out else deliveries(stage):
-        own = delivered[delivered["detection"]["array"] % shard[1] == shard[0]]
+def shard_deliveries(
+    stage: Stage, shard: tuple[int, int], out: Path | None = None, *, by_gateway: bool = False
+) -> Iterator[Table]:
+    """Yield the deliveries of shard I of N: of each district, gateway or array whose number is I modulo N.
+
+    Other districts are made only if the whole world is to be written.
+    """
+    unit = stage.fleet.devices["gateway"] if by_gateway else np.arange(len(stage.fleet.names))
+    slices = written_deliveries(stage, out) if out else deliveries(stage)
+    if stage.scenario.district_arrays:
+        districts = Districts(stage)
+        unit, slices = districts.of_array, slices if out else districts.merged(districts.shard(*shard))
+    for delivered in slices:
+        yield delivered.compress(unit[delivered["detection"]["array"]] % shard[1] == shard[0])
+
+
+def _make_pieces(stage: Stage, way: Way, shard: tuple[int, int], out: Path | None) -> Iterator[_Piece]:
+    fleet, decode = stage.fleet, msgspec.json.Decoder(Report).decode
+    for own in shard_deliveries(stage, shard, out, by_gateway=way == "gateways"):
         for first in range(0, len(own), _PIECE_LINES):
             piece = own[first : first + _PIECE_LINES]
-            lines = report_lines(stage, piece, received=False).splitlines(keepends=True)
-            yield stage.start_unix_s + piece["received_s"], lines
+            arrays, lines = (
+                piece["detection"]["array"],
+                report_lines(stage, piece, received=False).splitlines(True),
+            )
+            yield (
+                (stage.start_unix_s + piece["received_s"]).tolist(),
+                fleet.devices["gateway"][arrays].tolist(),
+                [fleet.names[array] for array in arrays.tolist()],
+                [as_uplink(decode(line)) for line in lines] if way in UPLINK_WAYS else lines,
+            )

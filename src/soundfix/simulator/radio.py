@@ -9,6 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from soundfix.formats.frames import SEQ_MODULUS, TICKS_PER_S
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.simulator.detector import DETECTION
@@ -111,6 +112,10 @@ class _Transmitters:
         seq = _count(array, boot, fleet.clocks["first_seq"][clock], self._counters)
         sent["seq"] = seq % fleet.devices["seq_modulus"][array]
         sent["array_time_s"] = onset_s + fleet.clock_error_s(clock, onset_s)
+        if self._stage.scenario.framed:
+            start_s = self._stage.start_unix_s
+            ticks = np.rint((start_s + sent["array_time_s"]).clip(0) * TICKS_PER_S)
+            sent["seq"], sent["array_time_s"] = sent["seq"] % SEQ_MODULUS, ticks / TICKS_PER_S - start_s
         sent["received_s"] = self._leaves_s(array, onset_s)
         return self._over_the_air(sent)
 

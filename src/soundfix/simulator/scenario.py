@@ -10,12 +10,13 @@ QUIET_SHOTS_PER_ARRAY_S = 6 / 60 / 86_400
 DAY_S = 86_400.0
 YEAR_S = 365 * DAY_S
 MIN_ARRAYS = 8  # one for each phone tie
-MAX_ARRAYS = 100_000
+MAX_ARRAYS = 400_000
 MAX_FALSE_SHARE = 0.9
 MAX_NOISE = 5.0
 MAX_TEST_SOUNDS_PER_KM2 = 100.0
 MAX_EVENTS = 20_000_000  # the table of sounds is held whole, at about 100 bytes each
 _SONGS_PER_ARRAY_S = 2.5  # about the most that a chorus can draw
+_DISTRICT_ARRAYS = 2000  # scoring 20 minutes of such a district takes 2.5 GB
 
 EFFECTS = (
     *("rain", "rifles", "saws", "sky", "dawn", "islands", "steps", "leap", "mountains", "slope", "flat"),
@@ -65,6 +66,8 @@ class Scenario:
     test_sounds_per_km2: float = 0.0  # horn blasts at noted places and times, which follow the drop
     battery_days: float = 0.0  # between rounds of battery changes; 0 for none
     reboot_days: float | None = None  # between one array's other reboots, on average; None draws it
+    district_arrays: int = 0  # if not 0, the world is made in districts of about this size, each by itself
+    framed: bool = False  # counters and times are those that fit a radio frame
     effects: frozenset[str] = frozenset()
     noise: float = 1.0  # multiplies the drawn errors of time and direction, and the odds of a false detection
 
@@ -73,6 +76,11 @@ class Scenario:
             raise InputError(f"a world has {MIN_ARRAYS} to {MAX_ARRAYS:,} arrays, not {self.num_arrays:,}")
         if unknown := self.effects.difference(EFFECTS):
             raise InputError(f"no effect is called {min(unknown)!r}; there are {', '.join(EFFECTS)}")
+        changing = (
+            self.effects or self.churn or self.rollout or self.camp_share or self.silence_s or self.quiet
+        )
+        if self.district_arrays and changing:
+            raise InputError(f"{self.name} is made district by district, and takes no effects: resize `park`")
         if not 0 < self.noise <= MAX_NOISE:
             raise InputError(f"the noise factor must be above 0 and at most {MAX_NOISE:g}")
         birds = bool(self.effects & {"dawn", "chorus", "mixed"})
@@ -126,6 +134,10 @@ SCENARIOS = {
         Scenario(name="grove", num_arrays=60, events_per_array_s=2.5 / 60, heartbeat_s=30.0),
         Scenario(name="fernmoor", num_arrays=800),
         Scenario(name="park", num_arrays=20_000, duration_s=300.0, gateways=True),
+        *(
+            Scenario(name=name, num_arrays=size, gateways=True, uneven=True, district_arrays=_DISTRICT_ARRAYS)
+            for name, size in (("province", 65_000), ("reserve", 260_000))
+        ),
         Scenario(name="camps", num_arrays=200, camp_share=0.9, thermometer_share=0.0),
         Scenario(name="churn", num_arrays=800, churn=True),
         Scenario(name="weather", num_arrays=400, two_parts=True, storm=True, heartbeat_s=30.0),

@@ -44,14 +44,21 @@ _HABITS = (
 _QUIET_HABITS = (replace(_HABITS[0], share=1.0),)
 
 
+def busyness(land: Land, rng: np.random.Generator) -> Floats:
+    """By raster cell: the relative traffic of an uneven site."""
+    return np.exp(Waves.draw(rng, 3000.0, 12_000.0).at(land.cells_m))
+
+
 class _Haunts:
     """Where sources turn up."""
 
-    def __init__(self, scenario: Scenario, land: Land, rng: np.random.Generator) -> None:
+    def __init__(
+        self, scenario: Scenario, land: Land, rng: np.random.Generator, weights: Floats | None
+    ) -> None:
         self._land = land
         self._camp_share = scenario.camp_share
-        busy = Waves.draw(rng, 3000.0, 12_000.0).at(land.cells_m)
-        self._cell_weights = np.exp(busy) if scenario.uneven else None
+        busy = busyness(land, rng)
+        self._cell_weights = busy if scenario.uneven and weights is None else weights
         count = max(3, scenario.num_arrays // _ARRAYS_PER_CAMP)
         self._camps_m = land.scatter(rng, count)
         headings = np.arctan2(-self._camps_m[:, 1], -self._camps_m[:, 0]) + rng.normal(0, 0.5, count)
@@ -67,9 +74,15 @@ class _Haunts:
         return np.where(rng.random((count, 1)) < self._camp_share, near_m, anywhere_m)
 
 
-def draw_sounds(scenario: Scenario, land: Land, rng: np.random.Generator, horn_blasts: Floats) -> Table:
+def draw_sounds(
+    scenario: Scenario,
+    land: Land,
+    rng: np.random.Generator,
+    horn_blasts: Floats,
+    cell_weights: Floats | None = None,
+) -> Table:
     """Every sound, in time order. `horn_blasts` is (n, 3): time, x and y."""
-    haunts = _Haunts(scenario, land, rng)
+    haunts = _Haunts(scenario, land, rng, cell_weights)
     habits = _QUIET_HABITS if scenario.quiet else _HABITS
     parts = [_habit_sounds(habit, scenario, land, haunts, rng) for habit in habits]
     parts.append(_sounds(land, rng, HORN, horn_blasts[:, 0], horn_blasts[:, 1:]))

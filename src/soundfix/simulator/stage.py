@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.simulator.air import Air, draw_air, with_seasons
 from soundfix.simulator.churn import with_churn
 from soundfix.simulator.faults import FAULTS, with_lean
@@ -17,7 +17,7 @@ from soundfix.simulator.phones import Phones, draw_ties
 from soundfix.simulator.rifles import BULLET, draw_bullets
 from soundfix.simulator.rollout import with_rollout
 from soundfix.simulator.scenario import EFFECTS, Scenario
-from soundfix.simulator.sounds import draw_sounds
+from soundfix.simulator.sounds import SOUND, draw_sounds
 from soundfix.simulator.sources import Source, draw_saws, draw_sky
 from soundfix.simulator.spells import Shower, draw_birdsong, draw_showers, draw_songs, with_lull
 
@@ -36,13 +36,14 @@ class Stage:
     land: Land
     air: Air
     fleet: Fleet
-    sounds: Table  # bangs, in time order
+    sounds: Table  # bangs, in time order; none where districts draw their own
     ties: Table
     test_sounds: Table  # as the crew noted them
     bullets: Table
     sources: tuple[Source, ...]  # numbered as events after the last of `sounds`
     showers: tuple[Shower, ...]
     birdsong_s: tuple[float, float] | None
+    reflectors_m: Floats | None = None  # a district's, which it shares with its neighbours
 
 
 def random_stream(scenario: Scenario, seed: int, purpose: str) -> np.random.Generator:
@@ -86,7 +87,11 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
     for effect, fault in FAULTS.items():
         if effect in effects:
             fleet = fault(fleet, scenario, stream(effect))
-    sounds = with_lull(draw_sounds(scenario, land, stream("sounds"), horn_blasts), scenario, stream("lull"))
+    sounds = np.zeros(0, SOUND)
+    if not scenario.district_arrays:
+        sounds = with_lull(
+            draw_sounds(scenario, land, stream("sounds"), horn_blasts), scenario, stream("lull")
+        )
     if birdsong_s := draw_birdsong(scenario, stream("birdsong")):
         sounds = np.concatenate([sounds, draw_songs(scenario, land, laws, birdsong_s, stream("songs"))])
         sounds = sounds.take(np.argsort(sounds["time_s"], kind="stable"))

@@ -44,7 +44,7 @@ def make_world(scenario: str = "grove", seed: int = 1, folder: Path | None = Non
         return load_world(folder or scratch)
 
 
-def true_calibration(world: World) -> Calibration:
+def true_calibration(world: World, noise_from: World | None = None) -> Calibration:
     """One untied frame in the truth's own axes. Its placements are row for row with the world's."""
     position_m = world.placements["position_m"]
     region = _tiles(position_m)
@@ -57,7 +57,7 @@ def true_calibration(world: World) -> Calibration:
         arrays=_arrays(world, clocks),
         placements=_placements(world, region),
         clocks=clocks,
-        noise=_noise(world),
+        noise=_noise(noise_from or world),
     )
 
 

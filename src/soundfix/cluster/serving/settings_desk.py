@@ -13,6 +13,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write, write_once
 from soundfix.model.errors import InputError
 from soundfix.store.records import LEADER, Put
+from soundfix.store.senders import FIRST_TOKEN_MAX_UNPLACED
 from soundfix.store.settings import (
     TOKEN_PREFIX,
     VALUE_PREFIX,
@@ -152,6 +153,8 @@ class SettingsDesk:
         """Store those that the site has never had, so that a revoked one stays revoked."""
         for digest, role in digests.items():
             token = new_token(digest, role, f"first {role} token", self._presence.now_s())
+            if role == "device":
+                token = msgspec.structs.replace(token, max_unplaced=FIRST_TOKEN_MAX_UNPLACED)
             await write_once(self._replica, TOKEN_PREFIX + digest, _encode(token))
 
     async def _put(self, key: str, value: bytes | None, term: int) -> None:

@@ -94,6 +94,10 @@ def recall_figures(world: World, feed: Feed, verdicts: Verdicts, since_s: float)
     } | prefixed("recall", by_spell)
 
 
+def allowed_semi_major_m(oracle_major_m: float) -> float:
+    return float(np.fmax(_WIDEST_M, _WIDEST_OVER_ORACLE * oracle_major_m))
+
+
 def accuracy_figures(
     world: World, feed: Feed, maps: list[Map], offset_m: Floats, oracle: OracleFixes
 ) -> Figures:
@@ -104,7 +108,6 @@ def accuracy_figures(
     both: Ints = np.flatnonzero(~np.isnan(oracle_error_m))
     oracle_area_m2 = np.pi * SIGMAS_95**2 * np.sqrt(np.linalg.det(oracle.covariance_m2[event[both]]))
     oracle_major_m = median(SIGMAS_95 * np.sqrt(np.linalg.eigvalsh(oracle.covariance_m2[event[both]])[:, 1]))
-    allowed_m = float(np.fmax(_WIDEST_M, _WIDEST_OVER_ORACLE * oracle_major_m))
     scaled_m = offsets(world, feed, maps, real[both], world.events["position_m"][event[both]], scaled=True)
     return {
         "first.median_m": median(error_m[feed.first]),
@@ -113,7 +116,7 @@ def accuracy_figures(
         "final.median_m": median(error_m[feed.final]),
         "final.p95_m": percentile(error_m[feed.final], 95),
         "final.semi_major_m": median(major_m[feed.final]),
-        "final.semi_major_over_allowed": median(major_m[feed.final]) / allowed_m,
+        "final.semi_major_over_allowed": median(major_m[feed.final]) / allowed_semi_major_m(oracle_major_m),
         "final.error_over_oracle": median(error_m[real[both]]) / median(oracle_error_m),
         "final.scaled_error_over_oracle": median(np.hypot(*scaled_m.T)) / median(oracle_error_m),
         "final.area_over_oracle": median((np.pi * major_m * minor_m)[real[both]]) / median(oracle_area_m2),

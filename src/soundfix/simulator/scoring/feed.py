@@ -53,10 +53,11 @@ class Feed:
     true_event: Ints  # by line: the event that gave more than half of its reports, or NO_EVENT
     heard_s: Floats  # by line: the mean true onset of its reports; NaN without any
     next_line: Ints  # by line: its event's next, or len(lines)
+    counted: Mask | np.bool_ = np.True_  # by line: false where another tile answers for it
 
     @property
     def located(self) -> Mask:
-        located: Mask = self.lines["status"] == LOCATED
+        located: Mask = (self.lines["status"] == LOCATED) & self.counted
         return located
 
     @property

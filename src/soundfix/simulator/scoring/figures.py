@@ -7,14 +7,35 @@ from soundfix.model.arrays import Floats, Mask
 Figures = dict[str, float]
 
 
+class Share(float):
+    """It remembers what it is a share of, so that those of several tiles can be put together."""
+
+    count: int
+
+
+class Percentile(float):
+    """It remembers its values, for the same reason."""
+
+    percent: float
+    values: Floats
+
+
 def share(flags: Mask) -> float:
-    return float(flags.mean()) if len(flags) else np.nan
+    if not len(flags):
+        return np.nan
+    figure = Share(flags.mean())
+    figure.count = len(flags)
+    return figure
 
 
 def percentile(values: Floats, percent: float) -> float:
     """Always one of the values, so that an infinite one does not spoil its neighbour. NaNs are left out."""
     known = values[~np.isnan(values)]
-    return float(np.percentile(known, percent, method="inverted_cdf")) if len(known) else np.nan
+    if not len(known):
+        return np.nan
+    figure = Percentile(np.percentile(known, percent, method="inverted_cdf"))
+    figure.percent, figure.values = percent, known
+    return figure
 
 
 def median(values: Floats) -> float:

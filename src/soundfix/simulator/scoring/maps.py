@@ -129,6 +129,12 @@ def calibrated_at_s(world: World, maps: list[Map], *, one_frame: bool = True) ->
     return min(usable_s, default=np.inf)
 
 
+def cold_start_end_s(world: World, maps: list[Map]) -> float:
+    """A site that never calibrates is judged on all its sounds, and not excused from them."""
+    since_s = calibrated_at_s(world, maps, one_frame=False)
+    return since_s if since_s < world.header.end else world.header.start
+
+
 def _epochs(maps: list[Map]) -> dict[float, list[Map]]:
     epochs: dict[float, list[Map]] = {}
     for each in sorted(maps, key=lambda each: each.published_s):

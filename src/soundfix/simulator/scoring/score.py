@@ -12,7 +12,7 @@ from soundfix.simulator.oracle import oracle_fixes
 from soundfix.simulator.scoring import answers, waits
 from soundfix.simulator.scoring.feed import Feed, load_feed
 from soundfix.simulator.scoring.figures import Figures, share
-from soundfix.simulator.scoring.maps import Map, calibrated_at_s, load_maps, map_figures, step_figures
+from soundfix.simulator.scoring.maps import Map, cold_start_end_s, load_maps, map_figures, step_figures
 from soundfix.simulator.scoring.order import order_figures
 from soundfix.simulator.scoring.regions import region_figures
 from soundfix.simulator.scoring.verdicts import Verdicts, judge
@@ -38,9 +38,7 @@ def score_result(world: World, result: Path) -> Score:
     feed, regions = load_feed(result / "locations.jsonl", world), Names()
     maps = load_maps(result / "calibration.jsonl", world, feed.frames, regions)
     verdicts = judge(world, feed, maps)
-    # A site that never calibrates is judged on all its sounds, and not excused from them.
-    since_s = calibrated_at_s(world, maps, one_frame=False)
-    since_s = since_s if since_s < world.header.end else world.header.start
+    since_s = cold_start_end_s(world, maps)
     counted = world.events["time_s"] >= since_s
     figures = {
         "lines": len(feed.lines),

@@ -130,6 +130,7 @@ RIGHT_ANSWERS = (
 TIME = (
     Row("cold_start_s", "Cold start", "s", 120, scenarios=("fernmoor",), aim=60),
     Row("cold_start_s", "Cold start, at the park", "s", 400, scenarios=("park",), aim=150),
+    Row("cold_start_s", "Cold start, by gateways", "s", 420, scenarios=("province", "reserve"), aim=200),
     Row("wait.within_2s_of_third", "Within 2 s of the third report", "%", at_least=0.99),
     Row("wait.strict_within_2s_of_third", "  strictly", "%", aim=0.99, more_is_better=True),
     Row("wait.within_2s_of_sound", "Within 2 s of the sound", "%", at_least=0.99, scenarios=("fernmoor",)),
@@ -139,6 +140,7 @@ TIME = (
     Row("wait.p50_s", "Third report to feed, p50", "ms", 0.025, scenarios=("fernmoor",), aim=0.015),
     Row("wait.p99_s", "  p99", "ms", 0.15, scenarios=("fernmoor",), aim=0.06),
     Row("wait.p99_s", "  p99, at the park", "ms", 0.4, scenarios=("park",), aim=0.1),
+    Row("wait.p99_s", "  p99, above the park", "ms", 0.4, scenarios=("province", "reserve"), aim=0.15),
     Row("wait.own_p99_s", "Newest report to feed, p99", "ms"),
     Row("wait.own_first_p99_s", "  first revisions", "ms"),
     Row("recovery.reboot.median_s", "Back in use after a reboot, median", "s", 20),
