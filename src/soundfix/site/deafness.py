@@ -18,7 +18,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.model.tables import find_rows, widened
+from soundfix.model.tables import find_rows, joined, widened
 from soundfix.site.epoch import Epoch
 
 # A region is deafened by more false reports than true ones, over its usual clutter. Within these bounds, in
@@ -95,7 +95,13 @@ class Deafness:
 
     def _judge(self, span_s: float, epoch: Epoch) -> None:
         names, kept = epoch.region_names, math.exp(-span_s / _SMOOTHING_S)
-        reports = np.concatenate(self._reports or [np.zeros(0, REPORT)], dtype=REPORT)
+        reports = joined(np.zeros(0, REPORT), *self._reports)
+        is_calm = np.count_nonzero(reports["kind"] != HEARTBEAT_KIND) <= 1 + _DEAFENING_HZ[0] * span_s
+        if is_calm and not (self._listed_ids or self._deafened or self._swamped_s):
+            # So few reports would not deafen even a region of one array.
+            self._listed_hz = {name: kept * hz for name, hz in self._listed_hz.items()}
+            self._pointing, self.raining = kept * self._pointing, self.raining[:0]
+            return
         timely, swamped_s, deafened = _timely(reports, epoch), {}, {}
         counts = np.bincount(timely["array"], minlength=len(epoch.calibration.arrays))[epoch.placed]
         regions = epoch.calibration.placements["region"][epoch.calibration.arrays["placement"][epoch.placed]]

@@ -99,6 +99,9 @@ class Debtors:
             self._owed, self._put_off = _widened(self._owed, self._put_off), self._put_off[:0]
             self._retry_s, self._retry_wait_s = np.inf, min(2 * self._retry_wait_s, _LONGEST_RETRY_S)
         owing = self._owed["last_id"] >= 0
+        if not owing.any():
+            self._due, self._num_ripe, self._ripe_since_s = owing, 0, None
+            return None
         self._seen_s[owing & np.isnan(self._seen_s)] = now_s
         due = self._due = owing & np.pad(clocked, (0, len(owing)))[: len(owing)]
         if self._leading is not None:

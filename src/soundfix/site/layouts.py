@@ -123,8 +123,8 @@ class Layouts:
 
     def note_rain(self, arrays: Ints, now_s: float) -> None:
         """Say whose reports are nearly all false. They make no crowd, since the search has a budget."""
-        more = max(int(arrays.max(initial=-1)) + 1 - len(self._rained_s), 0)
-        self._rained_s = np.pad(self._rained_s, (0, more), constant_values=-math.inf)
+        if (more := int(arrays.max(initial=-1)) + 1 - len(self._rained_s)) > 0:
+            self._rained_s = np.pad(self._rained_s, (0, more), constant_values=-math.inf)
         self._rained_s[arrays] = now_s
 
     def move_on(self, epoch: Epoch, now_s: float, most_parts: int) -> bool:

@@ -143,14 +143,22 @@ class Reachability:
         )
 
     def outlook(self) -> tuple[float, Mask]:
-        """Return the earliest time by which many more arrays can have missed their heartbeats.
+        """Return the earliest time by which silence can change the verdicts on many arrays.
 
-        Return also the arrays that are unreachable now, if they are many. Fewer change no region's state.
+        Return also the arrays whose next report may do so: those that send no heartbeats, and those that are
+        unreachable now. Either count only if they are many, since fewer change no region's state.
         """
-        rows = self._rows
+        rows, site = self._rows, self._site
         many = min(math.ceil(_MANY_SHARE * len(rows)), _MANY_ARRAYS)
-        missed_s = np.sort(np.append(self._missed_s()[~rows["unreachable"]], np.full(many + 1, np.inf)))
-        return float(missed_s[max(many - 1, 0)]), rows["unreachable"] & (rows["unreachable"].sum() >= many)
+        beatless, cut_off = np.isnan(rows["beat_gap_s"]), rows["unreachable"]
+        due_s = np.where(beatless, rows["heard_s"] + _patience_s(rows), self._missed_s())
+        if are_many := beatless.sum() >= many:
+            hushed_s = site["heard_s"] + _patience_s(site)
+            due_s = np.where(np.isnan(rows["beat_s"]) & beatless, np.minimum(due_s, hushed_s), due_s)
+        due_s = np.append(due_s[~cut_off & ~self.overdue], np.full(many + 1, np.inf))
+        return float(np.sort(due_s)[max(many - 1, 0)]), beatless & are_many | cut_off & (
+            cut_off.sum() >= many
+        )
 
     def skip(self, leap_s: float) -> None:
         """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
@@ -190,7 +198,8 @@ class Reachability:
         self.overdue = rows["overdue"] | (hushed & np.isnan(rows["beat_gap_s"]) & np.isnan(rows["beat_s"]))
         if len(epoch.placed) > _NEAREST_TO_SOUND:
             self._survey(epoch)
-            self._count_misses(now_s, epoch)
+            if self._sounds:
+                self._count_misses(now_s, epoch)
             self._spread(now_s, epoch)
         self._sounds = [sound for sound in self._sounds if sound[0] > now_s - _GRACE_S]
         if now_s - self._spots_since_s > _SPOT_S:
@@ -287,11 +296,10 @@ def _patience_s(rows: Table) -> Floats:
     """Return the silence that makes each row overdue. Heartbeats have a rule of their own."""
     told_s = rows["told_patience_s"] * (rows["num_gaps"] * _GAP_MEMORY < 1)
     habit_s = np.maximum(_OVERDUE_GAPS * rows["gap_s2"] / rows["gap_s"], told_s)
-    return np.select(
-        [~np.isnan(rows["beat_gap_s"]), ~np.isnan(rows["beat_s"])],
-        [np.inf, _MOST_PATIENCE_S],
-        habit_s.clip(_LEAST_PATIENCE_S, _MOST_PATIENCE_S),
+    beatless_s = np.where(
+        np.isnan(rows["beat_s"]), habit_s.clip(_LEAST_PATIENCE_S, _MOST_PATIENCE_S), _MOST_PATIENCE_S
     )
+    return np.where(np.isnan(rows["beat_gap_s"]), beatless_s, np.inf)
 
 
 def _encode(spans_s: Floats) -> bytes:

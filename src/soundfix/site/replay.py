@@ -214,6 +214,9 @@ def replay(
             now_s = math.inf
         else:
             now_s = max(now_s + _STEP_S, _stride_end_s(cursor, site, now_s, now_s - sounded_s))
+            while pending and pending.round.calibration is None and pending.published_s < now_s:
+                yield pending
+                pending = next(rounds, None)
         now_s = min(now_s, pending.published_s if pending else math.inf)
 
 
