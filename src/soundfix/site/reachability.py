@@ -23,6 +23,7 @@ from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
 from soundfix.site.epoch import Epoch
 
 _MISSED_BEATS = 2.5  # one lost heartbeat is normal on a lossy radio; two in a row are rare
@@ -151,14 +152,13 @@ class Reachability:
         rows, site = self._rows, self._site
         many = min(math.ceil(_MANY_SHARE * len(rows)), _MANY_ARRAYS)
         beatless, cut_off = np.isnan(rows["beat_gap_s"]), rows["unreachable"]
-        due_s = np.where(beatless, rows["heard_s"] + _patience_s(rows), self._missed_s())
-        if are_many := beatless.sum() >= many:
-            hushed_s = site["heard_s"] + _patience_s(site)
-            due_s = np.where(np.isnan(rows["beat_s"]) & beatless, np.minimum(due_s, hushed_s), due_s)
-        due_s = np.append(due_s[~cut_off & ~self.overdue], np.full(many + 1, np.inf))
-        return float(np.sort(due_s)[max(many - 1, 0)]), beatless & are_many | cut_off & (
-            cut_off.sum() >= many
-        )
+        missed_s = np.sort(np.append(self._missed_s()[~cut_off & ~beatless], np.full(many + 1, np.inf)))
+        until_s, awaited = float(missed_s[max(many - 1, 0)]), cut_off & (cut_off.sum() >= many)
+        if beatless.sum() < many:
+            return until_s, awaited
+        waiting = rows[beatless & ~self.overdue]
+        watched = joined(waiting, site) if np.isnan(waiting["beat_s"]).any() else waiting
+        return float((watched["heard_s"] + _patience_s(watched)).min(initial=until_s)), awaited | beatless
 
     def skip(self, leap_s: float) -> None:
         """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
