@@ -5,6 +5,7 @@ import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.neighbours import slipped_run
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import Calibration
 from soundfix.site.epoch import Epoch
@@ -68,6 +69,22 @@ def test_the_first_sounds_are_not_put_where_slipped_rows_happen_to_fit_them():
     assert np.abs(sounds["position_m"][:, :2] @ [1, 1j] - made).max() < 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/half-slipped-survey-guesses.md")
-def test_a_slip_is_found_among_rows_that_are_in_no_order_of_place():
-    assert calibrated(surveyed(slice(21, None), 1, in_order=False)[0].last).max() < 21
+@pytest.mark.parametrize("slip", [1, -1])
+def test_a_slip_is_found_among_rows_that_are_in_no_order_of_place(slip):
+    found = surveyed(slice(21, None), slip, in_order=False)[0].last
+    assert set(range(21, NUM_ARRAYS)) <= {array for array, _ in found.rejected_ties}
+    assert set(range(19)) <= set(calibrated(found).tolist())
+
+
+@pytest.mark.parametrize("in_order", [True, False])
+@pytest.mark.parametrize(("hz", "rain_hz"), [(1.5, 0.0), (0.1, 0.3), (0.02, 1.0)])
+def test_arrays_that_report_together_show_no_slip_in_a_right_survey(in_order, hz, rain_hz):
+    for seed in range(10):
+        plain = Plain(seed)
+        places = np.array(plain.grid(7, 6))
+        plain.put(range(NUM_ARRAYS), places := places if in_order else plain.rng.permutation(places))
+        plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
+        plain.shots(0, round(END_S * hz), 1 / hz)
+        plain.false_reports(0, END_S, rain_hz)
+        places_m = np.column_stack([places.real, places.imag])
+        assert slipped_run(places_m, plain.reports["array"], plain.reports["array_time_s"]) == slice(0)

@@ -12,6 +12,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.restating import Passage, Survey, has_moved
+from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.test_places import ALL, PLACES_M, START_S, Site, causes, errors_m, tie
 
 SURVEY = [tie(array, PLACES_M[array]) for array in ALL]
@@ -183,10 +184,14 @@ def test_borrowed_places_outlast_a_tie_that_is_taken_again_unless_it_lies_elsewh
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retaken-tie-unplaces-the-rest.md")
 def test_borrowed_places_return_when_a_wrong_tie_is_undone_after_a_restart():
     site, ties = with_loans()
-    assert Surveyed(ties, site.run([tie(0, PLACES_M[0] + 60), *ties[1:]])).state[1] == 12
+    before, wrong = site.last, [tie(0, PLACES_M[0] + 60), *ties[1:]]
+    lapsed = Surveyed(wrong, site.run(wrong))
+    block = pack_calibration(lapsed.last, None)
+    back = Surveyed(ties, unpack_calibration(block, unpack_tables([block], {})))
+    assert (lapsed.state[1], back.state[1]) == (9, 12) and not len(back.last.lapsed_loans)
+    assert back.last.placements["position_m"] == pytest.approx(before.placements["position_m"], abs=0.5)
 
 
 @pytest.mark.parametrize("boot", [0, 1], ids=["switched on", "rebooted"])

@@ -80,3 +80,31 @@ def test_many_ties_measure_the_bending_whatever_they_claim(claim_m):
 
 def test_a_few_ties_leave_the_bending_in_doubt():
     assert bent_site(8, 0.0) > 5.0
+
+
+def islands(*counts):
+    """Return the frames, and the usual shared sigma of each, of islands that have so many ties."""
+    rng, placements, roster = np.random.default_rng(0), np.zeros(40 * len(counts), PLACEMENT), Roster()
+    placements["array"] = [roster.arrays.add(f"a{row}") for row in range(len(placements))]
+    placements["region"], placements["until_s"] = placements["array"] // 40, np.inf
+    placements["position_m"][:, :2] = rng.uniform(-800, 800, (len(placements), 2))
+    placements["frame_from_array"], placements["sensing"] = np.eye(3), Sensing.FULL
+    regions = np.zeros(len(counts), REGION)
+    regions["frame"], regions["speed_mps"] = range(len(counts)), 343.0
+    frames = tuple(Frame(f"f{frame}", scale_sigma=0.002) for frame in range(len(counts)))
+    chart = Chart.resume(Calibration(frames, regions, placements=placements))
+    x_m, y_m, _ = placements["position_m"].T
+    lon, lat = projection((10.0, 20.0))(x_m + 4000 * placements["region"], y_m, inverse=True)
+    rows = [40 * frame + k for frame, count in enumerate(counts) for k in range(count)]
+    tying = Tying(chart, roster, (), 0.0)
+    tying.set_ties([Tie(f"a{row}", lat[row], lon[row], 5.0) for row in rows])
+    tied = tying.apply(chart.placements["shown"])
+    major_m2 = np.linalg.eigvalsh(tied.placements["shared_covariance_m2"])[:, 1]
+    return tied.frames, np.median(major_m2.reshape(-1, 40), axis=1) ** 0.5
+
+
+def test_a_frame_with_too_few_ties_is_widened_or_else_says_so():
+    (alone,), (alone_m,) = islands(2)
+    (few, many), (few_m, _) = islands(2, 6)
+    assert (alone.unconfirmed, few.unconfirmed, many.unconfirmed) == (False, True, False)
+    assert alone_m > 25 and few_m < alone_m / 2

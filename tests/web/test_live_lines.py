@@ -41,3 +41,18 @@ def test_a_calibrated_array_that_is_overdue_is_not_working_and_its_epoch_does_no
     assert node.ask("GET", "/v1/condition").json["working"] == 1
     assert node.ask("GET", "/v1/calibration").body == stored
     assert node.ask("GET", "/v1/calibration?live=true&epoch=1").status == 400
+
+
+def test_a_tied_array_is_at_its_tie_at_once_until_it_has_a_place(node):
+    beat(node)
+    ties = f"array,lat,lon,time\n{NAMES[0]},54.2,-2,1700000000\n{NAMES[0]},54.1,-2,\nboxed,54.3,-2,"
+    node.ask("POST", "/v1/ties", ties)
+    lines = live(node)
+    assert [(lines[name]["lat"], lines[name]["reason"]) for name in (NAMES[0], "boxed")] == [
+        (54.2, "unlinked"),
+        (54.3, "unheard"),
+    ]
+    assert lines["boxed"]["at_tie"] and 15 < lines["boxed"]["ellipse"]["semi_major_m"] < 20
+    assert "lat" not in lines[NAMES[1]]
+    node.calibrate(calibration(Axes("f1")))
+    assert "x" in (line := live(node)[NAMES[0]]) and "at_tie" not in line

@@ -213,6 +213,21 @@ JUDGED_TIE = np.dtype(
     align=True,
 )
 
+# A place that a map from ties has borrowed and may not use for now, or one of the ties that those rest on.
+LAPSED_LOAN = np.dtype(
+    [
+        ("array", "i4"),
+        ("is_place", "?"),
+        ("lat", "f8"),
+        ("lon", "f8"),
+        ("accuracy_m", "f8"),
+        ("heading_deg", "f8"),  # NaN without one
+        ("from_s", "f8"),
+        ("until_s", "f8"),
+    ],
+    align=True,
+)
+
 NO_ROW = -1
 EVERY_BOOT = 2**63 - 1
 """The boot of an array whose clock runs on from boot to boot. A clock with this boot reads any."""
@@ -257,7 +272,7 @@ class Frame:
     """Its regions' sigmas already cover the air's changes for so long on either side of `air_time_s`."""
     unconfirmed: bool = False
     """Its ties do not show where it now lies: most arrays were rehung since, or the newest ties put it
-    elsewhere and nobody has said why. Its ellipses allow for that."""
+    elsewhere and nobody has said why, or it has too few of the site's ties to show a wrong one."""
     z_unsure: bool = False
     """Its arrays are flat, so its hills may really be hollows."""
 
@@ -293,6 +308,7 @@ class Calibration:
     unproven_lags: tuple[tuple[float, float], ...] = ()
     """Rising site times, each with how late sounds are dated from then on, if what has been taken for a step
     back of all the clocks was a slower link."""
+    lapsed_loans: Table = field(default_factory=lambda: np.zeros(0, LAPSED_LOAN))
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
     forgotten: tuple[str, ...] = ()

@@ -111,6 +111,8 @@ class RegionReason(StrEnum):
     """Most of its arrays cannot be used, since their clocks or their places are lost."""
     QUIET = "quiet"
     """Most of its arrays send no heartbeats, and have been silent for far longer than usual."""
+    TIES = "ties"
+    """Its ties do not show where it now lies on the Earth."""
     REBOOTED = "rebooted"
     """Most of its arrays have rebooted, and no sound has shown that they still stand where they stood."""
     DEAFENED = "deafened"

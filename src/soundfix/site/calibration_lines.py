@@ -63,6 +63,8 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     """In live lines only: when its newest report or heartbeat was received."""
     refusal: str | None = None
     """Why the last attempt to place it or to find its clock was declined."""
+    at_tie: bool | None = None
+    """In live lines only: it has no place yet, and `lat`, `lon` and `ellipse` are its newest tie's."""
     provisional: bool | None = None
     """Its position is in use, but rests on few spots, so its ellipse is wide."""
     x: float | None = None

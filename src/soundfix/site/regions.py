@@ -19,7 +19,8 @@ UNPLACED = "unplaced"
 # hear, and gives none of them away.
 _BOX_GRID_M = 500.0
 _NEWS_SHARE = 0.1  # a smaller change in the reachable share is not worth a line on every feed
-_DOUBTS = (RegionReason.REBOOTED, RegionReason.QUIET)  # these are a lack of evidence, and no known fault
+# These are a lack of evidence, and no known fault.
+_DOUBTS = (RegionReason.REBOOTED, RegionReason.QUIET, RegionReason.TIES)
 
 
 class Regions:
@@ -60,6 +61,8 @@ class Regions:
             failed = next((reason for reason in tests if 2 * counts[reason][row] < sizes[row]), None)
             if failed != RegionReason.UNREACHABLE:
                 failed = self._faults[row] or failed
+            if not failed and epoch.region_frames[row].unconfirmed:
+                failed = RegionReason.TIES
             states.append(
                 RegionState(
                     region=epoch.region_names[row],

@@ -49,9 +49,13 @@ def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: Histo
     if len(arrays := epoch.absorbed_since(earlier)):
         spoiled.append(Spoiled(arrays.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
-    if len(arrays := np.union1d(epoch.discredited_since(earlier), epoch.reoriented_since(earlier))):
-        num_reports = _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays)
-        spoiled.append(Spoiled(arrays.tolist(), max(0, stop_id - num_reports), stop_id, lingers=True))
+    discredited = epoch.discredited_since(earlier)
+    since_id = max(0, stop_id - _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays))
+    if len(arrays := np.union1d(discredited, epoch.reoriented_since(earlier))):
+        spoiled.append(Spoiled(arrays.tolist(), since_id, stop_id, lingers=True))
+    # An array whose tie was wrong has no place now, so no second look would reach the events that rest on it.
+    if len(discredited) and any(frame.is_surveyed for frame in epoch.calibration.frames):
+        spoiled.append(Spoiled(discredited.tolist(), since_id, stop_id, 0.0))
     if len(arrays := np.setdiff1d(_shifted(earlier, epoch), new["array"])):
         first_id = first_id_since(history, head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Spoiled(arrays.tolist(), first_id, stop_id, np.inf))

@@ -68,7 +68,8 @@ async def get_calibration(request: web.Request) -> web.Response:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
     body = b"".join((await encoded_lines(request.app, epoch)).values())
     if live:
-        body = await asyncio.to_thread(_encode_live, epoch, body, present(service))
+        now = present(service)._replace(ties=(await service.ties.in_force()).rows)
+        body = await asyncio.to_thread(_encode_live, epoch, body, now)
     return web.Response(body=body, content_type=_JSON_LINES)
 
 

@@ -41,13 +41,13 @@ _RIVAL_MISFITS, _RIVAL_SIGMAS = (6.0, 12.0), 2**0.5
 # Once the odds that a tie is a blunder reach the first of these, the fit without it is so many sigmas out.
 _COVERED_ODDS, _COVERED_SIGMAS = 0.2, 1.5
 _CHECKING_TIES = 6  # among so many, the misfit of a wrong one widens the fit by as much as it draws it aside
-# Fewer ties than this cannot show every blunder, so the ellipses must hold whichever one tie is wrong.
-_CHECKED_TIES = 4
 # With `MARGIN`, a 95% region at this sigma reaches 80 m, so it holds a blunder of 60 m and the noise too.
 _UNCHECKED_SIGMA_M = 22.0
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
+# Fewer ties than this cannot show every blunder, so the ellipses must hold whichever one tie is wrong.
+CHECKED_TIES = 4
 _ORIGIN_DECIMALS = 2  # about a kilometre, so that the origin gives away no array
 _MAX_ORIGIN_DISTANCE_M = 100e3  # the projection is a ten-thousandth too large here
 _FAR_M = 1e8  # stands in for a point that the projection cannot reach
@@ -236,7 +236,7 @@ class _Fits:
 
     def _doubting(self, fit: Georeference, used: Mask) -> Iterator[Georeference]:
         """Yield a fit for each of a few ties, in which it has only the say that a blunder would."""
-        for tie in np.flatnonzero(used) if len(used) < _CHECKED_TIES else ():
+        for tie in np.flatnonzero(used) if len(used) < CHECKED_TIES else ():
             weights = self.weights.copy()
             weights[tie] = 1 / (1 / weights[tie] + _UNCHECKED_SIGMA_M**2)
             yield replace(self, weights=weights)._fit_from(used, fit.tilt, fit.heading_rad)

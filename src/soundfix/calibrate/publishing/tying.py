@@ -16,7 +16,7 @@ from soundfix.calibrate.growing.scale import on_the_earth
 from soundfix.calibrate.publishing.carrying import carried_m2, is_carried, taken_s
 from soundfix.calibrate.publishing.distortion import Distortion, patches_of, possible_distortion
 from soundfix.calibrate.publishing.eras import find_eras, share_out
-from soundfix.calibrate.publishing.georeference import origin_for, sigmas_m
+from soundfix.calibrate.publishing.georeference import CHECKED_TIES, origin_for, sigmas_m
 from soundfix.calibrate.publishing.pairing import UNCONFIRMED, pair_ties
 from soundfix.calibrate.publishing.swaps import find_swapped
 from soundfix.calibrate.publishing.tie_fit import TieFit, TieFitter
@@ -133,6 +133,7 @@ class Tying:
         chart, sheet = self._chart, self._chart.sheets[frame]
         indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
         rows = find_rows(own["id"], chart.placements["id"][rows])
+        num_elsewhere = len(np.setdiff1d(indices, indices[rows != NO_ROW]))
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
         speed_mps = float(chart.regions["speed_mps"][own["region"]].mean())
         scale_sigma, stretch_sigma = (
@@ -169,7 +170,15 @@ class Tying:
         eras = eras[: len(eras) - len(to_come)]
         groups = [era.ties for era in eras] or [np.arange(len(ties))]
         axes = [
-            self._tied(own, distortion, stretch_sigma, indices[group].tolist(), rows[group], fitted(*group))
+            self._tied(
+                own,
+                distortion,
+                stretch_sigma,
+                indices[group].tolist(),
+                rows[group],
+                fitted(*group),
+                num_elsewhere,
+            )
             for group in groups
         ]
         axes[0].verdicts.update(
@@ -193,8 +202,12 @@ class Tying:
         indices: list[int],
         rows: Ints,
         found: TieFit,
+        num_elsewhere: int,
     ) -> _Axes:
-        """Return the axes that some ties, of these rows, give to a frame, or its own."""
+        """Return the axes that some ties, of these rows, give to a frame, or its own.
+
+        `num_elsewhere` ties are of the site's other frames.
+        """
         chart, ties = self._chart, [self._ties[index] for index in indices]
         fit, share, shift_share, bending_share, refused = found
         verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
@@ -203,11 +216,15 @@ class Tying:
             return _Axes(Motion(), stated, distortion.untied_m2, shift_share, bending_share, verdicts)
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
+        # Eight ties must give a site ellipses of 50 m, however its frames share them. A frame whose share
+        # is too few to show a blunder therefore says so, instead of widening them.
+        if unchecked := len(ties) < CHECKED_TIES <= len(ties) + num_elsewhere:
+            fit = replace(fit, doubting=())
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
         used = np.delete(np.arange(len(ties)), [index for index, _ in fit.rejected])
         in_use = [ties[index] for index in used]
         added_m2 += np.multiply.outer(carried_m2(own, chart.gaps.table, in_use, rows[used]), np.eye(2))
-        stated = replace(stated, unconfirmed=is_carried(own, chart.gaps.table, in_use))
+        stated = replace(stated, unconfirmed=unchecked or is_carried(own, chart.gaps.table, in_use))
         return _Axes(fit.motion, stated, added_m2, shift_share, bending_share, verdicts)
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:

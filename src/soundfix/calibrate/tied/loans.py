@@ -1,6 +1,7 @@
 """The places that a survey's map borrows from the map before it, for arrays that have no sound tie.
 
-A survey that comes back must not cost the arrays that only sounds have placed.
+A survey that comes back must not cost the arrays that only sounds have placed. Places that lapse are
+kept in the epochs, so they return when the change of ties is undone, even after a restart.
 """
 
 import math
@@ -12,7 +13,8 @@ import numpy as np
 from soundfix.calibrate.tied.layout import SHARED_SHARE, Stay, agree
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS
 from soundfix.model import earth
-from soundfix.model.calibration import NO_ROW, Calibration, has_heading, position_covariance_m2
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import LAPSED_LOAN, NO_ROW, Calibration, has_heading, position_covariance_m2
 from soundfix.model.fix_error import SIGMAS_68
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -35,6 +37,11 @@ class Loans:
         rows = np.flatnonzero(np.isin(lender.placements["array"], wanting) & bool(self._ground))
         self._stays = [stay for row in rows.tolist() if (stay := _stay_of(lender, row, roster))]
         self._refuted = {roster.arrays.names[array] for array in refuted}
+        self._index, self.lapsed = roster.arrays.index, lender.lapsed_loans
+        """For the next epoch's `lapsed_loans`, as of the last ties."""
+        if len(self.lapsed):
+            self._stays = _unpacked(self.lapsed[self.lapsed["is_place"]], roster)
+            self._ground = [stay.tie for stay in _unpacked(self.lapsed[~self.lapsed["is_place"]], roster)]
 
     def granted(self, ties: Sequence[Tie]) -> list[Stay]:
         """Return the borrowed places. An array's own ties go first, unless sounds have refuted them all."""
@@ -42,7 +49,9 @@ class Loans:
         for tie in ties:
             by_array[tie.array].append(tie)
         if not all(any(agree(old, new) for new in by_array[old.array]) for old in self._ground):
+            self.lapsed = self._packed()
             return []
+        self.lapsed = self.lapsed[:0]
         own = {
             tie.array
             for tie in ties
@@ -50,6 +59,28 @@ class Loans:
         }
         present = {stay.tie.array for stay in self._stays if stay.until_s == math.inf}
         return [stay for stay in self._stays if stay.tie.array in present - own]
+
+    def _packed(self) -> Table:
+        ground = [Stay(tie, -math.inf) for tie in self._ground if self._stays]
+        rows = [
+            (self._index[tie.array], is_place, tie.lat, tie.lon, tie.accuracy_m, tie.heading_deg, *span_s)
+            for is_place, stays in ((True, self._stays), (False, ground))
+            for tie, *span_s in stays
+        ]
+        return np.array(rows, LAPSED_LOAN)
+
+
+def _unpacked(lapsed: Table, roster: Roster) -> list[Stay]:
+    return [
+        Stay(
+            Tie(
+                roster.arrays.names[array], lat, lon, accuracy_m, heading_deg=None if math.isnan(deg) else deg
+            ),
+            from_s,
+            until_s,
+        )
+        for array, _, lat, lon, accuracy_m, deg, from_s, until_s in lapsed.tolist()
+    ]
 
 
 def _stay_of(lender: Calibration, row: int, roster: Roster) -> Stay | None:

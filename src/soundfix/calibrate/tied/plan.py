@@ -49,6 +49,11 @@ class Plan:
         """By station: the heading that its tie gives, or NaN."""
         return np.asarray(self._listed["given_rad"])
 
+    @property
+    def lapsed_loans(self) -> Table:
+        """For `Calibration.lapsed_loans`."""
+        return self._loans.lapsed
+
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties. An array whose tie was set aside gets another chance with a new one."""
         if self._ties:

@@ -2,7 +2,8 @@
 
 Those arrays locate few sounds, and only such as happen to fit the wrong places, so `misses` cannot judge
 them. Reports that match nothing are no proof either, since rain and saws leave as many. The proof is that
-the same reports make far more sounds once each array stands at the next row's place.
+the same reports make far more sounds once each array stands at the next row's place. Where that finds
+nothing, `neighbours` is asked.
 """
 
 from dataclasses import replace
@@ -13,15 +14,18 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tied.neighbours import slipped_run
+from soundfix.calibrate.tied.stations import SAME_PLACE_M
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
 from soundfix.model.report import REPORT
-from soundfix.model.tables import joined
+from soundfix.model.tables import joined, recast
 
 UNAIMED_COST = 30
 """Matching on times alone costs this many times as much as with directions."""
 
 _MOST_REPORTS = 600
+_MOST_TIMES = 3000  # Times alone cost little, so this many are kept.
 # The reports between trials double from the first of these to the last, so that long rain costs little.
 _FIRST_GAP, _LAST_GAP = 150, 9600
 # A trial is made only if so many arrays have matched under this share of their reports.
@@ -34,6 +38,7 @@ _SPOT_M = 40.0  # a chance fit repeats with its source, so sounds within this di
 _VOUCHING_SHARE = 0.15  # of the mean row's matches; a row beside a run that has fewer is part of it
 _BUSY_SHARE = 0.3  # of the reports of a usual row of the run
 _PLACE = ("position_m", "position_sigma_m", "height_sigma_m", "region")
+_TIME = np.dtype([("array", "i8"), ("site_time_s", "f8")])
 
 
 class Slips:
@@ -41,12 +46,16 @@ class Slips:
 
     def __init__(self) -> None:
         self._reports, self._matched = np.zeros(0, REPORT), np.zeros(0, bool)
+        self._times = np.zeros(0, _TIME)
         self._gap = self._wanted = _FIRST_GAP
 
     def observe(self, heard: Hearing) -> None:
         timed = heard.matches["clock"] != NO_ROW
         self._reports = joined(self._reports, heard.reports[timed])[-_MOST_REPORTS:]
         self._matched = np.append(self._matched, heard.matches["sound"][timed] != NO_ROW)[-_MOST_REPORTS:]
+        times = recast(heard.matches[timed], _TIME)
+        times["array"] = heard.reports["array"][timed]
+        self._times = joined(self._times, times)[-_MOST_TIMES:]
         self._wanted -= int(timed.sum())
 
     def slipped(self, rows: Table, calibration: Calibration, effort: Effort) -> Ints:
@@ -56,7 +65,23 @@ class Slips:
         if self._wanted > 0 or idle.sum() < _IDLE_ARRAYS:
             return np.zeros(0, np.int64)
         self._gap = self._wanted = min(2 * self._gap, _LAST_GAP)
-        own = self._matches(rows, 0, calibration, effort)
+        # An array that sounds have since put somewhere else no longer rests on its row.
+        placements = calibration.placements[calibration.placements["until_s"] == np.inf]
+        _, placed, listed = np.intersect1d(placements["array"], rows["array"], return_indices=True)
+        apart_m = np.linalg.norm(
+            (placements["position_m"][placed] - rows["position_m"][listed])[:, :2], axis=1
+        )
+        resting = listed[apart_m < SAME_PLACE_M]
+        run = self._run_by_matching(rows, calibration, effort) or self._run_by_neighbours(rows, resting)
+        return np.intersect1d(rows["array"][run], rows["array"][resting]).astype(np.int64)
+
+    def _run_by_neighbours(self, rows: Table, resting: Ints) -> slice:
+        times = self._times[np.isin(self._times["array"], rows["array"][resting])]
+        own = resting[rows["array"][resting].searchsorted(times["array"])]
+        return slipped_run(rows["position_m"][:, :2], own, times["site_time_s"])
+
+    def _run_by_matching(self, rows: Table, calibration: Calibration, effort: Effort) -> slice | None:
+        arrays, own = self._reports["array"], self._matches(rows, 0, calibration, effort)
         counts = (arrays == rows["array"][:, None]).sum(axis=1)
         for slip in (1, -1):
             other = self._matches(rows, slip, calibration, effort)
@@ -70,8 +95,8 @@ class Slips:
             run = slice(start - (start == 1 and not own[0]), stop + (stop == len(rows) - 1 and not own[-1]))
             least = max(_LEAST_MATCHED, _LEAST_SHARE * counts[run].sum())
             if other[run].sum() >= max(least, _REFUTING_RATIO * own[run].sum()):
-                return np.intersect1d(rows["array"][run], calibration.placements["array"]).astype(np.int64)
-        return np.zeros(0, np.int64)
+                return run
+        return None
 
     def _matches(self, rows: Table, slip: int, calibration: Calibration, effort: Effort) -> Floats:
         """Return, by row, how many reports make sounds on their times alone, with the names slipped."""

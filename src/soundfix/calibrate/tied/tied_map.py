@@ -151,6 +151,7 @@ class TiedMap:
             rejected,
             last_numbers=dict(plan.numbers),
             ties=ties,
+            lapsed_loans=plan.lapsed_loans,
             kept_sounds=recast(evidence.sounds, KEPT_SOUND),
             sightings=recast(evidence.seen, SIGHTING),
         )

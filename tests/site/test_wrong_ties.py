@@ -1,0 +1,47 @@
+"""What the feed says when ties turn out to be wrong, or are in doubt."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.model.calibration import CLOCK
+from soundfix.site.epoch import Epoch
+from soundfix.site.regions import Regions
+from tests.cli.test_survey import rows, run, surveyed_world
+from tests.web.maps import NAMES, Axes, calibration
+
+
+def test_the_regions_of_a_frame_that_its_ties_do_not_confirm_say_so():
+    found, everyone = calibration(Axes("f1")), np.ones(len(NAMES), bool)
+    clocks = np.zeros(len(NAMES), CLOCK)
+    clocks["array"], clocks["boot"], clocks["until_array_time_s"] = (
+        range(len(NAMES)),
+        found.arrays["boot"],
+        np.inf,
+    )
+    found = replace(found, clocks=clocks)
+    for unconfirmed, wanted in (False, ("healthy", None)), (True, ("unconfirmed", "ties")):
+        frames = tuple(replace(frame, unconfirmed=unconfirmed) for frame in found.frames)
+        states = Regions(Epoch(1, replace(found, frames=frames))).states(everyone, ~everyone, 0.0, everyone)
+        assert {(state.state, state.reason) for state in states} == {wanted}
+
+
+def test_no_event_is_left_resting_on_rows_that_have_slipped(tmp_path):
+    surveyed_world(tmp_path, "grove", "--duration", 120, "--seed", 1, directions=False)
+    header, *ties = (line.split(",") for line in (tmp_path / "survey.csv").read_text().splitlines())
+    ties.sort(key=lambda cells: (round(float(cells[1]) * 111_000 / 275), float(cells[2])))
+    names = [cells[0] for cells in ties]
+    for cells, name in zip(ties[30:], np.roll(names[30:], -1), strict=True):
+        cells[0] = name
+    (tmp_path / "survey.csv").write_text("\n".join(map(",".join, [header, *ties])))
+    options = "--out", tmp_path / "result", "--ties", tmp_path / "survey.csv", "--true-clocks"
+    run("replay", tmp_path / "true.jsonl", *options)
+    lines = rows(tmp_path / "result/locations.jsonl")
+
+    def resting(lines):
+        located = (line for line in lines if line["status"] == "located")
+        return sum(any(array in names[30:] for array, _, _ in line["reports"]) for line in located)
+
+    assert resting(lines) > 0 and resting({line["event"]: line for line in lines}.values()) == 0
+    assert json.loads(run("score", tmp_path, tmp_path / "result", "--json"))["misses.final"] <= 0.05
