@@ -36,6 +36,7 @@ COST_ROWS = (Row("replay.cpu_s", "Replay, CPU time", "s"), Row("replay.memory_mb
 MISSES = ("misses.all", "misses.first", "misses.final", "misses.worst_kind")
 HEADLINES = {
     "misses": "misses.all",
+    "worst area": "worst_area.misses",
     "major": "final.semi_major_m",
     "recall": "recall.three",
     "in spell": "recall.spell",

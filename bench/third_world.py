@@ -39,6 +39,9 @@ class Switches:
     lean_deg: float = 0.0  # a tilt that all arrays share
     margin_m: float = 0.0  # how far outside the site sounds are made
     spot_share: float = 0.0  # of the sounds come from six spots
+    crowd: float = 0.0  # a bell of sounds is added, whose middle is this many times as dense as the peak
+    crowd_m: float = 400.0  # its sigma
+    crowd_at: float = 0.0  # how far it lies from the site's middle toward a corner
     wind_mps: float = 3.0
     gust_mps: float = 0.0
     wind_turns: float = 0.0  # the share of the path's wind that the array's own air has
@@ -167,6 +170,8 @@ def make_sounds(forest):
     """Volleys of shots, chainsaws that rev for minutes, and single others."""
     on, rng, lead_s = forest.on, forest.rng, 300.0
     total = EVENTS_HZ_PER_ARRAY * on.arrays * (on.duration_s + lead_s)
+    crowd_share = on.crowd * 2 * np.pi * on.crowd_m**2 / forest.size_m.prod()
+    total *= 1 + crowd_share
     habits = [(on.shots, 2, on.volley_gap_s), (on.saws, 30, on.rev_gap_s), (1 - on.shots - on.saws, 1, 0)]
     parts, spots_m = [], forest.anywhere(6) if on.spot_share else None
     for kind, (share, repeats, gap_s) in enumerate(habits):
@@ -178,6 +183,8 @@ def make_sounds(forest):
         xy_m = forest.anywhere(len(counts), on.margin_m)
         if num_fixed := round(on.spot_share * len(counts)):
             xy_m[:num_fixed] = rng.normal(rng.choice(spots_m, num_fixed), 15.0)
+        if crowding := round(len(counts) * crowd_share / (1 + crowd_share)):
+            xy_m[-crowding:] = rng.normal(on.crowd_at * forest.size_m / 2, on.crowd_m, (crowding, 2))
         xyz_m = forest.on_ground(xy_m, 1.5)[source]
         parts.append(Columns(time_s=time_s, xyz_m=xyz_m, kind=np.full(len(source), kind)))
     sounds = joined(*parts)

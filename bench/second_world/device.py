@@ -55,7 +55,7 @@ def heartbeats(fleet: Fleet, period_s: float, end_s: float, rng: Generator) -> A
     return Arrivals.sourceless(placement, HEARTBEAT, np.full(count, OTHER), time_s, toward, np.zeros(count))
 
 
-def detect(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Arrivals:
+def detect(arrivals: Arrivals, fleet: Fleet, deafness: float, rng: Generator) -> Arrivals:
     """Keep what finds its array in place, running, and out of its dead time."""
     time_s, placement = arrivals.time_s, arrivals.placement
     array = fleet.array[placement]
@@ -67,11 +67,11 @@ def detect(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Arrivals:
             awake &= ~((array == change.array) & down & (time_s < change.time_s))
     order = np.lexsort((time_s, array))
     arrivals = arrivals.take(order[awake[order]])
-    return arrivals.take(_outside_dead_time(arrivals, fleet, rng))
+    return arrivals.take(_outside_dead_time(arrivals, fleet, deafness, rng))
 
 
-def _outside_dead_time(arrivals: Arrivals, fleet: Fleet, rng: Generator) -> Bools:
-    dead_s = rng.uniform(*DEAD_TIME_S, len(fleet.names)).tolist()
+def _outside_dead_time(arrivals: Arrivals, fleet: Fleet, deafness: float, rng: Generator) -> Bools:
+    dead_s = (deafness * rng.uniform(*DEAD_TIME_S, len(fleet.names))).tolist()
     ready_s = [-np.inf] * len(fleet.names)
     arrays, times_s = fleet.array[arrivals.placement].tolist(), arrivals.time_s.tolist()
     kept = arrivals.path == HEARTBEAT

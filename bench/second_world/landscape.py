@@ -84,9 +84,9 @@ class Ground:
         """Points in space, at the given heights over the ground."""
         return np.column_stack([xy_m, self.height_m(xy_m) + above_m])
 
-    def scatter(self, count: int, rng: Generator) -> Floats:
-        """Points spread evenly over the site."""
-        cells_m = self.cells_m[rng.integers(len(self.cells_m), size=count)]
+    def scatter(self, count: int, rng: Generator, weights: Floats | None = None) -> Floats:
+        """Points spread over the site, evenly or by a weight for each cell."""
+        cells_m = rng.choice(self.cells_m, count, p=None if weights is None else weights / weights.sum())
         return np.asarray(cells_m + rng.uniform(-CELL_M / 2, CELL_M / 2, (count, 2)))
 
 

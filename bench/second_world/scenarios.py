@@ -54,6 +54,7 @@ class Scenario:
     false_share: tuple[float, float] = (0.06, 0.25)
     thermometer_share: float = 0.25
     camp_share: float = 0.0
+    crowds: bool = False
     churn: bool = False
     storm: bool = False
     two_parts: bool = False
@@ -111,6 +112,7 @@ SCENARIOS = {
         Scenario("grove", 60, 1200, 2.5 / 60, false_share=(0.05, 0.4)),
         Scenario("fernmoor", 800, 600),
         Scenario("camps", 200, 900, thermometer_share=0.0, camp_share=0.9),
+        Scenario("crowds", 250, 600, crowds=True),
         Scenario("churn", 800, 900, churn=True),
         Scenario("weather", 300, 1200, false_share=(0.25, 0.4), storm=True, two_parts=True),
         Scenario("quiet", 60, 3 * 3600, 0.2 / 60, slow_radio=True, silence_s=DAY_S),
@@ -138,6 +140,7 @@ class Character:
     sends_level: bool
     sends_extras: bool
     heartbeat_s: float | None
+    deafness: float = 1.0  # a factor on every array's dead time
 
     @classmethod
     def draw(cls, scenario: Scenario, seed: int, rng: Generator) -> Self:
@@ -162,6 +165,8 @@ class Character:
             character = replace(character, sends_level=level, sends_extras=extras, heartbeat_s=heartbeat_s)
         if scenario.quiet:
             character = replace(character, heartbeat_s=60.0 * rng.choice([3, 5, 10, 15]))
+        if scenario.crowds:
+            character = replace(character, echo_share=rng.uniform(0.12, 0.3), deafness=rng.uniform(0.7, 3.0))
         if scenario.has("islands"):
             character = replace(
                 character,

@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.random import Generator
 
+from .crowds import busyness
 from .fleet import Fleet
 from .landscape import Ground, heading
 from .scenarios import Floats, Ints, Scenario, Table
@@ -54,6 +55,8 @@ class _Haunts:
 
     def __init__(self, scenario: Scenario, ground: Ground, rng: Generator) -> None:
         self._ground = ground
+        self._busy = busyness(ground, rng) if scenario.crowds else None
+        self.rate_factor = 1.0 if self._busy is None else self._busy.mean()
         self._share = scenario.camp_share
         count = max(4, scenario.arrays // 20)
         self._start_m = ground.scatter(count, rng)
@@ -66,7 +69,7 @@ class _Haunts:
         near_m = self._start_m[haunt] + rng.random((count, 1)) * self._run_m[haunt]
         near_m += rng.normal(0, 10, (count, 2))
         at_haunt = rng.random((count, 1)) < self._share
-        return np.where(at_haunt, near_m, self._ground.scatter(count, rng))
+        return np.where(at_haunt, near_m, self._ground.scatter(count, rng, self._busy))
 
 
 def _traffic(scenario: Scenario, rng: Generator) -> Traffic | None:
@@ -106,7 +109,7 @@ def _bouts(
     fewest, most = habit.repeats
     lead_s = most * habit.gap_s[1]
     rate_hz = scenario.events_per_array_s * scenario.arrays * habit.share * 2 / (fewest + most)
-    count = rng.poisson(rate_hz * (scenario.duration_s + lead_s))
+    count = rng.poisson(haunts.rate_factor * rate_hz * (scenario.duration_s + lead_s))
     gaps_s = rng.uniform(*habit.gap_s, (count, most))
     time_s = rng.uniform(-lead_s, scenario.duration_s, (count, 1)) + gaps_s.cumsum(axis=1)
     sounded = np.arange(most) < rng.integers(fewest, most + 1, (count, 1))

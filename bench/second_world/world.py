@@ -65,7 +65,7 @@ def generate(scenario: Scenario, seed: int) -> World:
     if character.heartbeat_s is not None:
         beats = device.heartbeats(fleet, character.heartbeat_s, scenario.end_s, rng)
         arrivals = Arrivals.join(arrivals, beats)
-    heard = device.detect(arrivals, fleet, rng)
+    heard = device.detect(arrivals, fleet, character.deafness, rng)
     array, count = fleet.array[heard.placement], len(heard.time_s)
     at_m = fleet.xyz_m[heard.placement]
     over_quiet_db = heard.margin_db + rain.masking_db(at_m, heard.time_s)

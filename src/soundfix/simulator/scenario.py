@@ -55,6 +55,7 @@ class Scenario:
     false_share: float | None = None  # of all detections; None lets the seed draw it
     uneven: bool = False  # some districts are several times as busy as others
     camp_share: float = 0.0  # of the sounds, which come from a few spots and tracks
+    crowds: bool = False  # a few areas are 5 to 20 times as busy as the peak, and the rest quieter
     two_parts: bool = False  # the site is two lobes joined by a thin strip
     storm: bool = False  # a cold front crosses the site in a gusting wind
     churn: bool = False  # reboots, clock steps, moves, an outage and a wrong tie
@@ -139,6 +140,7 @@ SCENARIOS = {
             for name, size in (("province", 65_000), ("reserve", 260_000))
         ),
         Scenario(name="camps", num_arrays=200, camp_share=0.9, thermometer_share=0.0),
+        Scenario(name="crowds", num_arrays=250, duration_s=600.0, crowds=True),
         Scenario(name="churn", num_arrays=800, churn=True),
         Scenario(name="weather", num_arrays=400, two_parts=True, storm=True, heartbeat_s=30.0),
         Scenario(

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from soundfix.model.arrays import Floats, Table
+from soundfix.simulator.crowds import draw_density
 from soundfix.simulator.land import Land, Waves, unit_circle
 from soundfix.simulator.laws import CHAINSAW, GUNSHOT, HORN, OTHER
 from soundfix.simulator.scenario import Scenario
@@ -59,6 +60,10 @@ class _Haunts:
         self._camp_share = scenario.camp_share
         busy = busyness(land, rng)
         self._cell_weights = busy if scenario.uneven and weights is None else weights
+        self.rate_factor = 1.0  # a factor on the scenario's rate of sounds
+        if scenario.crowds:
+            self._cell_weights = draw_density(land, rng)
+            self.rate_factor = float(self._cell_weights.mean())
         count = max(3, scenario.num_arrays // _ARRAYS_PER_CAMP)
         self._camps_m = land.scatter(rng, count)
         headings = np.arctan2(-self._camps_m[:, 1], -self._camps_m[:, 0]) + rng.normal(0, 0.5, count)
@@ -98,7 +103,7 @@ def _habit_sounds(
 ) -> Table:
     # Sources start before the world does, so that the first minutes are as busy as the rest.
     lead_s = max(habit.repeats) * habit.gap_s[1]
-    sources_per_s = scenario.events_per_s * habit.share / np.mean(habit.repeats)
+    sources_per_s = haunts.rate_factor * scenario.events_per_s * habit.share / np.mean(habit.repeats)
     count = rng.poisson(sources_per_s * (scenario.duration_s + lead_s))
     repeats = rng.choice(habit.repeats, count)
     source = np.repeat(np.arange(count), repeats)

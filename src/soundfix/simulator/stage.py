@@ -8,6 +8,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Table
 from soundfix.simulator.air import Air, draw_air, with_seasons
 from soundfix.simulator.churn import with_churn
+from soundfix.simulator.crowds import with_crowds_laws
 from soundfix.simulator.faults import FAULTS, with_lean
 from soundfix.simulator.fleet import Fleet, draw_fleet
 from soundfix.simulator.forest import as_quiet_fleet, draw_quiet, draw_test_sounds, with_strays
@@ -65,6 +66,8 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         air = with_seasons(air, stream("seasons"))
     if "islands" in effects:
         laws = very_noisy(laws, stream("very noisy"))
+    if scenario.crowds:
+        laws = with_crowds_laws(laws, stream("crowds"))
     if scenario.noise != 1:
         laws = noisier(laws, scenario.noise)
     if scenario.false_share is not None:

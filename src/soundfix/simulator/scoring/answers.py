@@ -6,6 +6,7 @@ from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.laws import SORTS, SPELLS
 from soundfix.simulator.oracle import OracleFixes
+from soundfix.simulator.scoring.areas import area_figures
 from soundfix.simulator.scoring.feed import Feed
 from soundfix.simulator.scoring.figures import Figures, median, percentile, prefixed, share
 from soundfix.simulator.scoring.maps import Map
@@ -91,7 +92,9 @@ def recall_figures(world: World, feed: Feed, verdicts: Verdicts, since_s: float)
         "strict.recall_four": share(located[counted & ~spell & four]),
         "strict.recall_three": share(located[counted & ~spell & three]),
         "strict.on_top": share(verdicts.on_top[counted & three]),
-    } | prefixed("recall", by_spell)
+        **prefixed("recall", by_spell),
+        **area_figures(world, feed, verdicts, recalled, counted & three),
+    }
 
 
 def allowed_semi_major_m(oracle_major_m: float) -> float:
