@@ -50,11 +50,30 @@ def test_a_saw_on_the_side_of_a_valley_is_located(height_m, half_range_m):
         assert lines[-1].sort == Sort.LASTING
 
 
-def test_a_helicopter_that_hovers_over_the_arrays_is_not_taken_for_a_hill():
+def test_a_helicopter_that_hovers_over_the_arrays_gets_lines_only_at_the_place_below_it():
     reports = drone(VALLEY, np.array([100, 100, 250]), 0, 60, half_range_m=1700)
-    assert standing(play(Locator(VALLEY), reports)) == []
+    lines = [each for each in play(Locator(VALLEY), reports) if each.fix]
+    assert lines
+    assert all(sigmas2(line, 100, 100) < SIGMAS_95**2 and line.fix.z_m > 150 for line in lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steeper than 35°, it looks like an aircraft")
 def test_a_saw_on_top_of_a_cliff_is_located():
-    assert standing(play(Locator(VALLEY), drone(VALLEY, np.array([0, 1000, 250]), 0, 60)))
+    lines = standing(play(Locator(VALLEY), drone(VALLEY, np.array([0, 1000, 250]), 0, 60)))
+    assert lines
+    assert all(sigmas2(line, 0, 1000) < SIGMAS_95**2 for line in lines)
+
+
+@pytest.mark.parametrize(("height_m", "off_m"), [(150, 20), (250, 60), (400, 100), (-200, 60)])
+def test_shots_and_saws_are_located_however_steeply_they_lie_from_an_array(height_m, off_m):
+    rng = np.random.default_rng(1)
+    for seed, (x_m, y_m, _) in enumerate(VALLEY.placements["position_m"][::10] + np.array([off_m, 0, 0])):
+        for count in (4, 7, 12):
+            shot = hear(seen_from(VALLEY, height_m), x_m, y_m, 0, count)
+            doa = shot["doa"] + rng.normal(0, 0.04, (count, 3))
+            shot["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
+            (line,) = standing(play(Locator(VALLEY), shot))
+            assert sigmas2(line, x_m, y_m) < SIGMAS_95**2
+        saw = drone(VALLEY, np.array([x_m, y_m, height_m]), 0, 60, half_range_m=800, seed=seed)
+        lines = standing(play(Locator(VALLEY), saw))
+        assert len(lines) >= 3
+        assert all(sigmas2(line, x_m, y_m) < SIGMAS_95**2 for line in lines)

@@ -172,8 +172,5 @@ def test_a_downpour_in_one_district_costs_a_chorus_in_another_few_faint_shots():
     assert share_found_in_chorus(5.0) > 0.78
 
 
-@pytest.mark.xfail(
-    strict=True, reason="lighter rain and a chorus share one tally of what their reports look like"
-)
 def test_steady_rain_in_one_district_costs_a_chorus_in_another_no_faint_shots():
     assert share_found_in_chorus(1.3) > share_found_in_chorus(0.0) - 0.03

@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from soundfix.model.location import Ellipse
+from soundfix.model.tables import ranks
 from soundfix.site.copies import find_copies
 from soundfix.site.history import Revision
 from tests.locate.forest import START_S, blinded, changed, hear, numbered
-from tests.site.stage import GROVE, SPOTS_M, Stage, held_until
+from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
 
 
 @pytest.mark.parametrize("step_s", [0.3, -1.2])
@@ -41,21 +42,41 @@ def test_a_gunshot_is_no_copy_of_a_sound_of_another_kind():
     assert [line.kind for line in stage.standing()] == ["chainsaw", "gunshot"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/faint-shot-merged-into-loud-one.md"
-)
+def counted(*parts, step=1):
+    """The reports between two heartbeats of every array, each with its array's count."""
+    beats = heartbeats([5, 35])
+    beats["array_time_s"] += GROVE.clocks["offset_s"][beats["array"]]
+    reports = numbered(beats, *parts)
+    reports["seq"] = step * ranks(reports["array"])
+    return reports
+
+
 def test_two_shots_from_one_spot_stay_two_although_each_array_has_lost_one_report():
     first, second = (hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 21.2))
-    reports = numbered(first, second)
-    is_second = reports["array_time_s"] > np.array(
-        [first["array_time_s"][first["array"] == each][0] for each in reports["array"]]
-    )
-    reports["seq"] = is_second
-    stage = Stage(
-        held_until(numbered(reports[is_second == np.isin(reports["array"], first["array"][::3])]), 100)
-    )
+    reports = counted(first, second)
+    lost_s = np.concatenate([first["array_time_s"][::3], np.delete(second["array_time_s"], np.s_[::3])])
+    stage = Stage(held_until(numbered(reports[~np.isin(reports["array_time_s"], lost_s)]), 100))
     stage.until(150)
     assert stage.times_s() == [20, 21.2]
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_copies_are_merged_however_the_firmware_counts(step):
+    shot = hear(GROVE, *SPOTS_M[0], 20, count=14)
+    shot["array_time_s"][::3] += 1.2
+    stage = Stage(held_until(counted(shot, step=step), 100))
+    stage.until(150)
+    assert stage.times_s() == [20]
+
+
+DEAF = replace(GROVE, noise=replace(GROVE.noise, dead_s=1.0))
+
+
+def test_a_faint_shot_is_no_copy_of_a_loud_one_that_comes_while_its_arrays_are_deaf():
+    faint, loud = (hear(GROVE, *SPOTS_M[0], time_s, count) for time_s, count in ((20, 5), (20.6, 20)))
+    stage = Stage(held_until(numbered(faint, loud[5:]), 100), calibration=DEAF)
+    stage.until(150)
+    assert stage.times_s() == [20, 20.6]
 
 
 def vaguely_tied():
@@ -122,9 +143,8 @@ def test_copies_that_are_seconds_apart_are_merged_if_their_clocks_are_so_vague(s
     assert len(stage.standing()) == 2 and 2 - len(found) == num_events
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/long-dead-time-hides-a-shot.md")
 def test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_long():
-    stage = Stage(held_until(two_guns(70), 100))
+    stage = Stage(held_until(two_guns(70), 100), calibration=DEAF)
     stage.until(150)
     assert stage.times_s() == [20, 20.1]
 

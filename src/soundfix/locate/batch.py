@@ -61,7 +61,7 @@ MATCH = np.dtype(
 # learned from its members, so it keeps those in the tails.
 BATCH_OPTIONS = LocatorOptions(
     # On a wrong map, a hill would excuse the misfits that show the fault.
-    steepest_hill=0.0,
+    hill_reach=0.0,
     split_odds=np.inf,
     publish_odds=3.0,
     closing_odds=3.0,

@@ -11,7 +11,7 @@ import math
 from soundfix.locate.activity import pool_activity, stretch_cues
 from soundfix.locate.budget import refund
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.marks import learn_marks, weigh_marks
+from soundfix.locate.marks import is_raining, learn_marks, weigh_marks
 from soundfix.locate.measure import cue_density
 from soundfix.locate.memory import RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.scene import Scene, find_district
@@ -60,6 +60,7 @@ def _weigh(scene: Scene, memory: Memory, heard: Record) -> None:
     heard["lull"], heard["reach"] = listener["lull"], listener["reach"]
     stretch_cues(memory.desk, heard)
     heard["district_surge_hz"], heard["surge_hz"] = listener["district_surge_hz"], listener["surge_hz"]
+    heard["raining"] = listener["raining"]
     if heard["surge_hz"]:
         weigh_marks(scene.laws, memory, heard)
     sum_clutter(scene.laws, heard)
@@ -161,6 +162,7 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     )
     # A real sound too is reported only by an array that is not deaf, so this is the rate in the time between.
     own["surge_hz"] /= max(1 - own["surge_hz"] * own["dead_s"], _LEAST_AWAKE)
+    own["raining"] = is_raining(scene, memory, own)
     least_hz = _LINGERING_SHARE * usual_hz if own["surging"] else usual_hz
     pool_activity(scene, memory, own, own["district_surge_hz"] > least_hz)
 

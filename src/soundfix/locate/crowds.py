@@ -1,4 +1,4 @@
-"""Crowds: places, such as a busy camp, where sounds follow each other so fast that their reports mix.
+"""Crowds: camps or whole districts where sounds follow each other so fast that their reports mix.
 
 Three reports of three sounds from one camp agree on a place nearly as well as those of one sound do, and
 what its bangs leave unexplained points to it just as a running saw's reports would. A track's odds are taken
@@ -7,7 +7,7 @@ report by report and know neither, so both are judged by how many sounds have la
 
 import math
 
-from soundfix.locate.evidence import neighbours
+from soundfix.locate.evidence import nearest_listener, neighbours
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import AWAITED, NOBODY, Memory, at
 from soundfix.locate.scene import Scene
@@ -17,6 +17,8 @@ LONE_HZ = 0.4
 FIRST_CHECK_S = 0.12
 """Most true tracks have had a fourth report by now, and the silence around a false one begins to tell."""
 _LATELY_S = 10.0
+# Sounds that are spread over a district begin to mix at this rate. Fernmoor's peak is 0.5.
+_BUSY_HZ_PER_KM2 = 0.8
 # A fix from the reports of several sounds of a camp lies within this distance of it.
 _MIXED_M = 200.0
 # The log odds more that a first line needs for each unit of crowding. A mixture is seldom surer than that.
@@ -44,8 +46,10 @@ def crowd_hz(scene: Scene, memory: Memory, track: Record, radius_m: float) -> fl
 
 @kernel
 def crowding(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return the log of how many times busier a track's surroundings are than a lone source makes them."""
-    return math.log(max(crowd_hz(scene, memory, track, _MIXED_M) / LONE_HZ, 1.0))
+    """Return the log of how many times too busy a track's spot is, or its district if that is more."""
+    district_hz_per_km2 = nearest_listener(scene, memory, track)["activity"] * scene.laws["sounds_hz_per_km2"]
+    near = crowd_hz(scene, memory, track, _MIXED_M) / LONE_HZ
+    return math.log(max(near, district_hz_per_km2 / _BUSY_HZ_PER_KM2, 1.0))
 
 
 @kernel

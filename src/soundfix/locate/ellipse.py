@@ -4,14 +4,13 @@ To the fit's it adds the heavy tails of few reports, the chance that a member do
 the air, which all the members share, and the error of the map at that place.
 """
 
-import math
-
 from soundfix.locate.crowds import crowding
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import compare, leverage, pull, robust_weights
+from soundfix.locate.measure import compare, pull, robust_weights
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 from soundfix.locate.songs import song_doubts
+from soundfix.locate.strangers import stranger_covariance
 from soundfix.locate.strokes import stroke_var
 
 # With three reports the fix follows their errors, Student-t tails and all, and none of them is checked by the
@@ -20,10 +19,6 @@ _TAIL_EXCESS = 2.1
 # A clock is tracked against sounds that the map located, so it takes on the map's error and then confirms it.
 # That grows with what the tracker is left to follow, which its own variance shows, up to this sigma.
 _CLOCK_MARGIN, _MOST_FOLLOWED_S = 12.0, 0.008
-# A member that is this likely to be a stranger could alone use up the 5% of misses.
-_GRAVE_DOUBT = 0.25
-# In squared sigmas. A held-out residual beyond it comes from a fit that has not settled.
-_MOST_SURPRISE = 16.0
 
 
 @kernel
@@ -33,7 +28,8 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     # Reweighting overstates the information in a Student-t sample by this factor.
     factor = (scene.laws["time_dof"] + 3) / (scene.laws["time_dof"] + 1)
     factor *= scene.options["margin"] * (1 + _TAIL_EXCESS / max(track["count"] - 2, 1))
-    factor *= 1 + scene.options["crowd_excess"] * crowding(scene, memory, track)
+    crowded = crowding(scene, memory, track)
+    factor *= 1 + scene.options["crowd_excess"] * crowded
     xx, xy, yy = factor * covariance[0, 0], factor * covariance[0, 1], factor * covariance[1, 1]
     blur_var, drawn = song_doubts(scene, memory, track)
     xx, xy, yy = xx + drawn[0], xy + drawn[1], yy + drawn[2]
@@ -45,13 +41,10 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         time, weight = seen.time, robust_weights(scene.laws, seen)[0]
         precision = weight / time.variance
         x, y = pull(covariance, time, 0), pull(covariance, time, 1)
-        unfollowed = 1 - leverage(covariance, time, weight)
-        surprise = min(precision * time.residual**2 / unfollowed, _MOST_SURPRISE)
-        without = precision / unfollowed * (1 + surprise)
-        without *= min(1 / (1 + math.exp(track["gains"][k])) / _GRAVE_DOUBT, 1.0) ** 2
-        added = without + _CLOCK_MARGIN * precision**2 * min(heard["clock_var"], _MOST_FOLLOWED_S**2)
-        added += precision**2 * blur_var
+        added = precision**2 * (_CLOCK_MARGIN * min(heard["clock_var"], _MOST_FOLLOWED_S**2) + blur_var)
         xx, xy, yy = xx + added * x * x, xy + added * x * y, yy + added * y * y
+        doubted = stranger_covariance(scene, memory, track, seen, track["gains"][k], crowded)
+        xx, xy, yy = xx + doubted[0], xy + doubted[1], yy + doubted[2]
         travel_s = seen.range_m / track["speed_mps"]
         # How this arrival changes with the wind's two parts, and with the speed.
         by_air = (travel_s * time.slopes[0], travel_s * time.slopes[1], travel_s / track["speed_mps"])

@@ -168,12 +168,12 @@ def against_both(odds: float, other_odds: float) -> float:
 @kernel
 def _activity(scene: Scene, memory: Memory, track: Record) -> float:
     """Return how busy the track's district has been. An outage hides its sounds, so it only seems quiet."""
-    activity = float(_nearest(scene, memory, track)["activity"])
+    activity = float(nearest_listener(scene, memory, track)["activity"])
     return max(activity, 1.0) if memory.degraded[track["region"]] else activity
 
 
 @kernel
-def _nearest(scene: Scene, memory: Memory, track: Record) -> Record:
+def nearest_listener(scene: Scene, memory: Memory, track: Record) -> Record:
     """Return the listener of the track's nearest member."""
     return memory.listeners[scene.placements[track["placement"]]["array"]]
 
@@ -183,7 +183,7 @@ def neighbours(
     scene: Scene, memory: Memory, track: Record, before_s: float, after_s: float
 ) -> tuple[Ints, range]:
     """Return the ring of sounds expected at the track's nearest member, and its places about this sound."""
-    listener = _nearest(scene, memory, track)
+    listener = nearest_listener(scene, memory, track)
     time_s = track["source"][3] + track["nearest_m"] / track["speed_mps"]
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
@@ -307,7 +307,11 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
 
     It is averaged over how far the sound may have carried. The chance of each carry is left on the desk.
     """
-    laws, chances, carry = scene.laws, memory.desk["carry_chances"], _nearest(scene, memory, track)["carry"]
+    laws, chances, carry = (
+        scene.laws,
+        memory.desk["carry_chances"],
+        nearest_listener(scene, memory, track)["carry"],
+    )
     raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     for c in range(len(CARRIES)):
         chances[c] = carry[c]

@@ -12,6 +12,8 @@ HEARD = np.dtype(
         ("array", "i4"),
         ("aimed", "?"),
         ("usable", "?"),
+        ("retrigger", "i1"),  # which of its sound's retriggers it is, or 0: see retriggers.py
+        ("raining", "?"),  # whether its array's surge was rain: see marks.py
         ("time_s", "f8"),
         ("x_m", "f8"),
         ("y_m", "f8"),
@@ -51,6 +53,7 @@ HEARD = np.dtype(
         ("surge_focus", "f4"),  # a factor on the surge for its label, direction and duration: see marks.py
         ("surge_cue", "f4"),
         ("surge_causes", "f4", 3),
+        ("perched", "f4"),  # the chance that it is from a perch and not from anywhere, at even odds
         ("work", "f4"),  # what its search cost its array: see budget.py
         ("placement", "i4"),
         ("region", "i4"),

@@ -1,8 +1,9 @@
 """How far the ground may leave the plane through a source's arrays.
 
 The site's roughness is measured where arrays stand, which is mostly on the easy ground. It says nothing of a
-valley's sides, or of a knoll or a gorge between them. So the prior on a source's height has heavy tails,
-which end where no slope could reach.
+valley's sides, or of a cliff or a gorge between them. So the prior on a source's height has heavy tails.
+They end only where a source would be too loud for any sound on the ground. A helicopter that hovers
+cannot be told from a saw on a cliff, and gets lines at the place below it.
 """
 
 import math
@@ -11,8 +12,6 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import Memory, at
 from soundfix.model.measurement import Sensing
 
-# What is heard from farther than this many half ranges is too loud to be taken for a sound on a hill.
-_FARTHEST_HALF_RANGES = 1.5
 # However high a hill is, it counts as this many sigmas from the plane.
 _HILL_SIGMAS = 2.0
 
@@ -20,8 +19,7 @@ _HILL_SIGMAS = 2.0
 @kernel
 def highest_hill_m(options: Record, track: Record) -> float:
     """Return how far from its plane the ground under a track or a run could be."""
-    near = track["nearest_m"] < _FARTHEST_HALF_RANGES * track["half_range_m"]
-    return float(options["steepest_hill"] * track["nearest_m"] * near)
+    return math.sqrt(max((options["hill_reach"] * track["half_range_m"]) ** 2 - track["nearest_m"] ** 2, 0.0))
 
 
 @kernel

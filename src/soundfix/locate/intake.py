@@ -4,6 +4,7 @@ import math
 
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.clutter import surge_share, weigh_chance
+from soundfix.locate.detectors import SAME_PULSE_S, learn_dead_time, mark_retriggers, settle_reports
 from soundfix.locate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival, bearing_odds, note_direction
@@ -21,18 +22,13 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
-from soundfix.locate.strays import count_strays, stray_focus
+from soundfix.locate.strays import stray_focus
 from soundfix.locate.tracks import set_aside
 from soundfix.model.calibration import NO_ROW, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
 
 # No detector tells apart more sounds than this. The burst allows for a backlog as long as the horizon.
 _MOST_REPORTS_HZ, _LONGEST_BURST = 30.0, 200.0
-# A second report this soon is the same pulse, by another microphone or off the ground. Used, it makes twins.
-_SAME_PULSE_S = 0.02
-# An array's dead time is taken for the first until it shows a shorter gap. Each report lengthens it by a
-# factor, up to the second, so that a freak gap is forgotten and a slow detector is learned.
-_FIRST_DEAD_S, _MOST_DEAD_S, _DEAD_CREEP = 0.1, 0.4, 1.002
 # An unknown sound is less likely than a known one by this much, because no other array has shown it.
 _UNSEEN_SHARE = 0.55
 _REPEAT_WINDOW_S = 8.0
@@ -61,7 +57,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
         desk["flooding"] += 1
         return NOBODY
     heard = at(memory.heard, serial)
-    if len(heard_between(listener, time_s - _SAME_PULSE_S, time_s)):
+    if len(heard_between(listener, time_s - SAME_PULSE_S, time_s)):
         desk["doubled"] += 1
         return NOBODY
     kept_s = desk["now_s"] - at(memory.reports, serial)["received_s"]
@@ -73,7 +69,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     memory.reports[serial & (len(memory.reports) - 1)] = report
     heard["serial"] = desk["last_heard"] = serial
     heard["track"], heard["event"], heard["usable"] = NOBODY, NOBODY, True
-    count_strays(memory, listener, time_s)
+    settle_reports(memory, listener, time_s)
     heard["stray_focus"] = stray_focus(listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
     heard["stray"] = heard["work"] = 0.0
@@ -81,19 +77,11 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
     heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
-    _learn_dead_time(listener, time_s)
+    learn_dead_time(scene.laws, listener, time_s)
+    mark_retriggers(scene, memory, heard)
     note_heard(listener, time_s, serial)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
-    return int(serial)
-
-
-@kernel
-def _learn_dead_time(listener: Record, time_s: float) -> None:
-    """Take the shortest gap between two reports lately."""
-    dead_s = min(listener["dead_s"] * _DEAD_CREEP, _MOST_DEAD_S) if listener["dead_s"] else _FIRST_DEAD_S
-    for place in heard_between(listener, time_s - dead_s, time_s + dead_s):
-        dead_s = min(dead_s, abs(time_s - listener["heard_s"][place % RECENT]))
-    listener["dead_s"] = max(dead_s, _SAME_PULSE_S)
+    return NOBODY if heard["retrigger"] else int(serial)
 
 
 @kernel
@@ -161,6 +149,8 @@ def _expected_repeats_hz(memory: Memory, heard: Record) -> float:
     east, north = heard["east"], heard["north"]
     for place in heard_between(listener, heard["time_s"] - _REPEAT_WINDOW_S, math.inf):
         other = at(memory.heard, listener["heard"][place % RECENT])
+        if other["retrigger"]:
+            continue
         focus = 1.0
         if heard["aimed"] and other["aimed"]:
             other_east, other_north = other["east"], other["north"]

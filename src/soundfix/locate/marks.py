@@ -1,7 +1,8 @@
 """What a surge of false reports looks like, learned from the reports as they come.
 
 Rain is the same all over a site, so the labels, elevations and cues of a surge are tallied for the whole
-locator. A downpour has tallies of its own, or it would swamp those of a chorus in another district.
+locator. Rain has tallies of its own, or it would swamp those of a chorus in another district. An array's
+surge is rain if it is a downpour, or if few of its reports come from perches.
 Perches and dripping twigs belong to one array, so directions come from that array's last strays.
 How much a surge repeats its directions, and its labels with them, is learned too.
 """
@@ -49,6 +50,14 @@ _FASTEST_PERCH_HZ = 0.5
 _FAR_Q = 60.0
 # A surge's reports come from anywhere, from a perch, or from a perch and with the label that it had.
 _ANYWHERE, _PERCH, _LABELLED_PERCH = range(3)
+# At even odds, the mean chance that a stray is from a perch is about 0.43 in rain and 0.8 in a chorus.
+_RAIN_PERCHES = 0.58
+# An array's share of perches follows about its last ten strays.
+_PERCHES_KEPT = 0.9
+# A district's share of perches starts from a half, which is worth this many strays.
+_IMAGINED_STRAYS = 20.0
+# The district's share is worth this many of an array's own strays.
+_DISTRICT_STRAYS = 4.0
 # Of real sounds' reports, as far as a surge's may be told from them by having no direction.
 _BLIND_SHARE = 0.05
 
@@ -56,7 +65,22 @@ _BLIND_SHARE = 0.05
 @kernel
 def marks_for(desk: Record, heard: Record) -> Record:
     """Return the tallies of the surge that a report was made in."""
-    return desk["downpour_marks"] if heard["district_surge_hz"] > DOWNPOUR_HZ else desk["marks"]
+    return desk["rain_marks"] if heard["raining"] else desk["marks"]
+
+
+@kernel
+def is_raining(scene: Scene, memory: Memory, own: Record) -> bool:
+    """Return whether an array's surge is rain. Its rates are set, and its district is on the desk."""
+    if not own["district_surge_hz"]:
+        return False
+    if min(own["district_surge_hz"], own["surge_hz"]) > DOWNPOUR_HZ:
+        return True
+    perched, strays = _IMAGINED_STRAYS / 2, _IMAGINED_STRAYS
+    for index in range(memory.desk["num_near"]):
+        perches = memory.listeners[scene.posts[memory.desk["near"][index]]["array"]]["perches"]
+        perched, strays = perched + perches[0], strays + perches[1]
+    share = (own["perches"][0] + _DISTRICT_STRAYS * perched / strays) / (own["perches"][1] + _DISTRICT_STRAYS)
+    return bool(share < _RAIN_PERCHES)
 
 
 @kernel
@@ -116,6 +140,7 @@ def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: f
     causes[_ANYWHERE] = anywhere
     causes[_PERCH] = (slowed * perch + _NEW_PERCHES * anywhere) / strays
     causes[_LABELLED_PERCH] = (slowed * labelled + _NEW_PERCHES * anywhere) / strays
+    heard["perched"] = causes[_PERCH] / (causes[_PERCH] + anywhere)
     focus = 0.0
     for cause in range(3):
         causes[cause] *= (marks["causes"][cause] + usual / 3) / (aimed + usual)
@@ -192,6 +217,9 @@ def learn_marks(scene: Scene, memory: Memory, heard: Record, weight: float) -> N
         marks["elevations"][below] += weight * (1 - share)
         marks["elevations"][below + 1] += weight * share
     if heard["aimed"]:
+        perches = memory.listeners[heard["array"]]["perches"]
+        perches[0] = _PERCHES_KEPT * perches[0] + weight * heard["perched"]
+        perches[1] = _PERCHES_KEPT * perches[1] + weight
         for cause in range(3):
             marks["causes"][cause] += weight * heard["surge_causes"][cause]
     else:

@@ -11,6 +11,7 @@ import numpy as np
 
 from soundfix.locate.heard import HEARD
 from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.retriggers import CHAINS
 from soundfix.locate.scene import FAMILIES, MAX_NEAR
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.report import REPORT
@@ -34,7 +35,7 @@ BEAMS = 8
 MAX_KIN = 8
 MAX_PARTNERS = 48
 MAX_STARTS = 4
-LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT = 2, 3, 4, 6, 8, 9, 10, 11
+LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT, WITHOUT = 2, 3, 4, 6, 8, 9, 10, 11, 12
 """Places among the drafts. A deal takes two."""
 SHOT_STATE = 8
 DELAY_BINS = 640
@@ -142,6 +143,7 @@ LISTENER = np.dtype(
         ("usable", "?"),
         ("unread", "?"),  # no clock covered its last report
         ("surging", "?"),  # whether its district's strays are mostly a surge
+        ("raining", "?"),  # whether that surge is rain: see marks.py
         ("counts", "f4", 3),  # of its strays, as they stood at the next: see clutter.py
         ("counted_s", "f8"),
         ("listening_s", "f8"),  # since when they have been counted; infinite until then
@@ -149,6 +151,8 @@ LISTENER = np.dtype(
         ("allowance_s", "f8"),
         ("clock_sigma_s", "f8"),
         ("dead_s", "f8"),  # how long it is deaf after a report
+        ("shortest_gap_s", "f4"),  # between two of its reports lately: see detectors.py
+        ("creep", "f4"),  # a factor on the site's dead time
         ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
         ("beam_hz", "f4", BEAMS),
         ("num_heard", "i8"),
@@ -169,7 +173,9 @@ LISTENER = np.dtype(
         ("carried", "f4", (2, len(CARRIES))),
         ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
         ("front_rad", "f4"),
-        ("settled_s", "f8"),  # its reports up to this time are counted in the next two
+        ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
+        ("settled_s", "f8"),  # its reports up to this time are counted in the next three
+        ("chains", CHAINS),
         ("num_strays", "f4"),
         ("strays", "f4", BEARING_BINS),
         ("heard_s", "f8", RECENT),
@@ -181,7 +187,7 @@ LISTENER = np.dtype(
 )
 
 HABITS = (
-    *("dead_s", "num_strays", "strays"),
+    *("dead_s", "shortest_gap_s", "creep", "chains", "num_strays", "strays"),
     *("counts", "counted_s", "listening_s", "sounds", "carried", "sounded_s"),
 )
 """What is learned of an array."""
@@ -276,8 +282,9 @@ DESK = np.dtype(
         ("num_delays", "i8"),
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
+        ("retrigger_s", "f4", 2),  # the window of the last array that was seen to retrigger, or zeros
         ("marks", MARKS),
-        ("downpour_marks", MARKS),  # only its tallies of looks are used
+        ("rain_marks", MARKS),  # only its tallies of looks are used
         (
             "masking",
             "f8",
@@ -352,7 +359,7 @@ def empty_memory(streaming: bool) -> Memory:
         reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
         heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
         tracks=np.zeros(1, TRACK),
-        drafts=np.zeros(FRONT + 1, TRACK),
+        drafts=np.zeros(WITHOUT + 1, TRACK),
         runs=np.zeros(_LEAST_RUNS, RUN),
         events=np.zeros(1, EVENT),
         listeners=_new_listeners(1),
@@ -392,7 +399,8 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
 def _new_listeners(count: int) -> Table:
     listeners = np.zeros(count, LISTENER)
     listeners["reachable"], listeners["settled_s"] = True, -np.inf
-    listeners["listening_s"] = np.inf
+    listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
+    listeners["creep"] = 1.0
     for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s"):
         listeners[name] = _LONG_AGO_S
     return listeners

@@ -71,8 +71,8 @@ class LocatorOptions:
     """Against an aircraft that is not yet known: see `aircraft.py`. Infinity rules it out."""
     aircraft_hint: float = -1.0
     """Where the other arrays give one more than this, a young track waits for higher odds."""
-    steepest_hill: float = 0.7
-    """The slope from an array to a source that may be ground, here 35°: see `hills.py`. With 0 none is."""
+    hill_reach: float = 1.5
+    """Within this many half ranges of an array, a source at any height may be on a hill: see `hills.py`."""
     crowd_excess: float = 0.3
     """What a fit's variance gains for each unit of crowding, since other sounds' reports may be in it."""
     margin: float = 1.1

@@ -48,6 +48,7 @@ _SCALARS = (
     "wrong_label_share",
     "echo_share",
     "echo_delay_s",
+    "dead_s",
     "clutter_hz",
     "forerunner_hz",
     "sounds_hz_per_km2",

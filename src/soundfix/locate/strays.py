@@ -8,10 +8,8 @@ calibration changes. After a move or a turn the old ones fade.
 import math
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.memory import BEARING_BINS, NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.memory import BEARING_BINS, NOBODY
 
-# By this age a report has found its sound, if it has one.
-_SETTLED_S = 5.0
 # Each stray takes this share of the weight from those before it, so a few hundred are remembered.
 _FADE = 0.005
 # This many strays, and this share more, are imagined to have come from all round: a crag can be new.
@@ -25,24 +23,19 @@ def _own_bearing(report: Record) -> float:
 
 
 @kernel
-def count_strays(memory: Memory, listener: Record, time_s: float) -> None:
-    """Learn from the array's reports that have settled since this was last called for it."""
-    strays = listener["strays"]
-    for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
-        serial = listener["heard"][place % RECENT]
-        heard = at(memory.heard, serial)
-        if heard["serial"] != serial or heard["track"] != NOBODY or not (heard["aimed"] and heard["usable"]):
-            continue
-        if heard["lasting_hz"] > heard["clutter_hz"] or heard["district_surge_hz"] > heard["usual_hz"]:
-            continue
-        for index in range(BEARING_BINS):
-            strays[index] *= 1 - _FADE
-        listener["num_strays"] = listener["num_strays"] * (1 - _FADE) + 1
-        bearing = _own_bearing(at(memory.reports, serial))
-        below = int(bearing)
-        strays[below % BEARING_BINS] += below + 1 - bearing
-        strays[(below + 1) % BEARING_BINS] += bearing - below
-    listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+def count_stray(listener: Record, heard: Record, report: Record) -> None:
+    """Learn from a report that has had time to find its sound, if it has none."""
+    if heard["track"] != NOBODY or not (heard["aimed"] and heard["usable"]):
+        return
+    if heard["lasting_hz"] > heard["clutter_hz"] or heard["district_surge_hz"] > heard["usual_hz"]:
+        return
+    strays, bearing = listener["strays"], _own_bearing(report)
+    for index in range(BEARING_BINS):
+        strays[index] *= 1 - _FADE
+    listener["num_strays"] = listener["num_strays"] * (1 - _FADE) + 1
+    below = int(bearing)
+    strays[below % BEARING_BINS] += below + 1 - bearing
+    strays[(below + 1) % BEARING_BINS] += bearing - below
 
 
 @kernel

@@ -396,6 +396,16 @@ def set_aside(memory: Memory, heard: Record) -> None:
 
 
 @kernel
+def dismiss(scene: Scene, memory: Memory, heard: Record) -> None:
+    """Stop using a report that has proved to be none, and judge its track without it."""
+    heard["usable"] = False
+    if heard["track"] != NOBODY:
+        track = at(memory.tracks, heard["track"])
+        _give_up(memory, track, heard)
+        _review(scene, memory, track, -math.inf)
+
+
+@kernel
 def move_frame(scene: Scene, memory: Memory, track: Record, frame: int) -> None:
     """Find a track again in the frame that has replaced its own. Its next revision will be in that frame."""
     for k in range(track["count"] - 1, -1, -1):

@@ -116,6 +116,7 @@ PLACEMENT = np.dtype(
         ("direction_scale", "f4"),  # this array's direction errors over the site's, at equal reliability
         ("range_scale", "f4"),  # how far it hears, over the site's range
         ("clutter_hz", "f4"),  # its reports that belong to no located sound
+        ("retrigger_s", "f4", 2),  # the least and greatest gap at which it reports a sound again, or zeros
         ("sensing", "i4"),  # a `measurement.Sensing`: what it measures of a direction
         ("provisional", "?"),  # too few distinct spots have borne it out yet
         ("unproven", "?"),  # its array has rebooted, and nothing has shown that it still stands here

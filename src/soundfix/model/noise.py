@@ -10,6 +10,8 @@ from soundfix.model.report import MAX_KINDS
 RELIABILITY_KNOTS = np.linspace(0.0, 1.0, 11)
 RANGE_KNOTS = np.linspace(0.0, 3.0, 13)
 """Ranges, as multiples of the half range of the sound's kind."""
+LONGEST_DEAD_S = 2.0
+"""No detector is taken to be deaf for longer after a report. Echoes have died away by then."""
 
 
 def _fading_detection() -> Floats:
@@ -57,6 +59,8 @@ class Noise:
     """Echoes reported for each direct report."""
     echo_delay_s: float = 0.4
     """Their mean delay behind the direct sound."""
+    dead_s: float = 0.1
+    """How long the usual array is deaf after a report."""
     clutter_hz: float = 0.2
     """Reports that belong to no located sound, for an array whose own rate is not known."""
     forerunner_hz: float = 0.05

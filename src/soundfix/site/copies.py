@@ -3,7 +3,8 @@
 Clocks that differ by a fraction of a second may never be set right for the past, and their copies share no
 report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
 Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
-by the errors that they do not share and by their directions.
+by the errors that they do not share and by their directions. And an array may have heard both after all:
+`site/unreported.py` says when its counter or its dead time shows why it gave only one report.
 """
 
 import math
@@ -28,6 +29,7 @@ from soundfix.site.pen import Pen
 from soundfix.site.refit import read_reports
 from soundfix.site.restating import Survey
 from soundfix.site.second_look import Opener
+from soundfix.site.unreported import were_deaf, were_lost
 
 # Clocks that differ by more than this, and these sigmas of their errors, are told apart by their receipts.
 _APART_S, _CLOCK_SIGMAS = 2.0, 3.0
@@ -121,6 +123,9 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
     if _share_heard_twice(reports, apart_s, history) >= _BOTH_SHARE:
+        return None
+    (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
+    if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
         return None
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]

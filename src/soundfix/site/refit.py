@@ -16,7 +16,7 @@ from soundfix.site.history import History
 
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 # The sound was published already, and may be on a hill.
-_OPTIONS = replace(BATCH_OPTIONS, steepest_hill=LocatorOptions().steepest_hill)
+_OPTIONS = replace(BATCH_OPTIONS, hill_reach=LocatorOptions().hill_reach)
 
 
 def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = Sort.BANG) -> Proposal | None:

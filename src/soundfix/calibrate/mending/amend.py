@@ -145,6 +145,7 @@ class Amender:
                 "direction_scale",
                 "range_scale",
                 "clutter_hz",
+                "retrigger_s",
             ):
                 placed[name] = old[name]
             began_s = found.guess.site_time_s(_first_match_s(found))

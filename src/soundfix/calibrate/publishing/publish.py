@@ -211,6 +211,7 @@ def _placements_differ(old: Table, new: Table) -> Mask:
     differ |= _apart(old["position_sigma_m"], new["position_sigma_m"], _RATIO)
     for name in ("direction_scale", "range_scale"):
         differ |= _apart(old[name], new[name], _RATIO)
+    differ |= _apart(old["retrigger_s"], new["retrigger_s"], _RATIO).any(axis=1)
     return np.asarray(differ | _apart(old["clutter_hz"], new["clutter_hz"], _RATIO**3))
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.tracking.learn_detectors import learn_detectors
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
@@ -51,7 +52,7 @@ _LEAST_CUE_SIGMA = (0.05, 3.0)
 
 
 def learn_noise(reports: Table, sounds: Sounds, calibration: Calibration) -> Calibration:
-    """Return the calibration with new `noise`, `direction_scale`, `range_scale` and `clutter_hz`.
+    """Return the calibration with new `noise`, and with each placement's scales, clutter and retriggers.
 
     `sounds` is what `associate` made of `reports` with this calibration, and the reports are all that
     their arrays sent in one stretch of time.
@@ -67,6 +68,9 @@ def learn_noise(reports: Table, sounds: Sounds, calibration: Calibration) -> Cal
     )
     noise, placements["range_scale"] = _learn_detection(window, noise, placements)
     noise, placements["clutter_hz"] = _learn_clutter(window, noise, placements)
+    noise, placements["retrigger_s"] = learn_detectors(
+        window.reports, window.placement, noise, placements["retrigger_s"], window.site_memory
+    )
     noise = replace(_learn_ground(window, noise, placements), evidence=noise.evidence + len(window.used))
     return replace(calibration, noise=noise, placements=placements)
 
@@ -77,6 +81,7 @@ class _Window:
     def __init__(self, reports: Table, sounds: Sounds, calibration: Calibration) -> None:
         usable = (sounds.matches["clock"] != NO_ROW) & (reports["kind"] != HEARTBEAT_KIND)
         self.sounds, self.matches = sounds.sounds, sounds.matches[usable]
+        self.reports = reports[usable]
         self.labels, self.reliability = reports["kind"][usable], reports["reliability"][usable].astype(float)
         self.cues = (
             np.where(self.reliability > 0, self.reliability, np.nan),

@@ -141,5 +141,5 @@ def learn(hearing: Hearing, chart: Chart, effort: Effort) -> None:
     matches["sigma"][used, 0] = np.hypot(heard.sigmas(chart)[0], heard.clock_sigma_s(chart))
     learned = learn_noise(hearing.reports, Sounds(hearing.sounds, matches), chart.snapshot())
     chart.calibration = replace(chart.calibration, noise=learned.noise)
-    for name in ("direction_scale", "range_scale", "clutter_hz"):
+    for name in ("direction_scale", "range_scale", "clutter_hz", "retrigger_s"):
         chart.placements[name] = learned.placements[name]

@@ -87,7 +87,7 @@ def follow(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
         news = min(max(run["state_s"] - last_s, 0.0) / heard_for_s, 1.0)
         learn_labels(scene.laws, memory, run, news, 1.0)
         fit(scene, memory, work, run, news)
-        if _stays_on_hill(scene, memory, run):
+        if _stays_on_hill(run):
             run["sort_odds"][ALOFT] = -math.inf
         learn_sort(work, run, news)
         learn_rate(scene, memory, work, run)
@@ -128,22 +128,14 @@ def _may_be_arriving(memory: Memory, run: Record) -> bool:
 
 
 @kernel
-def _stays_on_hill(scene: Scene, memory: Memory, run: Record) -> bool:
+def _stays_on_hill(run: Record) -> bool:
     """Return whether a run has stayed put where there may be a hill, for longer than an aircraft would.
 
     Its height and its loudness are the same at every fit, and must not add up to outweigh that.
-    Its witnesses are on the desk.
     """
     unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_AIRCRAFT_MPS, _LEAST_UNSEEN_S)
-    state, steepest = run["state"], scene.options["steepest_hill"]
-    if run["state_s"] < run["anchored_s"] + unseen_s or not is_on_hill(run, state[2] - run["ground_m"]):
-        return False
-    # The members may all be far off, as when its sound has just ended, while another array stands below it.
-    for index in range(memory.desk["num_near"]):
-        post = scene.posts[memory.desk["near"][index]]
-        if state[2] - post["z_m"] > steepest * math.hypot(state[0] - post["x_m"], state[1] - post["y_m"]):
-            return False
-    return True
+    stayed = run["state_s"] >= run["anchored_s"] + unseen_s
+    return bool(stayed and is_on_hill(run, run["state"][2] - run["ground_m"]))
 
 
 @kernel
