@@ -173,6 +173,7 @@ LISTENER = np.dtype(
         ("carried", "f4", (2, len(CARRIES))),
         ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
         ("front_rad", "f4"),
+        ("steady_s", "f8"),  # when a faint run was last sought from it: see runs/faint.py
         ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
         ("settled_s", "f8"),  # its reports up to this time are counted in the next three
         ("chains", CHAINS),
@@ -269,6 +270,7 @@ DESK = np.dtype(
         ("runs_seen", "f8", FAMILIES),  # lately, and the tracks made meanwhile, up to this one
         ("tracks_seen", "f8"),
         ("last_counted", "i8"),
+        ("steady_share", "f8"),  # of the seeds lately: see runs/faint.py
         ("shots_seen", "f8", FAMILIES),  # lately, and those of them that had a bullet: see cracks.py
         ("bullets_seen", "f8", FAMILIES),
         ("last_number", "i8"),
@@ -325,6 +327,7 @@ RIFLES = ("shots_seen", "bullets_seen")
 PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
 _OUTBOX = 8 * PROPOSALS_PER_STEP
 _REPORTS_PER_TRACK = 4
+_FIRST_STEADY_SHARE = 0.5  # as in a chorus, until the site shows that it has none
 _LONG_AGO_S = -1e12  # before any report's time, and finite so that it can be faded from
 # Few arrays tell more than three runs apart, and a run takes a dozen arrays.
 _ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
@@ -354,6 +357,7 @@ class Memory(NamedTuple):
 def empty_memory(streaming: bool) -> Memory:
     desk = np.zeros(1, DESK)[0]
     desk["streaming"], desk["now_s"], desk["sweep_s"] = streaming, -np.inf, np.inf
+    desk["steady_share"] = _FIRST_STEADY_SHARE
     return Memory(
         desk=desk,
         reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
@@ -401,7 +405,7 @@ def _new_listeners(count: int) -> Table:
     listeners["reachable"], listeners["settled_s"] = True, -np.inf
     listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
     listeners["creep"] = 1.0
-    for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s"):
+    for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s", "steady_s"):
         listeners[name] = _LONG_AGO_S
     return listeners
 

@@ -8,12 +8,14 @@ calibration changes. After a move or a turn the old ones fade.
 import math
 
 from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.memory import BEARING_BINS, NOBODY
+from soundfix.locate.memory import BEARING_BINS, NOBODY, Memory, at
 
 # Each stray takes this share of the weight from those before it, so a few hundred are remembered.
 _FADE = 0.005
 # This many strays, and this share more, are imagined to have come from all round: a crag can be new.
 _EVEN_STRAYS, _EVEN_SHARE = 30.0, 0.2
+# A report may well be an echo if echoes were due at this share of its clutter's rate.
+_LEAST_ECHO_SHARE = 0.5
 
 
 @kernel
@@ -36,6 +38,17 @@ def count_stray(listener: Record, heard: Record, report: Record) -> None:
     below = int(bearing)
     strays[below % BEARING_BINS] += below + 1 - bearing
     strays[(below + 1) % BEARING_BINS] += bearing - below
+
+
+@kernel
+def forget_bearing(memory: Memory, heard: Record) -> None:
+    """Halve what an array has learned of a report's bearing, unless it may well be an echo from a crag."""
+    if heard["echo_hz"] > _LEAST_ECHO_SHARE * heard["clutter_hz"]:
+        return
+    listener, below = memory.listeners[heard["array"]], int(_own_bearing(at(memory.reports, heard["serial"])))
+    for index in range(below, below + 2):
+        listener["strays"][index % BEARING_BINS] /= 2
+        listener["num_strays"] -= listener["strays"][index % BEARING_BINS]
 
 
 @kernel

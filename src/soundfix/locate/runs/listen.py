@@ -177,7 +177,7 @@ def _ask(
             taken += 1
             _take(work, run, serial, share, range_m * taken)
     if count:
-        odds /= 1 + streams / count * (odds - 1)
+        odds /= 1 + (1 - work["fleeting"]) * streams / count * (odds - 1)
     if not is_listening(listener):
         odds = max(odds, 1.0)
     work["odds"][index], work["rate_hz"][index] = odds, (_RATE_SHAPE + count) / exposure_s

@@ -41,12 +41,18 @@ def span_for(memory: Memory, seed: Record) -> float:
         serial = listener["heard"][place % RECENT]
         other = at(memory.heard, serial)
         if serial != seed["serial"] and is_loose(other, serial, seed["frame"]):
-            chord2 = (other["east"] - seed["east"]) ** 2 + (other["north"] - seed["north"]) ** 2
-            if chord2 < _REPEAT_SIGMAS**2 * (other["bearing_var"] + seed["bearing_var"]):
+            if is_repeat(seed, other, _REPEAT_SIGMAS):
                 span_s = LONG_S
             elif other["lasting_hz"] < other["clutter_hz"]:
                 strays += 1
     return span_s if strays <= _MOST_STRAYS else 0.0
+
+
+@kernel
+def is_repeat(seed: Record, other: Record, sigmas: float) -> bool:
+    """Return whether another report of a seed's array points within this many sigmas of it."""
+    chord2 = (other["east"] - seed["east"]) ** 2 + (other["north"] - seed["north"]) ** 2
+    return bool(chord2 < sigmas**2 * (other["bearing_var"] + seed["bearing_var"]))
 
 
 @kernel
@@ -94,7 +100,7 @@ def guess_range_m(
     for index in range(num_near):
         post = scene.posts[desk["near"][index]]
         silent += (post["x_m"] - x_m) ** 2 + (post["y_m"] - y_m) ** 2 < (_SURE_RANGE * half_range_m) ** 2
-    hushed = math.exp(-_SILENCE_HZ * span_s * max(silent, 0))
+    hushed = math.exp(-_SILENCE_HZ * min(span_s, LONG_S) * max(silent, 0))
     return float(range_m) if votes[best] * hushed > _LEAST_VOTES else 0.0
 
 

@@ -10,6 +10,7 @@ from soundfix.locate.beams import SWEEP_S, USUAL_HZ, runs_hz_per_m2
 from soundfix.locate.evidence import against_both
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, Memory, at
+from soundfix.locate.runs.faint import FAINT_S, fleeting_share, is_steady
 from soundfix.locate.runs.fit import begin, count_arrays, fit, learn_sort, move_to
 from soundfix.locate.runs.follow import find
 from soundfix.locate.runs.labels import begin_labels, learn_labels
@@ -19,6 +20,7 @@ from soundfix.locate.runs.seeds import BRIEF_S, LONG_S, guess_range_m, guess_sig
 from soundfix.locate.runs.volley import ONSET_S, volley_odds
 from soundfix.locate.runs.workspace import LAG_S, ON_TRIAL
 from soundfix.locate.scene import Scene
+from soundfix.locate.strays import forget_bearing
 from soundfix.model.arrays import Table
 
 # Log odds against chance. A run is tried from the first, and found at the second.
@@ -37,21 +39,13 @@ _ONSET_ODDS = 3.5
 
 @kernel
 def try_seed(scene: Scene, memory: Memory, work: Record, drafts: Table, seed: Record) -> None:
+    """Try a report as the seed of a run on the last few seconds, and failing that as a faint run's."""
     desk, draft, span_s = memory.desk, drafts[0], span_for(memory, seed)
-    range_m = guess_range_m(scene, memory, work, draft, seed, span_s) if span_s else 0.0
-    if not range_m:
+    if not span_s:
         return
-    draft["serial"], draft["number"], draft["confirmed"], draft["num_kin"] = NOBODY, NOBODY, False, 0
-    draft["frame"], draft["family"], draft["crag_odds"] = seed["frame"], seed["family"], 0.0
-    draft["loudness"], draft["rate_hz"], draft["state_s"] = 1.0, USUAL_HZ, desk["now_s"] - LAG_S
-    draft["born_s"], draft["heard_s"], draft["listed_s"] = desk["now_s"], ON_TRIAL, desk["now_s"] - span_s
-    x_m, y_m = seed["x_m"] + range_m * seed["east"], seed["y_m"] + range_m * seed["north"]
-    begin_labels(scene.laws, draft, seed)
-    begin(scene, memory, draft, x_m, y_m, guess_sigma_m(seed, range_m))
-    # The seed's own elevation is the best guess at the height, if it is well off the ground.
-    rise_m = range_m * seed["toward_z"] / math.sqrt(1.001 - seed["toward_z"] ** 2)
-    draft["state_covariance"][2, 2] += max(seed["z_m"] + rise_m - draft["ground_m"], 0.0) ** 2
-    odds = _judge(scene, memory, work, draft)
+    odds = _try_span(scene, memory, work, draft, seed, span_s)
+    if not odds > _TRIED_ODDS and is_steady(memory, seed):
+        odds = _try_faint(scene, memory, work, draft, seed)
     if not odds > _TRIED_ODDS or has_twin(scene, memory, draft):
         return
     for _ in range(len(memory.runs)):
@@ -65,10 +59,45 @@ def try_seed(scene: Scene, memory: Memory, work: Record, drafts: Table, seed: Re
 
 
 @kernel
+def _try_faint(scene: Scene, memory: Memory, work: Record, draft: Record, seed: Record) -> float:
+    """Judge a steady seed on a long span, once and for all. Return its log odds, if they find a run."""
+    work["fleeting"] = fleeting_share(memory.desk)
+    odds = _try_span(scene, memory, work, draft, seed, FAINT_S)
+    work["fleeting"] = 0.0
+    if odds > -math.inf:
+        # Bearings that cross their neighbours' are no array's own clutter, and would hide the run for good.
+        for k in range(draft["count"]):
+            forget_bearing(memory, at(memory.heard, draft["members"][k]))
+    draft["confirmed"] = True
+    return odds if odds > _FOUND_ODDS else -math.inf
+
+
+@kernel
+def _try_span(
+    scene: Scene, memory: Memory, work: Record, draft: Record, seed: Record, span_s: float
+) -> float:
+    """Make a draft from a seed and the reports of this long before, and return its log odds."""
+    desk, range_m = memory.desk, guess_range_m(scene, memory, work, draft, seed, span_s)
+    if not range_m:
+        return -math.inf
+    draft["serial"], draft["number"], draft["confirmed"], draft["num_kin"] = NOBODY, NOBODY, False, 0
+    draft["frame"], draft["family"], draft["crag_odds"] = seed["frame"], seed["family"], 0.0
+    draft["loudness"], draft["rate_hz"], draft["state_s"] = 1.0, USUAL_HZ, desk["now_s"] - LAG_S
+    draft["born_s"], draft["heard_s"], draft["listed_s"] = desk["now_s"], ON_TRIAL, desk["now_s"] - span_s
+    x_m, y_m = seed["x_m"] + range_m * seed["east"], seed["y_m"] + range_m * seed["north"]
+    begin_labels(scene.laws, draft, seed)
+    begin(scene, memory, draft, x_m, y_m, guess_sigma_m(seed, range_m))
+    # The seed's own elevation is the best guess at the height, if it is well off the ground.
+    rise_m = range_m * seed["toward_z"] / math.sqrt(1.001 - seed["toward_z"] ** 2)
+    draft["state_covariance"][2, 2] += max(seed["z_m"] + rise_m - draft["ground_m"], 0.0) ** 2
+    return _judge(scene, memory, work, draft, max(span_s, LONG_S))
+
+
+@kernel
 def try_again(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Record) -> None:
     now_s = memory.desk["now_s"]
     move_to(run, now_s - LAG_S)
-    odds = _judge(scene, memory, work, run)
+    odds = _judge(scene, memory, work, run, LONG_S)
     if odds > _TRIED_ODDS and now_s < run["born_s"] + _TRIAL_S and not has_twin(scene, memory, run):
         _go_on(scene, memory, work, drafts, run, odds)
     else:
@@ -90,10 +119,10 @@ def _go_on(scene: Scene, memory: Memory, work: Record, drafts: Table, run: Recor
 
 
 @kernel
-def _judge(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
-    """Fit a run that is on trial to all its reports, and return its log odds against chance and bangs."""
+def _judge(scene: Scene, memory: Memory, work: Record, run: Record, longest_s: float) -> float:
+    """Fit a run to its reports of up to this long ago, and return its log odds against chance and bangs."""
     now_s = memory.desk["now_s"]
-    span_s = (max(run["listed_s"], now_s - LONG_S), now_s)
+    span_s = (max(run["listed_s"], now_s - longest_s), now_s)
     run["began_s"] = -math.inf
     odds, prior = listen(scene, memory, work, run, span_s, NEVER), 0.0
     for rounds_left in (1, 0):

@@ -25,6 +25,7 @@ _WORK = np.dtype(
         ("pull", "f8", STATE),  # the gradient with a prior's added
         ("step", "f8", STATE),
         ("sort_evidence", "f8", 3),
+        ("fleeting", "f8"),  # the share of arrays' own streams that would not last the span in hand
         ("extent_var", "f8"),  # how far on each axis its members' rays pass from it, beyond their own errors
         ("misfit", "f8"),  # the members' mean squared sigmas of azimuth
         ("member_range_m", "f8", MAX_MEMBERS),
