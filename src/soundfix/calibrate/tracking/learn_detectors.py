@@ -15,8 +15,10 @@ from soundfix.model.noise import LONGEST_DEAD_S, Noise
 _ARRAYS_QUANTILE = 0.25
 # Where each array has only a gap or two, this quantile of all the gaps is nearer.
 _GAPS_QUANTILE = 0.03
-# The previous dead time is worth at least this many gaps.
+# The previous dead time is worth at least this many gaps that are longer.
 _PRIOR_GAPS = 30.0
+# It is worth this many that are shorter, so that one faulty report does not set it.
+_FREAK_GAPS = 3.0
 
 
 def learn_detectors(
@@ -36,7 +38,9 @@ def learn_detectors(
     if len(seen_s := shortest_s[shortest_s < LONGEST_DEAD_S]):
         short_s = gaps_s[own & (gaps_s < LONGEST_DEAD_S)]
         dead_s = min(np.quantile(seen_s, _ARRAYS_QUANTILE), np.quantile(short_s, _GAPS_QUANTILE))
-        weight = len(short_s) / (len(short_s) * (1 + memory) + _PRIOR_GAPS)
+        # One short gap disproves a long dead time, but a few long ones may be chance.
+        past = _PRIOR_GAPS + memory * len(short_s) if dead_s > noise.dead_s else _FREAK_GAPS
+        weight = len(short_s) / (len(short_s) + past)
         noise = replace(noise, dead_s=float(noise.dead_s * (dead_s / noise.dead_s) ** weight))
     return noise, retrigger_s
 
