@@ -100,12 +100,7 @@ def test_clocks_whose_step_the_receipts_did_not_show_are_mended_and_keep_their_p
     assert min(shares_on_time(drive, calibrated(good), RIGHT_WITHIN_S)) > 0.95
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, reason="the checker withdraws the wrong arrays, and then parts the frame"
-)
-
-
-@pytest.mark.parametrize("by_receipts", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("by_receipts", [True, False])
 def test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after(
     by_receipts, monkeypatch
 ):
