@@ -27,6 +27,9 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     covariance, air_shift = track["covariance"], memory.desk["air_shift"]
     # Reweighting overstates the information in a Student-t sample by this factor.
     factor = (scene.laws["time_dof"] + 3) / (scene.laws["time_dof"] + 1)
+    clock_margin = _CLOCK_MARGIN
+    if scene.regions[track["region"]]["by_receipts"]:
+        factor, clock_margin = 1.0, 0.0
     factor *= scene.options["margin"] * (1 + _TAIL_EXCESS / max(track["count"] - 2, 1))
     crowded = crowding(scene, memory, track)
     factor *= 1 + scene.options["crowd_excess"] * crowded
@@ -41,7 +44,7 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         time, weight = seen.time, robust_weights(scene.laws, seen)[0]
         precision = weight / time.variance
         x, y = pull(covariance, time, 0), pull(covariance, time, 1)
-        added = precision**2 * (_CLOCK_MARGIN * min(heard["clock_var"], _MOST_FOLLOWED_S**2) + blur_var)
+        added = precision**2 * (clock_margin * min(heard["clock_var"], _MOST_FOLLOWED_S**2) + blur_var)
         xx, xy, yy = xx + added * x * x, xy + added * x * y, yy + added * y * y
         doubted = stranger_covariance(scene, memory, track, seen, track["gains"][k], crowded)
         xx, xy, yy = xx + doubted[0], xy + doubted[1], yy + doubted[2]

@@ -43,6 +43,8 @@ _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
 # Where sounds are this crowded, a line's fourth report is too often another sound's to revise it alone,
 # unless it moves the fix this many times as far, in squared sigmas, as is enough elsewhere.
 _CROWDED, _CROWDED_SHIFT = 0.4, 2.0
+# Where clocks rest on receipts, the last reports earn a revision if they leave this share of the variance.
+_VAGUE_SHRINK = 0.9
 # A first line waits for an orphan this near, as in a camp, where such twins would be common. Elsewhere they
 # are rare, and the wait would be among the longest.
 _PATIENCE_M = 200.0
@@ -86,6 +88,9 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     if shown < 3 or _shift(track, event) > options["revise_shift"]:
         return True
     shrunk = (track["covariance"][0, 0] + track["covariance"][1, 1]) / event["spread"]
+    if fading and scene.regions[track["region"]]["by_receipts"]:
+        # Each report sharpens so vague a fix, and a quiet site has room for the revisions.
+        return bool(count > shown and (shown <= _FEW or shrunk < _VAGUE_SHRINK))
     if fading:
         return bool(prompted and count > shown and shrunk < options["final_shrink"])
     return bool(prompted and count >= 2 * shown and shrunk < options["revise_shrink"])

@@ -96,8 +96,10 @@ POST = np.dtype(
     ]
 )
 
-# A region, with the error of its frame's scale, and how long its air lasts.
-_SCALED_REGION = extended(REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2), ("air_lasts_s", "f8"))
+# A region, with what the kernels need to know of its frame.
+_SCALED_REGION = extended(
+    REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2), ("air_lasts_s", "f8"), ("by_receipts", "?")
+)
 
 
 class Scene(NamedTuple):
@@ -122,7 +124,7 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     for region in regions:
         frame = calibration.frames[region["frame"]]
         region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m
-        region["air_lasts_s"] = frame.air_lasts_s
+        region["air_lasts_s"], region["by_receipts"] = frame.air_lasts_s, frame.by_receipts
     regions["frame"] = np.asarray(frame_numbers, np.int64)[regions["frame"]]
     posts = _make_posts(
         placements.take(np.flatnonzero(np.bincount(calibration.clocks["placement"]))), regions

@@ -276,6 +276,8 @@ class Frame:
     elsewhere and nobody has said why, or it has too few of the site's ties to show a wrong one."""
     z_unsure: bool = False
     """Its arrays are flat, so its hills may really be hollows."""
+    by_receipts: bool = False
+    """Its clocks rest on receipts. Their stated errors outweigh a report's own, and need no margin."""
 
     @property
     def is_surveyed(self) -> bool:

@@ -10,6 +10,7 @@ from soundfix.calibrate.tied.evidence import TIME, Evidence, Spreads
 from soundfix.calibrate.tied.fit_sounds import fit_sounds
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.headings import choose_headings
+from soundfix.calibrate.tied.lags import choose_lags
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.noise import Noise
@@ -41,23 +42,28 @@ def adjust(
         fit_sounds(evidence, new)
     for sweep in range(_SWEEPS):
         if sweep != 1:
+            if len(sounds) and not receipts.true_clocks:
+                choose_lags(evidence, stations)
+                fit_stations(evidence, receipts, stations)
             choose_headings(evidence, stations, compasses_rad)
         reweigh(seen, fit_stations(evidence, receipts, stations))
         reweigh(seen, rows := fit_sounds(evidence, sounds))
         if not receipts.true_clocks:
-            _learn_lags(evidence)
+            _learn_lags(evidence, receipts)
         effort.spend(Task.SOLVE_OBSERVATION, 4 * len(rows))
     _learn_air(evidence)
     _learn_timing(evidence)
 
 
-def _learn_lags(evidence: Evidence) -> None:
+def _learn_lags(evidence: Evidence, receipts: Receipts) -> None:
     stations, before_s2 = evidence.stations[evidence.stations["placed"]], evidence.spreads.lag_sigma_s**2
     known = (1 - stations["lag_variance_s2"] / stations["lag_prior_s2"].clip(1e-12)).clip(0) * (
         stations["lag_prior_s2"] > 0
     )
     squares_s2 = stations["lag_s"] ** 2 * (_DOF + 1) / (_DOF + stations["lag_s"] ** 2 / before_s2)
-    variance_s2 = (squares_s2.sum() + _FIRST_LAGS * Spreads().lag_sigma_s ** 2) / (known.sum() + _FIRST_LAGS)
+    variance_s2 = (squares_s2.sum() + _FIRST_LAGS * receipts.first_lag_sigma_s**2) / (
+        known.sum() + _FIRST_LAGS
+    )
     evidence.spreads.lag_sigma_s = max(float(np.sqrt(variance_s2)), _LEAST_LAG_SIGMA_S)
 
 

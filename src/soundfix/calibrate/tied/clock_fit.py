@@ -15,7 +15,7 @@ _LEAD_SIGMA_S = 3.0  # Leads are counted from a rough guess, which is much neare
 _SWING_TIME_S = 4 * 3600.0  # A daily sine wave turns through one radian in about this time.
 _DAY_S = 86_400.0
 # The swings that are tried, from a compensated crystal's to a bare one's in the sun.
-_SWINGS_S = 0.003 * 2.5 ** np.arange(6)
+_SWINGS_S = 0.005 * 2.2 ** np.arange(6)
 _USUAL_SWING_S = 0.03
 _SWING_LOG_SIGMA = 1.0  # Before any evidence, the swing may well be three times more or less than usual.
 _EMPTY_VARIANCE_S2 = 1e8  # A pool with no receipt says nothing.

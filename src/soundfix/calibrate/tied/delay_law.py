@@ -11,7 +11,7 @@ from functools import cached_property
 import numpy as np
 from scipy.special import ndtr
 
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Ints
 
 # The first guess, for a radio whose middle half of delays spans one second: a skewed hump and a late tail.
 _FIRST_SHARES = (0.25, 0.35, 0.25, 0.1, 0.05)
@@ -22,6 +22,8 @@ _LEAST_SHARE = 0.005  # No part of the law dies out, since the radio may change.
 _WILD_SIGMA_S = 600.0  # A backlog may be late by any time, and must not widen the law's own parts.
 _WILD_SHARE = 0.003
 _FITTING_STEPS = 4  # Each fit goes on from the last, so a few steps of expectation-maximisation will do.
+_SCATTER_LOG_SIGMA = 0.4  # One array's delays may well be spread half as much again as another's.
+_MOST_SCORE = 10.0  # No one receipt says more than this of its array's scatter.
 _GRID_SIGMAS = np.linspace(-4.0, 4.0, 33)
 
 
@@ -52,11 +54,25 @@ class DelayLaw:
             law = DelayLaw(shares / shares.sum(), means_s, sigmas_s)
         return replace(law, means_s=law.means_s - law.quantile_s(0.5))
 
+    def rescaled(self, log_scatters: Floats, arrays: Ints, delays_s: Floats) -> Floats:
+        """Return the logarithms of the arrays' own scatters, moved toward what these delays show.
+
+        Each delay has been divided by its array's scatter. This is one step of Fisher scoring.
+        """
+        precisions = self._chances(delays_s) / self.sigmas_s**2
+        scores = (precisions * (delays_s[:, None] - self.means_s)).sum(axis=1) * delays_s - 1
+        scores = scores.clip(-_MOST_SCORE, _MOST_SCORE)
+        scores -= scores.mean()
+        prior, size = _SCATTER_LOG_SIGMA**-2, len(log_scatters)
+        information = np.bincount(arrays, minlength=size) * max(float(scores.var()), 1.0) + prior
+        steps = (np.bincount(arrays, scores, size) - prior * log_scatters) / information
+        return np.asarray(log_scatters + steps.clip(-_SCATTER_LOG_SIGMA, _SCATTER_LOG_SIGMA))
+
     def weigh(self, delays_s: Floats) -> tuple[Floats, Floats]:
         """Return what each receipt is worth, as a precision, and the delay that it most likely had."""
         precisions = self._chances(delays_s) / self.sigmas_s**2
         total = precisions.sum(axis=1) + _WILD_SIGMA_S**-2
-        return total * self._efficiency, precisions @ self.means_s / total
+        return total * self.efficiency, precisions @ self.means_s / total
 
     def quantile_s(self, share: float) -> float:
         """Return the delay within which this share of the reports come."""
@@ -83,7 +99,7 @@ class DelayLaw:
         return ndtr((delays_s[:, None] - self.means_s) / self.sigmas_s) @ self.shares, delays_s
 
     @cached_property
-    def _efficiency(self) -> float:
+    def efficiency(self) -> float:
         """The law's Fisher information, over what it would be if each delay's Gaussian were known."""
         mass = np.outer(self.shares, np.exp(-(_GRID_SIGMAS**2) / 2)).ravel()
         precisions = self._chances(self._grid_s) / self.sigmas_s**2

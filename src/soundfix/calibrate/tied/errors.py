@@ -25,6 +25,8 @@ SOUND_TERMS = 7
 """A sound's unknowns: x, y, z, its time, the speed of sound, and the wind along x and y."""
 ABSENT = 1e6
 """The variance of an angle that was not measured, in square radians."""
+LEAST_WEIGHT = 1e-4
+"""A sighting with this weight has no say."""
 
 _NEAREST_M = 10.0  # Closer than this, a direction is lost in the errors of both places.
 _DOF = 4.0  # of the Student-t law of direct reports, as in `model.noise`
@@ -34,7 +36,6 @@ _ECHO_DELAY_S = 0.4  # An echo is typically this much late.
 _STRAY_SHARE = 0.2  # of the indirect reports, those that may come at any time within `_STRAY_SPAN_S`
 _STRAY_SPAN_S = 4.0
 _WILD_SHARE = 0.05  # of direct reports, those whose direction says nothing
-_LEAST_WEIGHT = 1e-4
 
 
 class Errors(NamedTuple):
@@ -70,18 +71,28 @@ def reweigh(seen: Table, rows: Ints) -> None:
     surprise = seen["surprise"][rows]
     variance = seen["noise"][rows] + seen["station_variance"][rows] + seen["sound_variance"][rows]
     squares = surprise**2 / variance
-    densities = _T_PEAK / np.sqrt(variance) * (1 + squares / _DOF) ** (-(_DOF + 1) / 2)
     # An azimuth that is vaguer than a radian is no better than chance, and no worse.
-    pointing = np.where(variance[:, AZIMUTH] < 1, 2 * np.pi * densities[:, AZIMUTH], 1.0) * (1 - _WILD_SHARE)
-    direct = (1 - _INDIRECT_SHARE) * densities[:, TIME] * (pointing + _WILD_SHARE)
-    late_s, blur_s = -surprise[:, TIME], np.sqrt(variance[:, TIME])
-    echo = (late_s > -blur_s) * np.exp(-late_s.clip(0) / _ECHO_DELAY_S) / (_ECHO_DELAY_S + blur_s)
-    indirect = _INDIRECT_SHARE * ((1 - _STRAY_SHARE) * echo + _STRAY_SHARE / _STRAY_SPAN_S)
+    pointing = 2 * np.pi * _student(surprise[:, AZIMUTH], variance[:, AZIMUTH])
+    pointing = np.where(variance[:, AZIMUTH] < 1, pointing, 1.0) * (1 - _WILD_SHARE)
+    direct, indirect = time_densities(surprise[:, TIME], variance[:, TIME])
+    direct *= pointing + _WILD_SHARE
     seen["direct"][rows] = chance = direct / (direct + indirect)
     seen["aimed"][rows] = aimed = chance * pointing / (pointing + _WILD_SHARE)
     weights = np.column_stack([chance, aimed, aimed]) * np.minimum((_DOF + 1) / (_DOF + squares), 1.0)
     # Two sightings that contradict each other would otherwise be dropped and taken back together, in turn.
-    seen["weight"][rows] = np.maximum((2 * weights + seen["weight"][rows]) / 3, _LEAST_WEIGHT)
+    seen["weight"][rows] = np.maximum((2 * weights + seen["weight"][rows]) / 3, LEAST_WEIGHT)
+
+
+def time_densities(errors_s: Floats, variances_s2: Floats) -> tuple[Floats, Floats]:
+    """Return the densities of these errors of time for direct reports and for others, times their shares."""
+    late_s, blur_s = -errors_s, np.sqrt(variances_s2)
+    echo = (late_s > -blur_s) * np.exp(-late_s.clip(0) / _ECHO_DELAY_S) / (_ECHO_DELAY_S + blur_s)
+    indirect = (1 - _STRAY_SHARE) * echo + _STRAY_SHARE / _STRAY_SPAN_S
+    return (1 - _INDIRECT_SHARE) * _student(errors_s, variances_s2), _INDIRECT_SHARE * indirect
+
+
+def _student(errors: Floats, variances: Floats) -> Floats:
+    return np.asarray(_T_PEAK / np.sqrt(variances) * (1 + errors**2 / variances / _DOF) ** (-(_DOF + 1) / 2))
 
 
 @compiled

@@ -30,6 +30,12 @@ STATION = extended(
     ("compass_rad", "f8"),  # the bearing of its +x axis by its tie, as far as sounds bear that out; or NaN
     ("anchored", "?"),  # it is taken to stand at its tie
     ("placed", "?"),  # it has a position, by its tie or by sounds
+    ("num_sightings", "i8"),
+    ("num_direct", "i8"),
+    (
+        "taught_m2",
+        "f8",
+    ),  # the error, on each axis, that it has taken over from its sounds
     ("lag_s", "f8"),  # how much longer than the site's usual ones its reports take over the radio
     ("lag_variance_s2", "f8"),
     ("lag_prior_s2", "f8"),  # what that variance would be without its sightings
@@ -65,7 +71,7 @@ SEEN = extended(
 class Spreads:
     """What is learned of the site as a whole. The defaults are wide, and only start the learning."""
 
-    lag_sigma_s: float = 0.1
+    lag_sigma_s: float = 0.0
     """How much the arrays' steady delays over the radio differ."""
     air_mps: Floats = field(default_factory=lambda: np.zeros(3))
     """The usual excess of the speed of sound over the told one, and the usual wind."""
@@ -115,6 +121,12 @@ class Evidence:
         grid = np.full((len(stations), int(columns.max(initial=0)) + 1), NO_ROW)
         grid[places[self.seen["station"][rows]], columns] = rows
         return grid
+
+    def repeats(self, grid: Ints) -> Ints:
+        """Return, for each sighting in a `grid`, how many of its station's others are from the same spot."""
+        spots, filled = np.full(grid.shape, np.nan, complex), grid != NO_ROW
+        spots[filled] = self.sounds["position_m"][self.seen["sound"][grid[filled]], :2] @ [1, 1j]
+        return np.asarray((np.abs(spots[:, :, None] - spots[:, None]) < SPOT_M).sum(axis=2) - filled)
 
     def _drop_repeats(self) -> None:
         """Have each station that has too many sightings drop the older of the two from the nearest spots."""

@@ -9,16 +9,16 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.tied.errors import ABSENT, compare
-from soundfix.calibrate.tied.evidence import AZIMUTH, SPOT_M, TIME, Evidence
+from soundfix.calibrate.tied.evidence import AZIMUTH, TIME, Evidence
 from soundfix.calibrate.tied.headings import COMPASS_SIGMA_RAD, HANGING_SIGMA_RAD, heading_rad, wrapped
+from soundfix.calibrate.tied.lags import LAG_DOF
 from soundfix.calibrate.tied.receipts import AHEAD_S, Receipts
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, has_heading
 
 _POSE_TERMS = 6  # x, y, z, and a turn about each axis
 _FREE_M = 300.0  # This keeps the fit of a station with no tie solvable.
 _FIX_DOF = 6.0  # A fix's error has heavy tails, since a phone's claim of accuracy is only a guess.
-_LAG_DOF = 4.0  # So have the lags, since a few arrays may reach their gateways through relays.
 _HEIGHT_SIGMA_M = 25.0  # With no altitude, an array may be this far above or below its neighbours.
 _NEIGHBOURS = 4
 _LEVELLING = 0.9  # The neighbours' height counts by this share, or nothing would hold the whole map's.
@@ -48,7 +48,7 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     errors[filled] = found.errors + seen["sound_shift"][rows]
     slopes[filled] = np.concatenate([-found.by_sound[:, :, :3], found.by_turn], axis=2)
     variances = np.full(errors.shape, ABSENT)
-    repeats = 1 + _REPEATED_SHARE * _count_repeats(evidence, grid, filled)[:, None]
+    repeats = 1 + _REPEATED_SHARE * evidence.repeats(grid)[filled, None]
     variances[filled] = repeats * (seen["noise"][rows] + seen["sound_variance"][rows]) / seen["weight"][rows]
 
     # The times' errors are correlated through the clock, and the angles' are independent.
@@ -86,8 +86,26 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     table["offsets_s"], table["offset_covariance_s2"] = leads_s + errors_s[:, :2], errors_s2[:, :2, :2]
     table["lag_s"], table["lag_variance_s2"] = errors_s[:, 2], errors_s2[:, 2, 2]
     _move(table, steps, covariances)
-    table["num_observations"] = np.bincount(np.nonzero(filled)[0], seen["aimed"][rows] > 0.5, len(grid))
+    _count(
+        table,
+        np.nonzero(filled)[0],
+        seen[rows],
+        evidence.sounds["sigma_m"][seen["sound"][rows]],
+        repeats[:, 0],
+    )
     evidence.stations[stations] = table
+
+
+def _count(stations: Table, owners: Ints, seen: Table, sounds_m: Floats, repeats: Floats) -> None:
+    """Note what each station rests on, given its sightings and their sounds' sigmas."""
+    size, weights = len(stations), seen["direct"] / repeats
+    stations["num_sightings"] = np.bincount(owners, minlength=size)
+    stations["num_direct"] = np.bincount(owners, seen["direct"] > 0.5, size)
+    stations["num_observations"] = np.bincount(
+        owners, (seen["aimed"] > 0.5) & (seen["reliability"] > 0), size
+    )
+    taught_m2 = np.bincount(owners, weights * sounds_m**2, size)
+    stations["taught_m2"] = taught_m2 / (1 + np.bincount(owners, weights, size)) ** 2
 
 
 def _clock_prior(
@@ -123,18 +141,11 @@ def _clock_prior(
     sigmas_s[filled & ~read] = seen["lead_sigma_s"][grid[filled & ~read]]
     fading = np.exp(-np.abs(times_s[:, :, None] - times_s[:, None]) / _LEAD_MEMORY_S)
     fading *= boots[:, :, None] == boots[:, None]
-    stations["lag_prior_s2"] = evidence.spreads.lag_sigma_s**2 + stations["lag_s"] ** 2 / _LAG_DOF
+    stations["lag_prior_s2"] = evidence.spreads.lag_sigma_s**2 + stations["lag_s"] ** 2 / LAG_DOF
     clock_s2 = stations["lag_prior_s2"][:, None, None] * np.ones((width + 3, width + 3))
     clock_s2[:, :-1, :-1] += exact_s2 * (exact[:, :, None] & exact[:, None])
     clock_s2[:, :width, :width] += np.minimum(sigmas_s[:, :, None], sigmas_s[:, None]) ** 2 * fading
     return leads_s[:, width:], clock_s2
-
-
-def _count_repeats(evidence: Evidence, grid: Ints, filled: Mask) -> Ints:
-    """Return, for each sighting in the grid, how many of its station's others are from the same spot."""
-    spots = np.full(grid.shape, np.nan, complex)
-    spots[filled] = evidence.sounds["position_m"][evidence.seen["sound"][grid[filled]], :2] @ [1, 1j]
-    return np.asarray((np.abs(spots[:, :, None] - spots[:, None]) < SPOT_M).sum(axis=2)[filled] - 1)
 
 
 def _ground_m(everyone: Table, stations: Ints) -> Floats:

@@ -4,6 +4,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.tied.errors import LEAST_WEIGHT
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, SPOT_M, Evidence
 from soundfix.calibrate.tied.stations import present
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -12,21 +13,32 @@ from soundfix.model.tables import recast, renumbering
 
 _LEAST_SUPPORT = 4  # Fewer reports cannot check each other.
 _SAME_VISIT_S = 600.0  # A second sound from one spot says nothing new within this time, as in a volley.
+_VOLLEY_S = 30.0  # Within this time, two sounds are of one spot unless they are `_SAME_SIGMAS` apart.
+_SAME_SIGMAS = 2.0
 _MOST_SOUNDS = 40  # One lesson takes no more than these, which have the most reports.
 _EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough clock.
 _REACH_HALF_RANGES = 2.0  # No report comes from farther away.
 _MOST_CHANCE = 0.1  # An array's chance of a stray while a sound travels, beyond which none is guessed at.
 _SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard only what was in reach.
-_FIRST_WEIGHT = 1e-4  # A new sighting has no say until it has been judged.
 
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
     """Return the trusted sounds that have enough reports, and are the first of a visit to their spots."""
     kept = trusted & (sounds["support"] >= _LEAST_SUPPORT)
-    points = _points(sounds)
-    kept &= KDTree(_points(evidence.sounds)).query(points, distance_upper_bound=1.0)[0] == np.inf
-    rows = np.flatnonzero(kept)
-    kept[rows[KDTree(points[rows]).query_pairs(1.0, output_type="ndarray")[:, 1]]] = False
+    kept &= KDTree(_points(evidence.sounds)).query(_points(sounds), distance_upper_bound=1.0)[0] == np.inf
+    known = evidence.sounds[evidence.sounds["time_s"] > sounds["time_s"].min(initial=np.inf) - _SAME_VISIT_S]
+    spots = np.append(known["position_m"], sounds["position_m"], axis=0)[:, :2] @ [1, 1j]
+    times_s = np.append(known["time_s"], sounds["time_s"])
+    spreads_m2 = np.append(known["sigma_m"] ** 2, np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
+    taken = list(range(len(known)))
+    for row in (np.flatnonzero(kept) + len(known)).tolist():
+        # The shots of a volley may be located far apart while the map is vague.
+        doubts_m = _SAME_SIGMAS * np.sqrt(spreads_m2[taken] + spreads_m2[row])
+        apart_s, apart_m = np.abs(times_s[taken] - times_s[row]), np.abs(spots[taken] - spots[row])
+        if ((apart_s < _SAME_VISIT_S) & (apart_m < SPOT_M + doubts_m * (apart_s < _VOLLEY_S))).any():
+            kept[row - len(known)] = False
+        else:
+            taken.append(row)
     kept[np.argsort(-sounds["support"] * kept, kind="stable")[_MOST_SOUNDS:]] = False
     return np.asarray(kept)
 
@@ -47,19 +59,23 @@ def sightings(
     """Return `SEEN` rows for the reports that have a `sound`, and for those `free` ones that may be of one.
 
     Those come from arrays that have no place, or a wrong one, or that heard only an echo. Each array's first
-    report while a sound travels is taken, unless one of the `others`, from elsewhere, was travelling then.
+    report while a sound travels is taken, unless one of the `others` was earlier or from elsewhere.
     """
     run, times_s = ClockIndex(runs).read(reports)
     sound, free = np.where(run == NO_ROW, NO_ROW, sound), free & (run != NO_ROW)
     stations = evidence.stations[
         present(evidence.stations, int(evidence.stations["array"].max()) + 1)[reports["array"]]
     ]
-    settled = stations["placed"] & (stations["num_observations"] >= _SETTLED_SIGHTINGS)
+    settled = stations["placed"] & (stations["num_direct"] >= _SETTLED_SIGHTINGS)
     for row, each in enumerate(sounds):
         reach_m = _REACH_HALF_RANGES * evidence.noise.half_range_m[each["kind"]]
         travel_s = reach_m / each["air_mps"][0]
-        apart_m = np.linalg.norm(others["position_m"] - each["position_m"], axis=1)
-        rivals = (np.abs(others["time_s"] - each["time_s"]) < travel_s) & (apart_m > 2 * SPOT_M)
+        apart_m, before_s = (
+            np.linalg.norm(others["position_m"] - each["position_m"], axis=1),
+            each["time_s"] - others["time_s"],
+        )
+        elsewhere = apart_m > 2 * SPOT_M + 2 * _SAME_SIGMAS * each["sigma_m"]
+        rivals = (np.abs(before_s) < travel_s) & (elsewhere | (before_s > 2 * _EARLY_S))
         if evidence.noise.clutter_hz * travel_s > _MOST_CHANCE or (rivals & (apart_m < 2 * reach_m)).any():
             continue
         after_s = times_s - each["time_s"]
@@ -72,7 +88,7 @@ def sightings(
     rows = rows[np.argsort(sound[rows], kind="stable")]
     seen = recast(reports[rows], SEEN)
     seen["sound"], seen["lead_s"] = sound[rows], seen["array_time_s"] - times_s[rows]
-    seen["lead_sigma_s"], seen["weight"] = clock_sigma_s(runs[run[rows]], seen["array_time_s"]), _FIRST_WEIGHT
+    seen["lead_sigma_s"], seen["weight"] = clock_sigma_s(runs[run[rows]], seen["array_time_s"]), LEAST_WEIGHT
     seen["sound_variance"] = _first_variances(sounds[seen["sound"]], stations[rows])
     return seen
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied import stations
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, Evidence
 from soundfix.calibrate.tied.layout import origin_of, read_survey
@@ -29,10 +30,10 @@ class Plan:
     """Carries on from a map from ties, or follows any other with a new frame."""
 
     def __init__(
-        self, roster: Roster, previous: Calibration, frame_floor: int, refuted: Iterable[int]
+        self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int]
     ) -> None:
         """The `refuted` arrays are not at their ties. They are set aside, unless `previous` places them."""
-        self._roster, self._frame_floor = roster, frame_floor
+        self._roster, self._options = roster, options
         self._refuted = {*refuted, *(array for array, cause in previous.rejected_ties if cause == REFUTED)}
         self._loans, self.numbers = Loans(previous, roster, self._refuted), last_numbers(previous)
         self._previous = previous if is_from_ties(previous) else Calibration()
@@ -92,10 +93,13 @@ class Plan:
         evidence.stations, moved_m = stations.carried_over(old, self._listed)
         has_moved = (moved_m > stations.SAME_PLACE_M).sum() > len(moved_m) / 2
         if has_moved or not self.frames or self._origin != self.frames[0].origin_lat_lon:
-            self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._frame_floor) + 1
+            self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
             self.frames = (
                 Frame(
-                    f"{SURVEY_LETTER}{self.numbers[SURVEY_LETTER]}", self._origin, air_lasts_s=_AIR_LASTS_S
+                    f"{SURVEY_LETTER}{self.numbers[SURVEY_LETTER]}",
+                    self._origin,
+                    air_lasts_s=_AIR_LASTS_S,
+                    by_receipts=not self._options.true_clocks,
                 ),
             )
             evidence.keep(np.zeros(len(evidence.seen), bool))

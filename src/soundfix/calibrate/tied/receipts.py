@@ -5,6 +5,7 @@ the radio's learned law of delay, so the fastest deliveries count most and a bac
 clock's offset less the array's own steady delay, which only sounds can tell apart.
 """
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -15,7 +16,8 @@ from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.steps import find_steps
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, Calibration
-from soundfix.model.tables import extended, joined, ranks, recast, renumbering
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import extended, joined, ranks, recast, renumbering, widened
 
 RUN = extended(
     CLOCK,
@@ -33,6 +35,7 @@ RECEIPT = np.dtype(
         ("lead_s", "f8"),
         ("fitted_s", "f8"),  # the run's lead at that time, by the last fit
         ("pooled", "f8"),  # the precision of a row that stands for many receipts, or 0 for a single one
+        ("beat", "?"),  # it is a heartbeat's
     ]
 )
 
@@ -52,11 +55,15 @@ _DIFFERENCE_PER_SPREAD = 0.8  # Two delays typically differ by this share of the
 _LAW_RECEIPTS = 200  # The law's shape is learned once there are so many, in runs of at least `_LAW_RUN`.
 _LAW_RUN = 8
 _MOST_LAW_RECEIPTS = 4000  # More would add cost and no precision.
+_DETECTION_SIGMA_S = 0.3  # A detection is decided on and sent this much later or sooner than a heartbeat.
+_LEAST_EFFICIENCY = 0.3  # A step that made up for a lower one would overshoot.
 _FIRST_STEPS = 6  # A run's first fit is reweighted so many times, and each later one twice.
 _SWING_GAP_S = 3 * 3600.0  # The crystals' swing is learned again after this long.
 _SWING_RUNS = 60  # So many runs are enough to learn it from.
 _FIRST_DRIFTS = 3.0  # The first guess of the drifts' sigma counts as so many clocks.
 _LEAST_DRIFT_SIGMA = 2e-6
+_LAG_SIGMA_S = 0.1  # Arrays' steady delays differ by about this, as by their rates of sending,
+_LAG_SPREADS = 0.3  # and by this share of the radio's spread, since an uneven radio is a slow one.
 _FASTEST_SHARE = 0.02
 _FASTEST_DELAY_S = 0.1  # Site time takes this share of the reports to have come within this time.
 _TRUE_SIGMA_S = 5e-4  # A receiver's pulse is far better, but a time may be rounded to a millisecond.
@@ -77,12 +84,19 @@ class Receipts:
         self._fit: ClockFit | None = None
         self._fit_rows = np.full(len(self.runs), NO_ROW)
         self._base_s = np.zeros(0)
+        self.log_scatters = np.zeros(0)
+        """By array: the logarithm of how much more than the site's law its delays are spread."""
         self._swing_s, self._law_learned = -np.inf, False
 
     @property
     def usual_delay_s(self) -> float:
         """What to add to a lead to have the clock's offset from site time."""
         return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.quantile_s(_FASTEST_SHARE)
+
+    @property
+    def first_lag_sigma_s(self) -> float:
+        """How much the arrays' steady delays are taken to differ, until sounds show it."""
+        return 0.0 if self.true_clocks else math.hypot(_LAG_SIGMA_S, _LAG_SPREADS * self.law.spread_s)
 
     def observe(self, reports: Table) -> list[int]:
         """Return the arrays for which one of these reports is the first of its boot."""
@@ -94,6 +108,7 @@ class Receipts:
         arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
         arrivals["array_time_s"] = reports["array_time_s"]
         arrivals["lead_s"] = reports["array_time_s"] - reports["received_s"]
+        arrivals["beat"] = reports["kind"] == HEARTBEAT_KIND
         self._arrivals.append(arrivals)
         return rebooted
 
@@ -117,6 +132,7 @@ class Receipts:
         elif len(arrivals) or len(self._receipts):
             arrivals["fitted_s"] = leads_s(self.runs[arrivals["run"]], arrivals["array_time_s"])
             self._receipts = joined(self._receipts, arrivals)
+            self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
             self._split_at_steps()
             self._refit(now_s)
         self._forget(now_s)
@@ -160,7 +176,7 @@ class Receipts:
         """End each run whose newest receipts show a step, and give those receipts to a new run."""
         receipts = self._receipts
         single = receipts[(receipts["pooled"] == 0) & self.runs["fitted"][receipts["run"]]]
-        for first, step_s in find_steps(single, self.runs, self.law):
+        for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters)):
             row, time_s = int(first["run"]), float(first["array_time_s"])
             later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
             before_s = receipts["array_time_s"][(receipts["run"] == row) & ~later].max()
@@ -187,22 +203,44 @@ class Receipts:
         self._base_s = np.zeros(len(rows))
         self._base_s[run] = receipts["fitted_s"]
         pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
-        teaching = np.flatnonzero(single & (counts[run] >= _LAW_RUN))[-_MOST_LAW_RECEIPTS:]
+        typical = single & (receipts["beat"] | ~self._has_beats())
+        teaching, arrays = np.flatnonzero(typical & (counts[run] >= _LAW_RUN)), runs["array"][receipts["run"]]
         for _ in range(2 if runs["fitted"][rows].all() else _FIRST_STEPS):
-            held_out_s = self._reweigh(pool, run, ages_s)
+            held_out_s = self._reweigh(pool, run, ages_s)[teaching]
             if len(teaching) >= _LAW_RECEIPTS:
-                self.law, self._law_learned = self.law.refitted(held_out_s[teaching]), True
+                held_out_s /= np.exp(self.log_scatters[arrays[teaching]])
+                self.log_scatters = self.law.rescaled(self.log_scatters, arrays[teaching], held_out_s)
+                self.law, self._law_learned = self.law.refitted(held_out_s[-_MOST_LAW_RECEIPTS:]), True
         self._fit_rows = np.full(len(runs), NO_ROW)
         self._fit_rows[rows] = np.arange(len(rows))
         self._write_lines(rows, now_s)
         self._learn_crystals(rows, now_s)
 
+    def _has_beats(self) -> bool:
+        return bool(self._receipts["beat"].mean() > 0.5)
+
+    def _weigh(self, receipts: Table) -> tuple[Floats, Floats]:
+        """Return each receipt's precision, and the delay that it is taken to have had.
+
+        The likeliest delay lies nearer to the fit than the truth does. Once a run has receipts enough to be
+        steady, that is undone, as in Fisher scoring. Otherwise the clocks would seem to wander too little.
+        """
+        scatters = np.exp(self.log_scatters[self.runs["array"][receipts["run"]]])
+        delays_s = receipts["fitted_s"] - receipts["lead_s"]
+        precisions, usual_s = self.law.weigh(delays_s / scatters)
+        steady = np.bincount(self._receipts["run"])[receipts["run"]] >= _LEAST_RECEIPTS
+        gains = np.where(steady, 1 / max(self.law.efficiency, _LEAST_EFFICIENCY), 1.0)
+        precisions, usual_s = precisions / scatters**2, delays_s + gains * (usual_s * scatters - delays_s)
+        if self._has_beats():
+            precisions /= 1 + precisions * _DETECTION_SIGMA_S**2 * ~receipts["beat"]
+        pooled = receipts["pooled"] > 0
+        precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
+        return precisions, usual_s
+
     def _reweigh(self, pool: Ints, run: Ints, ages_s: Floats) -> Floats:
         """Fit once more. Return each receipt's delay by a fit that leaves it out."""
         receipts, size = self._receipts, len(self._base_s) * _NUM_POOLS
-        precisions, usual_s = self.law.weigh(receipts["fitted_s"] - receipts["lead_s"])
-        pooled = receipts["pooled"] > 0
-        precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
+        precisions, usual_s = self._weigh(receipts)
         totals = np.bincount(pool, precisions, size).astype(np.float64)
         times_s, means_s = (
             (np.bincount(pool, precisions * values, size) / (totals + 1e-30)).reshape(-1, _NUM_POOLS)
@@ -254,7 +292,9 @@ class Receipts:
         )
         old = kept & (later >= _SINGLE_RECEIPTS)
         if (old & (receipts["pooled"] == 0)).sum() > len(receipts) / 8:
-            self._receipts = joined(_pooled(receipts[old], self.law), receipts[kept & ~old])
+            self._receipts = joined(
+                _pooled(receipts[old], *self._weigh(receipts[old])), receipts[kept & ~old]
+            )
         else:
             self._receipts = receipts[kept]
         if not (remembered := newest | (idle_s < CLOCK_MEMORY_S + _DAY_S)).all():
@@ -324,11 +364,8 @@ def _envelope_s(run: Ints, ages_s: Floats, leads_s: Floats) -> Floats:
     return np.asarray(highest_s[run] + slopes * ages_s)
 
 
-def _pooled(receipts: Table, law: DelayLaw) -> Table:
+def _pooled(receipts: Table, precisions: Floats, usual_s: Floats) -> Table:
     """Return one row for each run and hour of these receipts."""
-    precisions, usual_s = law.weigh(receipts["fitted_s"] - receipts["lead_s"])
-    pooled = receipts["pooled"] > 0
-    precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
     hours = receipts["run"] + 1j * (receipts["array_time_s"] // 3600.0)
     _, firsts, hour = np.unique(hours, return_index=True, return_inverse=True)
     pools = receipts[firsts]

@@ -3,18 +3,18 @@
 import numpy as np
 
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.tied.evidence import TIME, Evidence
+from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.headings import first_turned
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS, seek
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, has_heading
 
 _MISFITS = 3  # One sighting in ten is an echo or a stray, so this many in a row show a change.
+_FITTING_SHARE = 0.65  # A station in its right place has more of its sightings direct, and pointing right.
 _STRAINED_SIGMAS = 3.0  # A station that sounds have drawn so far from its tie may be somewhere else.
 _YOUNG_SIGHTINGS = 8  # Until a place from sounds has so many, it is sought again with each.
 _REFIT_M = 40.0  # A station is put where the search found it, unless it is already this near.
 _SEARCH_VOTES = 4e6  # A search costs about as much as so many votes.
-_SAME_LAG_SIGMAS = 3.0
 _AHEAD_S = 5.0  # A change is dated this much earlier, since site time and a young clock's line are rough.
 
 
@@ -29,7 +29,7 @@ def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[
     for rows, turned in zip(grid, first_turned(evidence, grid).tolist(), strict=True):
         seen = evidence.seen[rows[rows != NO_ROW]]
         fitting = np.flatnonzero(np.where(seen["reliability"] > 0, seen["aimed"], seen["direct"]) > 0.5)
-        first = turned
+        first = turned if turned != NO_ROW and np.mean(seen["direct"][:turned]) > _FITTING_SHARE else NO_ROW
         if len(fitting) >= _MISFITS and len(seen) - fitting[-1] > _MISFITS:
             first = fitting[-1] + 1
         if first != NO_ROW:
@@ -49,13 +49,13 @@ def relocate(evidence: Evidence, stations: Ints, effort: Effort) -> Ints:
         if len(rows) < FEWEST_SIGHTINGS - 1 or not _is_in_doubt(station, evidence.seen[rows]):
             continue
         effort.spend(Task.VOTE, _SEARCH_VOTES)
-        if _take_lag(evidence, station, rows) or _take_place(evidence, station, rows):
+        if _take_place(evidence, station, rows):
             changed.append(row)
     return np.array(changed, np.int64)
 
 
 def _is_in_doubt(station: Table, seen: Table) -> bool:
-    if not station["placed"] or np.mean(seen["direct"]) < 0.55:
+    if not station["placed"] or np.mean(seen["direct"]) < _FITTING_SHARE:
         return True
     if not station["anchored"]:
         return len(seen) <= _YOUNG_SIGHTINGS
@@ -63,21 +63,7 @@ def _is_in_doubt(station: Table, seen: Table) -> bool:
         np.hypot(*(station["position_m"] - station["fix_m"])[:2]) > _STRAINED_SIGMAS * station["fix_sigma_m"]
     )
     pointing = seen["aimed"][seen["reliability"] > 0] * has_heading(station)
-    return bool(strained or (len(pointing) >= FEWEST_SIGHTINGS and np.mean(pointing) < 0.55))
-
-
-def _take_lag(evidence: Evidence, station: Table, rows: Ints) -> bool:
-    """Give a station the lag that makes nearly all its sightings late or early alike, if there is one."""
-    seen = evidence.seen[rows]
-    if not station["anchored"] or len(seen) < FEWEST_SIGHTINGS or np.mean(seen["direct"]) > 0.5:
-        return False
-    lags_s = station["lag_s"] - seen["surprise"][:, TIME]
-    sigmas_s = np.sqrt((seen["noise"] + seen["sound_variance"])[:, TIME] + seen["lead_sigma_s"] ** 2)
-    alike = np.abs(lags_s - np.median(lags_s)) < _SAME_LAG_SIGMAS * sigmas_s
-    if alike.sum() < max(FEWEST_SIGHTINGS, 0.7 * len(seen)):
-        return False
-    station["lag_s"], evidence.seen["weight"][rows] = np.median(lags_s), 1.0 * alike[:, None] + 1e-4
-    return True
+    return bool(strained or (len(pointing) >= FEWEST_SIGHTINGS and np.mean(pointing) < _FITTING_SHARE))
 
 
 def _take_place(evidence: Evidence, station: Table, rows: Ints) -> bool:

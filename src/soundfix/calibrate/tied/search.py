@@ -26,8 +26,8 @@ _BEARING_SIGMA_RAD = 0.1  # This includes what an unknown tilt does to a bearing
 _WILD_SHARE = 0.05
 _ASTRAY_SHARE = 0.01  # of the ties, those that are nowhere near their arrays
 _REFUTED_SHARE = 0.01  # A tie that has been set aside keeps this much of its prior, so sounds may restore it.
-_SAME_PLACE_M = 60.0  # A fit that starts within this distance of the truth will reach it.
-_SURE = 0.98  # With so much of the posterior, a place is taken, or a tie is refuted.
+_SAME_PLACE_M = 90.0  # A fit that starts within this distance of the truth will reach it.
+_SURE = 0.95  # With so much of the posterior, a place is taken, or a tie is refuted.
 _LEAST_LOG_ODDS = 4.0  # on a place, against all the sightings being strays
 
 

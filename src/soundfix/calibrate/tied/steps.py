@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from soundfix.calibrate.tied.delay_law import DelayLaw
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import clock_sigma_s
 from soundfix.model.tables import ranks
 
@@ -19,20 +19,29 @@ _ALIKE_SPREADS = 3.0
 _SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that those were late.
 
 
-def find_steps(receipts: Table, runs: Table, law: DelayLaw) -> Iterator[tuple[Table, float]]:
+def find_steps(
+    receipts: Table, runs: Table, law: DelayLaw, scatters: Floats
+) -> Iterator[tuple[Table, float]]:
     """Yield the first receipt after each step, and how far forward the clock went. One run has one at most.
 
-    `receipts` are single `RECEIPT` rows in order of id, with the leads that their runs foretold.
+    `receipts` are single `RECEIPT` rows in order of id, with the leads that their runs foretold. `scatters`
+    says, by array, how much more than the law its delays are spread.
     """
-    delays_s, spread_s = receipts["fitted_s"] - receipts["lead_s"], law.spread_s
-    sigmas_s = clock_sigma_s(runs[receipts["run"]], receipts["array_time_s"])
-    margins_s = max(spread_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * sigmas_s
-    early = delays_s < law.quantile_s(_EARLIEST_SHARE) - margins_s
-    late = delays_s > min(law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spread_s) + margins_s
+    delays_s, own = receipts["fitted_s"] - receipts["lead_s"], runs[receipts["run"]]
+    scatters = np.maximum(scatters[own["array"]], 1.0)
+    spreads_s = law.spread_s * scatters
+    margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(
+        own, receipts["array_time_s"]
+    )
+    early = delays_s < scatters * law.quantile_s(_EARLIEST_SHARE) - margins_s
+    late = (
+        delays_s > np.minimum(scatters * law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spreads_s) + margins_s
+    )
     last_late = late & (ranks(receipts["run"][::-1])[::-1] < _LATE_RECEIPTS)
     late_runs = np.flatnonzero(np.bincount(receipts["run"][last_late]) == _LATE_RECEIPTS)
     for run in np.union1d(receipts["run"][early], late_runs).tolist():
         rows = np.flatnonzero(receipts["run"] == run)
+        spread_s = spreads_s[rows[0]]
         if early[rows].any():
             first = int(early[rows].argmax())
             usual = np.abs(delays_s[rows[:first]]) < _ALIKE_SPREADS * spread_s + _LEAST_STEP_S

@@ -6,13 +6,15 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.receipts import Receipts, write_lines
 from soundfix.calibrate.tied.stations import present
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
 from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
 from soundfix.model.tables import recast, renumbering
 
 # Sounds take a station's own error out, and leave it that of the mean of about this many ties round it.
 _TIES_SHARED = 10.0
+_TAUGHT_MARGIN = 2.0  # Neighbours learn from the same sounds, so those sounds' errors are not independent.
+_FITTING_SHARE = 0.55  # A station that matches no more of its sightings than this may be somewhere else.
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
 
 
@@ -25,8 +27,10 @@ def placements_of(stations: Table) -> Table:
         placements["region"], fixes_m2 = tied["region"][nearest], np.median(tied["fix_sigma_m"]) ** 2
         learned_m2 = (fixes_m2 - placed["position_sigma_m"] ** 2).clip(0) / _TIES_SHARED
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
-        placements["shared_covariance_m2"] = (bias_m2 + learned_m2)[:, None, None] * np.eye(2)
-    placements["provisional"] = ~placed["anchored"] & (placed["num_observations"] < _CONFIRMED_SIGHTINGS)
+        placements["shared_covariance_m2"] = (bias_m2 + learned_m2 + _TAUGHT_MARGIN * placed["taught_m2"])[
+            :, None, None
+        ] * np.eye(2)
+    placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     return placements
 
 
@@ -71,9 +75,17 @@ def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: in
     arrays["clock"][clocks["array"][running]] = running
     timed, tied = arrays["clock"] != NO_ROW, np.append(~np.isnan(stations["fix_m"][:, 0]), False)[rows]
     arrays["state"] = np.select([timed, tied], [State.CALIBRATED, State.SUSPECT], State.CALIBRATING)
+    if not receipts.true_clocks:
+        arrays["state"][timed & ~_are_borne_out(stations)[rows]] = State.UNCONFIRMED
     arrays["reason"] = np.select([timed, tied], [Reason.NONE, Reason.RESIDUALS], Reason.UNLINKED)
     arrays["refusal"] = np.where(~timed & (rows != NO_ROW), Refusal.FEW_SPOTS, Refusal.NONE)
     return arrays
+
+
+def _are_borne_out(stations: Table) -> Mask:
+    """Return the stations whose sightings check each other: two with directions, or three by times alone."""
+    enough = (stations["num_observations"] >= 2) | (stations["num_direct"] >= 3)
+    return np.asarray(enough & (stations["num_direct"] > _FITTING_SHARE * stations["num_sightings"]))
 
 
 def regions_of(evidence: Evidence, count: int, told_speed_mps: float, now_s: float) -> Table:

@@ -46,13 +46,11 @@ class TiedMap:
         self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int] = ()
     ) -> None:
         """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`."""
-        self._roster, self._plan = roster, Plan(roster, previous, options.frame_floor, refuted)
+        self._roster, self._plan = roster, Plan(roster, previous, options, refuted)
         self._last = previous = previous if is_from_ties(previous) else Calibration()
         self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
         self._habits = Habits(options)
         self._evidence = Evidence(previous.noise if previous.frames else _first_noise(roster))
-        if options.true_clocks:
-            self._evidence.spreads.lag_sigma_s = 0.0
         self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits)
         self._test_sounds: Sequence[KnownSound] = ()
         self._unread, self._waiting = list[Table](), set[int]()
@@ -125,7 +123,8 @@ class TiedMap:
         self._unread, self._is_told = [], False
         habits.count(now_s, 0, 0)
         evidence.noise, evidence.told_sigma_mps = habits.with_rates(evidence.noise), habits.told_speed()[1]
-        if not len(evidence.sounds):
+        if is_unfitted or not len(evidence.sounds):
+            evidence.spreads.lag_sigma_s = self._receipts.first_lag_sigma_s
             evidence.spreads.air_sigma_mps[0] = evidence.told_sigma_mps
         if len(placed := np.flatnonzero(evidence.stations["placed"])):
             habits.note_sensing(evidence.stations)

@@ -29,7 +29,7 @@ def with_places_forgotten(
 
 
 def _without(stored: Calibration, dropped: Mask) -> Calibration:
-    """Remove some placements with their clocks. An array that stood in one is unlinked."""
+    """Remove some placements with their clocks and sightings. An array that stood in one is unlinked."""
     arrays, gaps = stored.arrays.copy(), Gaps(stored.gaps)
     lost = np.append(dropped, False)[arrays["placement"]]
     gaps.know_arrays(len(arrays))
@@ -40,6 +40,12 @@ def _without(stored: Calibration, dropped: Mask) -> Calibration:
     arrays["placement"] = renumbering(~dropped)[arrays["placement"]]
     arrays["clock"] = np.where(lost, NO_ROW, renumbering(kept)[arrays["clock"]])
     arrays["state"][lost], arrays["reason"][lost] = State.CALIBRATING, Reason.UNLINKED
+    sightings = stored.sightings[~np.isin(stored.sightings["array"], stored.placements["array"][dropped])]
     return replace(
-        stored, arrays=arrays, placements=stored.placements[~dropped], clocks=clocks, gaps=gaps.table
+        stored,
+        sightings=sightings,
+        arrays=arrays,
+        placements=stored.placements[~dropped],
+        clocks=clocks,
+        gaps=gaps.table,
     )
