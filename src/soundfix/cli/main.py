@@ -17,6 +17,7 @@ COMMANDS = {
     "recover": ("recover", "Go on when a node will never return."),
     "backup": ("backup", "Copy a site's whole history to one file."),
     "restore": ("restore", "Start a site again from a backup."),
+    "plan": ("plan", "Lay arrays out inside a boundary, and forecast what they will give."),
     "detect": ("detect", "Turn an array's audio into reports."),
     "simulate": ("simulate", "Write a simulated world, or play it to a service."),
     "score": ("score", "Score a result against a simulated world."),

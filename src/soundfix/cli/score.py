@@ -1,6 +1,5 @@
 """`soundfix score`: judge a result against a simulated world's truth."""
 
-from importlib.util import find_spec
 from pathlib import Path
 
 import click
@@ -24,8 +23,6 @@ _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 )
 def score(world_dir: Path, result_dir: Path, as_json: bool, plot: Path | None) -> None:
     """Score RESULT, which `replay` wrote, against the WORLD that `simulate` wrote."""
-    if plot and not find_spec("matplotlib"):
-        raise click.ClickException("--plot needs matplotlib: pip install 'soundfix[plot]'")
     world = load_world(world_dir)
     scored = score_result(world, result_dir)
     click.echo(

@@ -11,8 +11,10 @@ import msgspec
 import uvloop
 
 from soundfix.cli.remote import ca_option, trusting
+from soundfix.formats.plans import parse_plan
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import write_world
+from soundfix.simulator.planned import following
 from soundfix.simulator.player import LEAD_S, Playback, play
 from soundfix.simulator.scenario import EFFECTS, SCENARIOS
 from soundfix.simulator.senders import UPLINK_WAYS, Way
@@ -54,6 +56,9 @@ def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option(
     "--shard", metavar="I/N", default="0/1", callback=_parse_shard, help="Play share I of N, from 0."
 )
+@click.option(
+    "--plan", type=click.Path(exists=True, dir_okay=False, path_type=Path), help="Play this plan.json."
+)
 @click.option("--start", type=float, help="Unix time of the world's start. Give every shard the same.")
 @click.option("--duration", "duration_s", type=float, help="Seconds of sound.")
 @click.option("--arrays", "num_arrays", type=int, help="Resize the site. Area and traffic follow.")
@@ -80,6 +85,7 @@ def simulate(
     token: str | None,
     ca: Path | None,
     shard: tuple[int, int],
+    plan: Path | None,
     start: float | None,
     received: bool,
     effects: tuple[str, ...],
@@ -88,9 +94,8 @@ def simulate(
     """Write a simulated world, or play it. Options left out take the scenario's own values."""
     changes["effects"] = SCENARIOS[scenario].effects.union(effects)
     changes["framed"] = way in UPLINK_WAYS
-    chosen = replace(
-        SCENARIOS[scenario], **{name: value for name, value in changes.items() if value is not None}
-    )
+    usual = following(SCENARIOS[scenario], parse_plan(plan.read_bytes())) if plan else SCENARIOS[scenario]
+    chosen = replace(usual, **{name: value for name, value in changes.items() if value is not None})
     if start is not None and not 0 < start < _LAST_START_S:
         raise click.BadParameter("give Unix seconds", param_hint="--start")
     if urls:

@@ -184,9 +184,13 @@ def _gpx_waypoint(row: Row) -> str:
         # An array's name is its user's text, and a comment may not hold two hyphens together.
         name = NOT_XML.sub("", row.get("event") or row.get("incident") or row["array"])
         return f"<!-- {re.sub('-(?=-)', '- ', name)} is left out: it has no latitude and longitude -->\n"
-    tags = _array_tags(row) if "array" in row else _sound_tags(row)
+    return gpx_waypoint(row["lat"], row["lon"], _array_tags(row) if "array" in row else _sound_tags(row))
+
+
+def gpx_waypoint(lat: float, lon: float, tags: Mapping[str, str]) -> str:
+    """Return one waypoint, with these elements in it."""
     body = "".join(f"<{tag}>{escape(NOT_XML.sub('', text))}</{tag}>" for tag, text in tags.items())
-    return f'<wpt lat="{row["lat"]:.7f}" lon="{row["lon"]:.7f}">{body}</wpt>\n'
+    return f'<wpt lat="{lat:.7f}" lon="{lon:.7f}">{body}</wpt>\n'
 
 
 def _array_tags(row: Row) -> dict[str, str]:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from soundfix.formats.plans import Plan
 from soundfix.model.errors import InputError
 
 ARRAYS_PER_KM2 = 800 / 60
@@ -69,12 +70,21 @@ class Scenario:
     reboot_days: float | None = None  # between one array's other reboots, on average; None draws it
     district_arrays: int = 0  # if not 0, the world is made in districts of about this size, each by itself
     framed: bool = False  # counters and times are those that fit a radio frame
+    plan: Plan | None = None  # gives the outline, the drop points and the range of hearing
     effects: frozenset[str] = frozenset()
     noise: float = 1.0  # multiplies the drawn errors of time and direction, and the odds of a false detection
 
     def __post_init__(self) -> None:
         if not MIN_ARRAYS <= self.num_arrays <= MAX_ARRAYS:
             raise InputError(f"a world has {MIN_ARRAYS} to {MAX_ARRAYS:,} arrays, not {self.num_arrays:,}")
+        if self.plan and (
+            self.num_arrays != len(self.plan.arrays)
+            or self.effects & {"islands", "mixed"}
+            or self.district_arrays
+        ):
+            raise InputError(
+                "a plan fixes the number of arrays and the outline, and is not made in districts"
+            )
         if unknown := self.effects.difference(EFFECTS):
             raise InputError(f"no effect is called {min(unknown)!r}; there are {', '.join(EFFECTS)}")
         changing = (
@@ -103,7 +113,7 @@ class Scenario:
 
     @property
     def area_m2(self) -> float:
-        return self.num_arrays / ARRAYS_PER_KM2 * 1e6
+        return self.plan.area_m2 if self.plan else self.num_arrays / ARRAYS_PER_KM2 * 1e6
 
     @property
     def events_per_s(self) -> float:

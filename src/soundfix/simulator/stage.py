@@ -15,6 +15,7 @@ from soundfix.simulator.forest import as_quiet_fleet, draw_quiet, draw_test_soun
 from soundfix.simulator.land import Land, as_islands, draw_land, with_massif, with_slope
 from soundfix.simulator.laws import Laws, draw_laws, noisier, very_noisy
 from soundfix.simulator.phones import Phones, draw_ties
+from soundfix.simulator.planned import planned_fleet, planned_land, planned_laws
 from soundfix.simulator.rifles import BULLET, draw_bullets
 from soundfix.simulator.rollout import with_rollout
 from soundfix.simulator.scenario import EFFECTS, Scenario
@@ -72,8 +73,11 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         laws = noisier(laws, scenario.noise)
     if scenario.false_share is not None:
         laws = replace(laws, false_share=scenario.false_share)
-    land = _shaped(draw_land(scenario, stream("land")), scenario, stream("landforms"))
+    land, plan = draw_land(scenario, stream("land")), scenario.plan
+    land = _shaped(planned_land(land, plan) if plan else land, scenario, stream("landforms"))
     fleet = draw_fleet(scenario, land, stream("fleet"))
+    if plan:
+        laws, fleet = planned_laws(laws, plan), planned_fleet(fleet, land, plan, stream("trees"))
     phones, fix_share = Phones(stream("phones")), scenario.fix_share
     ties = draw_ties(fleet, stream("ties")) if fix_share is None else phones.fix_arrays(fleet, fix_share)
     if scenario.quiet:
@@ -105,7 +109,7 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         scenario=scenario,
         seed=seed,
         start_unix_s=start_unix_s,
-        origin_deg=(latitude, longitude),
+        origin_deg=plan.origin if plan else (latitude, longitude),
         laws=laws,
         land=land,
         air=air,

@@ -1,4 +1,4 @@
-"""A picture of a score. It needs matplotlib, which the `plot` extra installs."""
+"""A picture of a score."""
 
 from pathlib import Path
 
