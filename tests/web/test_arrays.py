@@ -15,7 +15,8 @@ from playwright.sync_api import expect
 from soundfix.cli.main import main
 from soundfix.model.calibration import CHANGE, Reason, State
 from tests.web.maps import GRID_M, NAMES, Axes, beat, calibration
-from tests.web.test_map_page import PHONE, browser, visit  # noqa: F401
+from tests.web.scripted import wait_for
+from tests.web.test_map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
 from tests.web.test_map_page import pytestmark as needs_browser
 from tests.web.test_map_page_edges import OPERATOR
 
@@ -92,3 +93,15 @@ def test_the_page_lists_every_silent_array_with_when_it_was_last_heard(node, vis
     page = visit(node.url, OPERATOR, **PHONE)
     page.tap("#more-arrays")
     expect(page.locator("#trouble li").filter(has_text="Last heard")).to_have_count(130)
+
+
+@needs_browser
+def test_an_array_is_found_and_drawn_at_its_tie_before_it_has_reported(node, visit):
+    page = visit(node.url, OPERATOR, **PHONE)
+    expect(page.locator("#trouble-count")).to_have_text("none")
+    node.ask("POST", "/v1/ties", "array,lat,lon,accuracy_m\nb1,54.01,-2,8\n")
+    expect(page.locator("#trouble")).to_contain_text("never reported")
+    wait_for(lambda: pixel_at_centre(page)[3] > 200)
+    shown = run(node, "arrays", "b1").stdout
+    assert "54.01000, -2.00000" in shown and "by its tie" in shown and "never" in shown
+    assert len(gpxpy.parse(run(node, "export", "arrays", "--format", "gpx").stdout).waypoints) == 1

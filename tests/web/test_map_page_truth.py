@@ -211,7 +211,7 @@ def test_a_pasted_token_may_have_quotes_and_an_old_link_wipes_no_good_token(node
 def test_arrays_are_listed_before_the_first_epoch_and_when_none_reports(node, visit):
     beat(node)
     page = visit(node.url, OPERATOR)
-    expect(page.locator("#trouble")).to_contain_text("25 new arrays")
+    expect(page.locator("#trouble li").filter(has_text="calibrating")).to_have_count(25)
     node.service._replica.ledger.last_heard["received_s"] -= 300
     expect(page.locator("#trouble li")).to_have_count(25)
     expect(page.locator("#trouble")).to_contain_text("No array is reporting")

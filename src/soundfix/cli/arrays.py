@@ -37,7 +37,9 @@ async def arrays(
     elif name and (own := [line for line in lines if line["array"] == name or found["total"] == 1]):
         _show(own[0])
     else:
-        rows = [[line["array"], _state(line), _moment(line["last_heard"]), _place(line)] for line in lines]
+        rows = [
+            [line["array"], _state(line), _moment(line.get("last_heard")), _place(line)] for line in lines
+        ]
         print_table(["ARRAY", "STATE", "LAST HEARD", "PLACE"], rows)
         if found["next"]:
             click.echo(
@@ -46,7 +48,7 @@ async def arrays(
 
 
 def _show(line: dict[str, Any]) -> None:
-    rows = [["State", _state(line)], ["Last heard", _moment(line["last_heard"])], ["Place", _place(line)]]
+    rows = [["State", _state(line)], ["Last heard", _moment(line.get("last_heard"))], ["Place", _place(line)]]
     if "clock_offset_s" in line:
         rows.append(
             ["Clock", f"{line['clock_offset_s']:+.3f} s, drifting {line['clock_drift_ppm']:+.1f} ppm"]
@@ -66,12 +68,14 @@ def _state(line: dict[str, Any]) -> str:
     return f"{line['state']} ({causes})" if causes not in ("", line["state"]) else str(line["state"])
 
 
-def _moment(time_s: float) -> str:
-    return format_time(time_s)[: -len(".000Z")] + "Z"
+def _moment(time_s: float | None) -> str:
+    return "never" if time_s is None else format_time(time_s)[: -len(".000Z")] + "Z"
 
 
 def _place(line: dict[str, Any]) -> str:
     if "ellipse" not in line:
         return "not known"
     where = "{lat:.5f}, {lon:.5f}" if "lat" in line else "x {x:.0f} m, y {y:.0f} m in {frame}"
-    return f"{where.format(**line)}, within {line['ellipse']['semi_major_m']:.0f} m"
+    return f"{where.format(**line)}, within {line['ellipse']['semi_major_m']:.0f} m" + ", by its tie" * (
+        "at_tie" in line
+    )

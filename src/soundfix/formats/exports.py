@@ -197,7 +197,7 @@ def _array_tags(row: Row) -> dict[str, str]:
     remarks = [
         f"95% within {math.ceil(row['semi_major_m'])} m",
         row["reason"],
-        f"last heard {format_time(row['last_heard'])}",
+        row["last_heard"] and f"last heard {format_time(row['last_heard'])}",
     ]
     return {"name": row["array"], "desc": "; ".join(filter(None, remarks)), "type": row["state"]}
 

@@ -62,7 +62,7 @@ def make_plan(ground: Ground, num_arrays: int, habits: Habits) -> tuple[Plan, Fo
 
 
 def fewest_arrays(ground: Ground, accuracy_m: float, range_m: float) -> int:
-    """Return about the fewest that give nine tenths of the ground this semi-major axis, and leave few gaps."""
+    """Return about the fewest that give nine tenths of the ground this semi-major axis, with few gaps."""
     if accuracy_m <= FINEST_M:
         raise InputError(
             f"phone fixes share an error, so no layout gives a semi-major axis under {FINEST_M:.1f} m"

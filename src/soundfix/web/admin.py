@@ -68,7 +68,7 @@ async def get_calibration(request: web.Request) -> web.Response:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
     body = b"".join((await encoded_lines(request.app, epoch)).values())
     if live:
-        now = present(service)._replace(ties=(await service.ties.in_force()).rows)
+        now = await present(service)
         body = await asyncio.to_thread(_encode_live, epoch, body, now)
     return web.Response(body=body, content_type=_JSON_LINES)
 
@@ -82,11 +82,12 @@ async def encoded_lines(app: web.Application, epoch: StoredEpoch) -> dict[str, b
     return lines
 
 
-def present(service: Service) -> Present:
+async def present(service: Service) -> Present:
     """Return what is known of the arrays now, in a form that another thread may read."""
+    ties = (await service.ties.in_force()).rows
     heard_s, verdicts = service.last_heard()
     counted = ~service.census.absent()[: len(heard_s)]
-    return Present(service.roster.arrays.names, heard_s.copy(), counted, verdicts)
+    return Present(service.roster.arrays.names, heard_s.copy(), counted, verdicts, ties)
 
 
 def _encode_live(epoch: StoredEpoch, encoded: bytes, now: Present) -> bytes:

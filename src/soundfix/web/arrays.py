@@ -52,7 +52,8 @@ async def get_arrays(request: web.Request) -> web.Response:
     epoch = await request.app[SERVICE].calibration()
     assert epoch is not None
     encoded, search = await encoded_lines(request.app, epoch), request.query.get("search", "")
-    lines = await asyncio.to_thread(_find, epoch, encoded, present(request.app[SERVICE]), search, states)
+    now = await present(request.app[SERVICE])
+    lines = await asyncio.to_thread(_find, epoch, encoded, now, search, states)
     if suffix != "json":
         body = await asyncio.to_thread(_export, FORMATS[suffix], lines)
         headers = {"Content-Disposition": f'attachment; filename="arrays.{suffix}"'}
@@ -68,7 +69,8 @@ def _find(
     counted = now.counted & np.array([wanted in name.casefold() for name in names], np.bool_)
     known = (encoded.get(names[array]) for array in np.flatnonzero(counted).tolist())
     lines = [_decode(line) for line in known if line]
-    lines = live_lines(epoch.number, epoch.published_s, lines, now._replace(counted=counted))
+    ties = [tie for tie in now.ties if wanted in tie.array.casefold()]
+    lines = live_lines(epoch.number, epoch.published_s, lines, now._replace(counted=counted, ties=ties))
     return sorted((line for line in lines if line.state in states), key=lambda line: line.array)
 
 

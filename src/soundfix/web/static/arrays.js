@@ -21,6 +21,7 @@ const WHY = {
   doubled: "Sounds came out double here. This part of the map is being checked.",
   unexplained: "The map does not fit what its district hears. Its place is being checked.",
   silent: "Has stopped reporting. Check its battery and radio.",
+  unheard: "It has a tie, but has never reported. Check its name, its battery and its radio.",
   few_sounds: "Its place rests on few sounds so far.",
   misses_sounds: "Its neighbours hear sounds that it does not. It may have been moved or covered.",
   quiet: "Has been silent for unusually long. It may have stopped, or the forest is quiet.",
@@ -75,10 +76,10 @@ export class ArrayList {
         tone: array.state,
         title: array.array,
         aside: array.state,
-        text: whyOf(array, condition) ?? (array.frame ? coordinates(array) : ""),
+        text: whyOf(array, condition) ?? (array.ellipse ? coordinates(array) : ""),
         onClick: () => {
           const latest = arrays.find((each) => each.array === array.array);
-          if (latest.frame) this.#page.goTo(latest);
+          if (latest.ellipse) this.#page.goTo(latest);
           this.open(latest);
         },
       });
@@ -111,7 +112,9 @@ function factsOf(line) {
   return {
     State: [line.state, WHY[line.reason]].filter(Boolean).join(". "),
     "Last heard": line.last_heard && moment(line.last_heard),
-    Place: line.frame ? `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}` : "Not known",
+    [line.at_tie ? "Its tie" : "Place"]: line.ellipse
+      ? `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}`
+      : "Not known",
     Changes: changes.reverse().join(" "),
   };
 }

@@ -223,7 +223,8 @@ class Page {
       sizes.set(spaceOf(region), (sizes.get(spaceOf(region)) ?? 0) + region.arrays);
     if (sizes.size) this.#leaveFormerSpaces([...sizes.keys()]);
     const areas = this.#ranger.unlocated.filter((line) => line.region_bbox).map((line) => ({ bbox: line.region_bbox }));
-    if (areas.length && !sizes.has(EARTH)) sizes.set(EARTH, 0);
+    const tied = this.#map.scene.arrays.filter((array) => array.at_tie).map(latLonOf);
+    if ((areas.length || tied.length) && !sizes.has(EARTH)) sizes.set(EARTH, 0);
     if (this.#chosenSpace && !sizes.has(this.#chosenSpace)) sizes.set(this.#chosenSpace, 0);
     const spaces = [...sizes.keys()].sort((a, b) => sizes.get(b) - sizes.get(a));
     const space = this.#chosenSpace ?? spaces[0] ?? overlay?.space ?? this.#map.space;
@@ -241,6 +242,7 @@ class Page {
     if (overlay?.space === space && overlay.arrays.size)
       this.#map.fit(L.latLngBounds([...overlay.arrays.values()]).pad(0.16));
     else if (boxes.length) this.#map.fit(boxes.reduce((all, box) => all.extend(box)));
+    else if (tied.length && space === EARTH) this.#map.fit(L.latLngBounds(tied).pad(0.1));
     else if (points.length) this.#map.fit(L.latLngBounds(points).pad(0.1));
   }
 

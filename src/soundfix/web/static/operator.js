@@ -18,7 +18,7 @@ const NEEDS_EVERY_S = 10;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
 
 export class Operator {
-  /** The arrays that have a position. */
+  /** The arrays that have a position, if only that of their tie. */
   placed = [];
   coverage = null;
   overlay = null;
@@ -26,7 +26,7 @@ export class Operator {
   needs = null;
   /** Why the site's status could not be had, until it next can. */
   failure = null;
-  /** The epoch's lines, and the same with the arrays that are known to be silent since. */
+  /** The calibration's lines, and the same with the arrays that are known to be silent since. */
   #lines = [];
   #arrays = [];
   #changes = [];
@@ -35,7 +35,7 @@ export class Operator {
   #ties;
   #list;
   #needsS = -Infinity;
-  #fetched = { epoch: 0, atS: -Infinity };
+  #fetched = { version: "", atS: -Infinity };
   #page;
 
   /** `page` has goTo(place) and render(). */
@@ -46,25 +46,28 @@ export class Operator {
   }
 
   async refresh(status) {
-    const dueS = this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
-    const isDue = status.epoch !== this.#fetched.epoch && nowS() >= dueS;
-    const [lines, condition, overlay, needs] = await Promise.all([
-      isDue ? calibration() : this.#lines,
+    const [condition, overlay] = await Promise.all([
       get("condition"),
       get("overlay"),
-      isDue || nowS() > this.#needsS + NEEDS_EVERY_S ? get("calibration/needs") : null,
       this.#ties.refresh(),
       this.#list.refresh(),
     ]);
+    // The lines are as of when they were fetched. Any of these changes them.
     const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
-    if (isDue) [this.#fetched, this.#changes] = [{ epoch: status.epoch, atS: nowS() }, groupChanges(lines)];
+    const version = `${status.epoch} ${Object.values(status.arrays)} ${this.#ties.version} ${silent(condition)}`;
+    const isDue = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
+    const [lines, needs] = await Promise.all([
+      isDue ? calibration() : this.#lines,
+      isDue || nowS() > this.#needsS + NEEDS_EVERY_S ? get("calibration/needs") : null,
+    ]);
+    if (isDue) [this.#fetched, this.#changes] = [{ version, atS: nowS() }, groupChanges(lines)];
     if (isDue || silent(condition) !== silent(this.#condition)) {
       const byName = new Map(lines.map((line) => [line.array, line]));
       for (const array of Object.keys(condition.silent))
-        byName.set(array, { ...byName.get(array), array, state: "silent" });
+        if (byName.get(array)?.reason !== "quiet") byName.set(array, { ...byName.get(array), array, state: "silent" });
       for (const array of condition.absent) byName.delete(array);
       this.#arrays = [...byName.values()];
-      this.placed = this.#arrays.filter((array) => array.frame);
+      this.placed = this.#arrays.filter((array) => array.ellipse);
       this.coverage = coverageOf(this.placed, status.hearing_range_m);
     }
     [this.#status, this.#lines, this.#condition, this.failure] = [status, lines, condition, null];
@@ -89,7 +92,7 @@ export class Operator {
     fill(byId("figures"), this.#figures(total));
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
-    // An array that has reported has no line until the next epoch.
+    // An array that has just reported has no line until they are next fetched.
     this.#list.render(this.#arrays, Math.max(0, total - this.#arrays.length), this.#condition);
     fill(byId("needs"), (this.needs?.summary ?? []).map((text) => element("li", "", text)));
     this.#renderChanges();
@@ -149,7 +152,7 @@ export class Operator {
 }
 
 async function calibration() {
-  const text = await (await call("calibration")).text();
+  const text = await (await call("calibration", { live: true })).text();
   return text
     .split("\n")
     .filter(Boolean)

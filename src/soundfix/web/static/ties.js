@@ -51,6 +51,10 @@ export class Ties {
     byId("tie-undo").onclick = (event) => event.detail > 1 || this.#undo();
   }
 
+  get version() {
+    return this.#set.version;
+  }
+
   async refresh() {
     const before = this.#set;
     // A site with more ties than are listed shows those of the array that is named in the form.
