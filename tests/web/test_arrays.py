@@ -72,6 +72,14 @@ def test_arrays_are_exported_in_each_format(site):
     assert len(json.loads(export("geojson"))["features"]) == 2 * 25 + 1
 
 
+def test_an_array_that_has_only_a_tie_is_found(node):
+    node.ask("POST", "/v1/ties", "array,lat,lon,accuracy_m\nb1,54.01,-2,8\n")
+    shown = run(node, "arrays", "b1").stdout
+    assert "54.01000, -2.00000" in shown and "by its tie" in shown and "never" in shown
+    assert len(gpxpy.parse(run(node, "export", "arrays", "--format", "gpx").stdout).waypoints) == 1
+
+
+# The browser runs an event loop on this thread from here on, so the commands are tested above.
 @needs_browser
 def test_the_page_finds_an_array_and_gives_its_present_place(site, visit):
     page = visit(site.url, OPERATOR, **PHONE)
@@ -96,12 +104,9 @@ def test_the_page_lists_every_silent_array_with_when_it_was_last_heard(node, vis
 
 
 @needs_browser
-def test_an_array_is_found_and_drawn_at_its_tie_before_it_has_reported(node, visit):
+def test_an_array_is_drawn_at_its_tie_before_it_has_reported(node, visit):
     page = visit(node.url, OPERATOR, **PHONE)
     expect(page.locator("#trouble-count")).to_have_text("none")
     node.ask("POST", "/v1/ties", "array,lat,lon,accuracy_m\nb1,54.01,-2,8\n")
     expect(page.locator("#trouble")).to_contain_text("never reported")
     wait_for(lambda: pixel_at_centre(page)[3] > 200)
-    shown = run(node, "arrays", "b1").stdout
-    assert "54.01000, -2.00000" in shown and "by its tie" in shown and "never" in shown
-    assert len(gpxpy.parse(run(node, "export", "arrays", "--format", "gpx").stdout).waypoints) == 1
