@@ -19,7 +19,7 @@ import pytest
 from msgspec.structs import replace
 
 from soundfix.cli import node as node_command
-from soundfix.cluster import backups, stopped
+from soundfix.cluster import backups, recovery, stopped
 from soundfix.cluster.files import origin
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify, identity_of
@@ -79,16 +79,18 @@ def apart(tmp_path, ports):
     return site
 
 
-def take_up_the_restore(site):
+def take_up_the_restore(site, lost=()):
     """Starts the replicas, as far as where one of the others gives up its history for that of n1."""
 
     async def start():
         async with contextlib.AsyncExitStack() as stack:
-            for node in site.settings.nodes:
+            for node in (each for each in site.settings.nodes if each.name not in lost):
                 (folder := NodeFolder(node.dir)).inspect_archive()
                 await stack.enter_async_context(
                     open_backing(site.settings, node, folder, FolderHistories(node.dir))
                 )
+            if lost:
+                await recovery.go_on_without(site.settings, lost)
             while load_origin(site.n1) not in (load_origin(site.n2), load_origin(site.n3)):
                 await asyncio.sleep(0.05)
 
@@ -112,6 +114,13 @@ def test_what_an_admin_took_away_outlasts_a_restore_on_a_machine_that_missed_it(
     assert not works(apart.n1, "chief") and works(apart.n1, "new chief") and works(apart.n1, "new gateway")
     assert gateways_arrays(apart.n1) == {"oak"}
     assert RETIREMENT_PREFIX + "1" in history_of(apart.n1).settings
+
+
+def test_a_restore_does_not_wait_for_the_history_of_a_replica_that_is_given_up(apart):
+    set_tokens(apart.n2, {"gateway": None})
+    soundfix(*apart.restore)
+    take_up_the_restore(apart, lost=["n3"])
+    assert not works(apart.n1, "gateway")
 
 
 def test_a_restore_waits_for_a_history_that_cannot_be_read_just_now(apart, monkeypatch):

@@ -302,7 +302,7 @@ class Voter:
     async def _compare_disks(self) -> Start | Wait:
         holdings = await self._peers.holdings(self._other_nodes)
         holdings[self._node.name] = await self.holding()
-        is_anyone_silent = None in holdings.values()
+        heard = [node for node in self._other_nodes if holdings[node.name] is not None]
         for name in proved_outside(holdings, self._urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
@@ -322,7 +322,7 @@ class Voter:
         if any(
             each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
         ):
-            return await self._heed(origin)
+            return await self._heed(origin, heard)
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
@@ -341,7 +341,7 @@ class Voter:
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
         if step is Start.FOUND and (wait := await self._beside_workers()):
             return wait
-        if is_anyone_silent and isinstance(step, Start):
+        if len(heard) < len(self._other_nodes) and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return await self._with_workers(step) if isinstance(step, Wait) else step
 
@@ -373,10 +373,13 @@ class Voter:
         }
         return max(ends, key=ends.__getitem__, default=None)
 
-    async def _heed(self, origin: Origin) -> Wait:
-        """The restored node learns from the others' histories, which stay in place until it has."""
+    async def _heed(self, origin: Origin, replicas: Sequence[NodeSettings]) -> Wait:
+        """The restored node learns from the others' histories, which stay in place until it has.
+
+        `replicas` are those that the site has not gone on without.
+        """
         if self._folder.origin == origin and (untried := self._folder.untried):
-            told = await self._peers.histories(self._other_nodes)
+            told = await self._peers.histories(replicas)
             if silent := [name for name, each in told.items() if each is None]:
                 return Wait(
                     f"{', '.join(silent)} cannot read its history, which may hold revocations: "
