@@ -10,10 +10,14 @@ import pytest
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
-from soundfix.model.calibration import State
+from soundfix.model.calibration import State, has_heading
 from soundfix.model.report import Report, Roster
+from soundfix.model.tie import Tie
 from soundfix.site.withdrawals import Withdrawn
-from soundfix.store.records import CALIBRATOR, CalibrationPart
+from soundfix.store.fix_sets import TIES
+from soundfix.store.records import CALIBRATOR, CalibrationPart, Put
+from soundfix.store.settings import TIES_KEY
+from soundfix.store.unfounded import unfounded_arrays
 from tests.calibrate import plain as plains
 from tests.locate.forest import CHAINSAW
 from tests.site.stage import Stage
@@ -56,7 +60,7 @@ class Site:
                 store.submit(batch, START_S + self.now_s)
             if self._due_s <= self.now_s:
                 store.flush()
-                done = self._host.run(Calibrate(START_S + self.now_s, None))
+                done = self._host.run(Calibrate(START_S + self.now_s, store.ledger.setting(TIES_KEY).value))
                 self._due_s = self.now_s + done.pause_s
                 if done.block:
                     self.commit(done.block, done.key_frame)
@@ -157,3 +161,20 @@ def test_only_the_places_that_were_learned_from_withdrawn_reports_are_forgotten(
     site.restart([*forgetting(site, [3], 0), *forgetting(site, [4], LATER_S - 10)])
     after = site.until(LATER_S + 1).arrays["placement"]
     assert np.flatnonzero((before >= 0) & (after < 0)).tolist() == [site.number(3)]
+
+
+def test_a_map_from_ties_forgets_the_headings_that_withdrawn_reports_gave_it_and_keeps_its_ties(tmp_path):
+    site, metres_per_degree = Site(tmp_path), 111_000
+    places = site.plain.places.items()
+    ties = [Tie(f"a{n}", *(np.array([at.imag, at.real]) / metres_per_degree).tolist(), 8) for n, at in places]
+    site.store.apply(Put(TIES_KEY, 0, msgspec.msgpack.encode(TIES.packed(ties)[0])))
+    site.plain.sounds(0, 1500, 0.02)
+    learned = site.until(1800)
+    assert learned.frames[0].is_surveyed and has_heading(learned.placements).sum() > 15
+    withdrawals = [site.withdrawn(array, 0, 1800) for array in range(NUM_ARRAYS)]
+    assert unfounded_arrays(site.store.archive, withdrawals[12]) == [site.number(12)]
+    site.restart([msgspec.structs.replace(each, forgets=each.name) for each in withdrawals])
+    left = site.until(1900)
+    assert len(left.placements) == len(learned.placements) and not len(left.sightings)
+    assert not has_heading(left.placements).any()
+    site.store.close()

@@ -4,42 +4,76 @@ A forged map, and a right one whose reports were withdrawn, leave the same archi
 whether such a place is wrong: the admin who withdraws the reports says whether to keep or to forget it.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from numpy.typing import NDArray
 
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.withdrawals import Withdrawn, is_reserve, is_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive
 
 _SLICE_REPORTS = 32 * CHUNK_REPORTS  # 10 MB
 
 
+class Unfounded(NamedTuple):
+    """What a calibration has learned from one withdrawal's reports."""
+
+    placements: Mask
+    """Those that were made since its start, and have had mostly its reports since. A tie's are not."""
+    sightings: Mask
+    """Those that are its reports. A map from ties fits its arrays' headings and places to them."""
+
+
 def unfounded_arrays(archive: Archive, new: Withdrawn) -> list[int]:
-    """Return the arrays that have an `unfounded` placement in the newest calibration."""
+    """Return the arrays of which the newest calibration has anything `unfounded`."""
     stored = archive.calibration(archive.state().stored_epoch)
-    arrays: list[int] = np.unique(stored.placements["array"][unfounded(archive, stored, new)]).tolist()
-    return arrays
+    found = unfounded(archive, stored, new)
+    arrays = np.union1d(
+        stored.placements["array"][found.placements], stored.sightings["array"][found.sightings]
+    )
+    return list(map(int, arrays))
 
 
-def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Mask:
-    """Return which placements were made since a withdrawal's start, and have had mostly its reports since."""
+def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Unfounded:
+    """Return what rests on a withdrawal. It may read every report since the withdrawal's start."""
+    placements, sightings = stored.placements, stored.sightings
+    rows = np.flatnonzero(_are_later(archive, stored, new.since_s) & ~_are_tied(stored))
+    excess, withdrawn_sightings = np.zeros(len(placements), np.int64), np.zeros(len(sightings), np.bool_)
+    stop_id = archive.state().next_report_id if len(rows) or len(sightings) else 0
+    for first_id in range(new.first_id, stop_id, _SLICE_REPORTS):
+        reports = archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
+        reports = reports.compress((reports["kind"] != HEARTBEAT_KIND) & ~is_reserve(reports))
+        withdrawn = is_withdrawn(reports, [new])
+        excess[rows] += _sums(np.where(withdrawn, 1, -1), reports, placements[rows])
+        withdrawn_sightings |= np.isin(_identities(sightings), _identities(reports[withdrawn]))
+    return Unfounded(excess > 0, withdrawn_sightings)
+
+
+def _are_later(archive: Archive, stored: Calibration, since_s: float) -> Mask:
+    """Return which placements the epoch in force at a time did not have."""
     sql = "SELECT coalesce(max(epoch), 0) FROM epochs WHERE published_s < ?"
-    before = archive.calibration(archive.select(sql, new.since_s)[0][0], ("placements",)).placements
-    placements = stored.placements
+    before = archive.calibration(archive.select(sql, since_s)[0][0], ("placements",)).placements
     # NaN stands for an array that had no placement, since an array's first is from minus infinity.
     newest_s = np.full(len(stored.arrays), np.nan)
     before = before[before["array"] < len(newest_s)]
     np.fmax.at(newest_s, before["array"], before["from_s"])
+    return np.asarray(~(stored.placements["from_s"] <= newest_s[stored.placements["array"]]))
+
+
+def _are_tied(stored: Calibration) -> Mask:
+    """Return which placements a tie gave, and not sounds."""
+    placements, ties = stored.placements, stored.ties[stored.ties["rejection"] == NO_ROW]
     is_surveyed = np.array([frame.is_surveyed for frame in stored.frames], np.bool_)
-    is_old = placements["from_s"] <= newest_s[placements["array"]]
-    rows = np.flatnonzero(~is_old & ~is_surveyed[stored.regions["frame"][placements["region"]]])
-    excess, stop_id = np.zeros(len(placements), np.int64), archive.state().next_report_id
-    for first_id in range(new.first_id, stop_id if len(rows) else 0, _SLICE_REPORTS):
-        reports = archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
-        reports = reports.compress((reports["kind"] != HEARTBEAT_KIND) & (reports["sender"] >= 0))
-        excess[rows] += _sums(np.where(is_withdrawn(reports, [new]), 1, -1), reports, placements[rows])
-    return excess > 0
+    begins_with_tie = np.isin(placements["from_s"], np.append(ties["time_s"], -np.inf))
+    in_survey = is_surveyed[stored.regions["frame"][placements["region"]]]
+    return np.asarray(in_survey & begins_with_tie & np.isin(placements["array"], ties["array"]))
+
+
+def _identities(table: Table) -> NDArray[np.complex128]:
+    return np.asarray(table["array"] + 1j * table["array_time_s"])
 
 
 def _sums(values: Ints, reports: Table, placements: Table) -> Ints:

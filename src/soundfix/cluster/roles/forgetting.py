@@ -24,8 +24,17 @@ def with_places_forgotten(
     news = [each for each in withdrawals if each.forgets not in ("", *stored.forgotten)]
     if not news:
         return stored
-    dropped = np.any([unfounded(archive, stored, each) for each in news], axis=0)
-    return replace(_without(stored, dropped), forgotten=(*stored.forgotten, *(each.forgets for each in news)))
+    placements, sightings = zip(*(unfounded(archive, stored, each) for each in news), strict=True)
+    remaining = _without_sounds(_without(stored, np.any(placements, axis=0)), np.any(sightings, axis=0))
+    return replace(remaining, forgotten=(*stored.forgotten, *(each.forgets for each in news)))
+
+
+def _without_sounds(stored: Calibration, withdrawn: Mask) -> Calibration:
+    """Remove the kept sounds that have any of these sightings, each of which was fitted to them."""
+    kept = ~np.isin(np.arange(len(stored.kept_sounds)), stored.sightings["sound"][withdrawn])
+    sightings = stored.sightings[kept[stored.sightings["sound"]]]
+    sightings["sound"] = renumbering(kept)[sightings["sound"]]
+    return replace(stored, kept_sounds=stored.kept_sounds[kept], sightings=sightings)
 
 
 def _without(stored: Calibration, dropped: Mask) -> Calibration:
