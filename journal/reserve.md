@@ -50,3 +50,19 @@ The tile was scored on a made-up feed of two revisions a sound.
 | 15 epochs of maps, and the regions | 83 CPU-s | 2.2 GB | once, beside the tiles |
 
 Nearly half of a tile's time is `load_feed`. Half of the lines that it parses are its neighbours'; larger districts would lessen that, and need more memory.
+
+## Players
+
+A concentrator's large batches hide the cost of a request, which is most of a small report's cost. So a player can also send as the
+gateways do, each with one request open, or one uplink to a request or MQTT message. All four ways share one clock and one queue in
+`player.py`; `senders.py` holds what differs. The earlier script for MQTT was a second player, and is deleted.
+
+| Run on one node, on a shared machine | Reports | Lost | Result |
+|---|---|---|---|
+| 4,000 arrays with a true map, as gateways | 100,382 | 0 | 0.36% misses, 99.93% recall |
+| 1,000 arrays with a true map, one uplink to a request | 25,800 | 0 | 0.54% misses |
+| 260,000 names, no map, by the site's first token | | | All accepted in 8 s; 0.5 GB for the node, 0.6 for the core, 0.8 for the calibrator |
+| 260,000 arrays with a true map, one district of 130 played | 53,262 | 0 | Ready in 30 s; 0.47% misses; the core took up to 13 GB |
+
+The reserve has 3,251 gateways, and its districts have 0.7 to 1.7 times the mean traffic. No run has yet played all of them. The
+core's 13 GB is the first limit that such a run will meet, and its cause has not been looked for.
