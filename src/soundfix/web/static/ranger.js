@@ -137,7 +137,6 @@ export class Ranger {
     const { marks } = await get("marks", { since: this.#marksSinceS - MARKS_OVERLAP_S }, BRIEF);
     for (const mark of marks) store.addMark(mark);
     if (store === this.store) this.#marksSinceS = Math.max(this.#marksSinceS, askedS);
-    this.#page.render();
   }
 
   /** Fetch the summaries that are in doubt or on show. */
