@@ -6,9 +6,11 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.model.calibration import CLOCK
+from soundfix.simulator.truth import make_world
 from soundfix.site.epoch import Epoch
 from soundfix.site.regions import Regions
 from tests.cli.test_survey import rows, run, surveyed_world
+from tests.simulator.trial import replay_and_score
 from tests.web.maps import NAMES, Axes, calibration
 
 
@@ -45,3 +47,17 @@ def test_no_event_is_left_resting_on_rows_that_have_slipped(tmp_path):
 
     assert resting(lines) > 0 and resting({line["event"]: line for line in lines}.values()) == 0
     assert json.loads(run("score", tmp_path, tmp_path / "result", "--json"))["misses.final"] <= 0.05
+
+
+def test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check(tmp_path):
+    world = make_world("forest", 1, tmp_path, duration_s=3 * 86_400.0)
+    wrong, *others = world.ties
+    lines = [
+        f"{tie.array},{tie.lat + 0.001 * (tie is wrong)},{tie.lon},{tie.accuracy_m}"
+        for tie in (wrong, *others)
+    ]
+    (tmp_path / "ties.csv").write_text("\n".join(["array,lat,lon,accuracy_m", *lines]))
+    trial = replay_and_score(tmp_path, tied=True)
+    first = next(line for line in trial.lines("calibration") if line["array"] == wrong.array and "x" in line)
+    assert (first["state"], first["reason"]) == ("unconfirmed", "few_sounds")
+    assert first["ellipse"]["semi_minor_m"] > 111 and trial.figures["arrays.ever_wrong"] == 0

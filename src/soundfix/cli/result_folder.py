@@ -59,8 +59,10 @@ class ResultFolder:
         """Say what was written."""
         epoch, _, calibration = self._newest
         calibrated = (calibration.arrays["state"] == State.CALIBRATED).sum()
+        unconfirmed = (calibration.arrays["state"] == State.UNCONFIRMED).sum()
+        more = f" and {unconfirmed} more in use but unconfirmed" if unconfirmed else ""
         return (
-            f"{calibrated} of {len(self._roster.arrays)} arrays calibrated, "
+            f"{calibrated} of {len(self._roster.arrays)} arrays calibrated{more}, "
             f"in {len(calibration.frames)} frame(s), at epoch {epoch}; {self._num_events} events"
         )
 

@@ -30,7 +30,6 @@ STATION = extended(
     ("compass_rad", "f8"),  # the bearing of its +x axis by its tie, as far as sounds bear that out; or NaN
     ("anchored", "?"),  # it is taken to stand at its tie
     ("placed", "?"),  # it has a position, by its tie or by sounds
-    ("num_sightings", "i8"),
     ("num_direct", "i8"),
     (
         "taught_m2",

@@ -99,7 +99,6 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
 def _count(stations: Table, owners: Ints, seen: Table, sounds_m: Floats, repeats: Floats) -> None:
     """Note what each station rests on, given its sightings and their sounds' sigmas."""
     size, weights = len(stations), seen["direct"] / repeats
-    stations["num_sightings"] = np.bincount(owners, minlength=size)
     stations["num_direct"] = np.bincount(owners, seen["direct"] > 0.5, size)
     stations["num_observations"] = np.bincount(
         owners, (seen["aimed"] > 0.5) & (seen["reliability"] > 0), size

@@ -3,10 +3,11 @@
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.tied.checks import Checks
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.receipts import Receipts, write_lines
 from soundfix.calibrate.tied.stations import present
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
 from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
 from soundfix.model.tables import recast, renumbering
@@ -14,11 +15,10 @@ from soundfix.model.tables import recast, renumbering
 # Sounds take a station's own error out, and leave it that of the mean of about this many ties round it.
 _TIES_SHARED = 10.0
 _TAUGHT_MARGIN = 2.0  # Neighbours learn from the same sounds, so those sounds' errors are not independent.
-_FITTING_SHARE = 0.55  # A station that matches no more of its sightings than this may be somewhere else.
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
 
 
-def placements_of(stations: Table) -> Table:
+def placements_of(stations: Table, checks: Checks) -> Table:
     """Return a `PLACEMENT` row for each station that has a place."""
     placed = stations[stations["placed"]]
     placements, tied = recast(placed, PLACEMENT), placed[placed["anchored"]]
@@ -31,6 +31,7 @@ def placements_of(stations: Table) -> Table:
             :, None, None
         ] * np.eye(2)
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
+    placements["provisional"] |= checks.provisional[stations["placed"]]
     return placements
 
 
@@ -60,7 +61,7 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
     return np.asarray(clocks[overlaps])
 
 
-def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: int) -> Table:
+def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: int, checks: Checks) -> Table:
     """Return an `ARRAY` row for each array of the roster."""
     arrays, rows = np.zeros(num_arrays, ARRAY), present(stations, num_arrays)
     arrays["boot"], arrays["clock"] = (
@@ -75,17 +76,10 @@ def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: in
     arrays["clock"][clocks["array"][running]] = running
     timed, tied = arrays["clock"] != NO_ROW, np.append(~np.isnan(stations["fix_m"][:, 0]), False)[rows]
     arrays["state"] = np.select([timed, tied], [State.CALIBRATED, State.SUSPECT], State.CALIBRATING)
-    if not receipts.true_clocks:
-        arrays["state"][timed & ~_are_borne_out(stations)[rows]] = State.UNCONFIRMED
+    arrays["state"][timed & checks.unconfirmed[rows]] = State.UNCONFIRMED
     arrays["reason"] = np.select([timed, tied], [Reason.NONE, Reason.RESIDUALS], Reason.UNLINKED)
     arrays["refusal"] = np.where(~timed & (rows != NO_ROW), Refusal.FEW_SPOTS, Refusal.NONE)
     return arrays
-
-
-def _are_borne_out(stations: Table) -> Mask:
-    """Return the stations whose sightings check each other: two with directions, or three by times alone."""
-    enough = (stations["num_observations"] >= 2) | (stations["num_direct"] >= 3)
-    return np.asarray(enough & (stations["num_direct"] > _FITTING_SHARE * stations["num_sightings"]))
 
 
 def regions_of(evidence: Evidence, count: int, told_speed_mps: float, now_s: float) -> Table:

@@ -14,6 +14,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied import known_sounds, tables
+from soundfix.calibrate.tied.checks import check_ties
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
@@ -139,12 +140,13 @@ class TiedMap:
             tables.clocks_of(evidence.stations, receipts),
             plan.verdicts(evidence.stations),
         )
+        checks = check_ties(evidence, receipts.true_clocks)
         num_regions = int(plan.tied["region"].max(initial=0)) + 1
         return Calibration(
             plan.frames,
             tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
-            tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays)),
-            tables.placements_of(evidence.stations),
+            tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks),
+            tables.placements_of(evidence.stations, checks),
             clocks,
             evidence.noise,
             rejected,
