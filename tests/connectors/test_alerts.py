@@ -16,11 +16,16 @@ from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import load_settings
 from soundfix.connectors import cot, courier, outbox
 from soundfix.connectors.alert import Alert, Memo, Undelivered
-from soundfix.connectors.assembly import open_tool
+from soundfix.connectors.assembly import open_tables
+from soundfix.connectors.locale import Locale
 from soundfix.connectors.told import Place, Records
 from soundfix.site.incidents import summarise
 from tests.connectors.tools import KEY, EarthRanger, Receiver, Tak, loopback_identity
 from tests.web.scripted import Author, Node, degrees, wait_for
+
+
+def open_tool(settings):
+    return open_tables(settings, Locale())[0].tool
 
 
 class Site:
@@ -39,7 +44,8 @@ class Site:
             ]""")
 
     def node(self):
-        return Node(self.folder, tools=load_settings(self.folder / "soundfix.toml").alerts)
+        settings = load_settings(self.folder / "soundfix.toml")
+        return Node(self.folder, tools=settings.alerts, site=settings.site)
 
     def edit(self, old, new):
         path = self.folder / "soundfix.toml"
@@ -86,7 +92,9 @@ def places(node):
 def until_placed(node):
     """A tool that is new to a site starts where the feed ends when its place is first stored."""
     names = {tool.name for tool in node._connectors["tools"]}
-    wait_for(lambda: {name for place in places(node).values() for name in place.names} == names)
+    wait_for(
+        lambda: {name for place in places(node).values() for name in place.names if "." not in name} == names
+    )
 
 
 def until_served(node, but=()):

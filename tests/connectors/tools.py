@@ -1,6 +1,7 @@
 """Local stand-ins for rangers' tools, written from each one's source and not from our connectors."""
 
 import base64
+import email.policy
 import hmac
 import json
 import re
@@ -96,7 +97,43 @@ class Receiver(HttpServer):
 
     @property
     def news(self):
-        return [(each["type"], each["data"]["incident"]) for each in self.all]
+        return [(each["type"], each["data"].get("incident") or each["data"]["topic"]) for each in self.all]
+
+
+class Phone(HttpServer):
+    """Takes what Apprise posts for a `json://` URL, as a gateway for SMS or push would."""
+
+    def __init__(self):
+        self.messages = []
+        super().__init__()
+        self.apprise_url = f"json://127.0.0.1:{self.port}/hush"
+
+    def answer(self, request, body):
+        self.messages.append(json.loads(body))
+        return 200, None
+
+    @property
+    def titles(self):
+        return [each["title"] for each in self.messages]
+
+
+class Mailbox(Server):
+    """As much of an SMTP server as one message needs."""
+
+    def __init__(self):
+        self.mails = mails = []
+
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.wfile.write(b"220 ready\r\n")
+                for line in self.rfile:
+                    if line.upper().startswith(b"DATA"):
+                        self.wfile.write(b"354 go on\r\n")
+                        text = b"".join(iter(self.rfile.readline, b".\r\n"))
+                        mails.append(email.message_from_bytes(text, policy=email.policy.default))
+                    self.wfile.write(b"221 bye\r\n" if line.upper().startswith(b"QUIT") else b"250 done\r\n")
+
+        super().__init__(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
 
 
 class EarthRanger(HttpServer):

@@ -2,29 +2,39 @@
 
 import json
 from http import HTTPStatus
+from typing import Any
 
 import click
 
-from soundfix.cli.remote import print_table, with_client
+from soundfix.cli.remote import plain, print_table, with_client
 from soundfix.client import Client, Refused, Unreachable
+
+_HAS_PROBLEMS = 3  # Click exits with 1 for a failure, and with 2 for a wrong option.
 
 
 @click.command()
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answers.")
 @with_client("admin")
 async def status(client: Client, as_json: bool) -> None:
-    """Show the nodes, the calibration and the regions. It fails if no node can serve.
+    """Show the nodes, the calibration, the regions and any problems.
 
-    With an admin's token it also says what the calibration is waiting for.
+    It exits with 1 if no node can serve, and with 3 if it lists a problem. With an admin's token it also
+    says what the calibration is waiting for.
     """
     try:
         site = await client.call("GET", "/v1/status") | await client.call("GET", "/v1/regions")
-        site |= await _needs(client)
+        site |= await client.call("GET", "/v1/problems") | await _needs(client)
     except Unreachable as error:
         raise click.ClickException(f"no node can serve: {error}") from error
     if as_json:
         click.echo(json.dumps(site, indent=2))
-        return
+    else:
+        _print(site)
+    if site["problems"]:
+        raise SystemExit(_HAS_PROBLEMS)
+
+
+def _print(site: dict[str, Any]) -> None:
     states = ", ".join(f"{count:,} {state}" for state, count in site["arrays"].items() if count)
     click.echo(f"Epoch {site['epoch']}. Arrays: {states or 'none has reported yet'}.\n")
     print_table(
@@ -55,6 +65,8 @@ async def status(client: Client, as_json: bool) -> None:
     )
     if summary := site.get("needs", {}).get("summary"):
         click.echo("\n" + "\n".join(summary))
+    if titles := [plain(problem["title"]) for problem in site["problems"]]:
+        click.echo("\n".join(["\nPROBLEMS", *titles]))
 
 
 async def _needs(client: Client) -> dict[str, object]:

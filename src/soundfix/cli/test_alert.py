@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import secrets
 import time
 from pathlib import Path
@@ -10,7 +11,9 @@ import click
 
 from soundfix.cluster.files.settings import SETTINGS_FILE, AlertSettings, load_settings
 from soundfix.connectors.alert import Alert, Memo, Undelivered
-from soundfix.connectors.assembly import open_tool
+from soundfix.connectors.assembly import open_tables
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.tables import Table
 from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse
 from soundfix.site.incidents import Incident
@@ -34,13 +37,15 @@ def test_alert(names: tuple[str, ...], folder: Path, lat: float, lon: float) -> 
 
     It goes from this machine, so run it on each node's. The service need not be running.
     """
-    tools = {tool.name: tool for tool in load_settings(folder / SETTINGS_FILE).alerts}
+    settings = load_settings(folder / SETTINGS_FILE)
+    tools, first = {tool.name: tool for tool in settings.alerts}, settings.nodes[0]
     if not tools:
         raise InputError(f"{folder / SETTINGS_FILE} has no [[alerts]] table, so there is nowhere to send")
     if unknown := set(names).difference(tools):
         raise InputError(f"the settings have no tool {min(unknown)!r}, only {', '.join(tools)}")
-    alert = _made_up(lat, lon)
-    sent = [asyncio.run(_try(tools[name], alert)) for name in names or tools]
+    locale = Locale.read(settings.site, settings.http.url(first.host, first.port))
+    alert = dataclasses.replace(_made_up(lat, lon), link=locale.link())
+    sent = [asyncio.run(_try(tools[name], locale, alert)) for name in names or tools]
     if not all(sent):
         raise SystemExit(1)
 
@@ -63,12 +68,21 @@ def _made_up(lat: float, lon: float) -> Alert:
     return Alert("test", incident, 0, now_s)
 
 
-async def _try(settings: AlertSettings, alert: Alert) -> bool:
+async def _try(settings: AlertSettings, locale: Locale, alert: Alert) -> bool:
     try:
-        async with contextlib.aclosing(open_tool(settings)) as tool:
-            await tool.send(alert, Memo())
-    except (Undelivered, InputError) as error:
+        tables = open_tables(settings, locale)
+    except InputError as error:
         click.echo(f"{settings.name}: FAILED: {error}", err=True)
         return False
-    click.echo(f"{settings.name}: sent {alert.incident.incident}")
+    return all(await asyncio.gather(*(_send(table, alert) for table in tables)))
+
+
+async def _send(table: Table, alert: Alert) -> bool:
+    try:
+        async with contextlib.aclosing(table.tool) as tool:
+            await tool.send(alert, Memo())
+    except Undelivered as error:
+        click.echo(f"{table.settings.name}: FAILED: {error}", err=True)
+        return False
+    click.echo(f"{table.settings.name}: sent {alert.incident.incident}")
     return True

@@ -49,16 +49,19 @@ def id_of(name: str) -> str:
 @token.command()
 @click.argument("role", type=click.Choice(["device", "viewer", "admin"]))
 @click.option("--label", default="", help="Whose it is. It signs that person's marks on incidents.")
+@click.option(
+    "--section", "sections", multiple=True, help="Show a viewer only this section's sounds; repeat for more."
+)
 @_limit_options
 @with_client("admin")
-async def issue(client: Client, role: str, label: str, **limits: Any) -> None:
+async def issue(client: Client, role: str, label: str, sections: tuple[str, ...], **limits: Any) -> None:
     """Print a new token. It cannot be shown again. A device's needs --array or --any-array."""
     if "arrays" not in (wish := _limits(**limits)) and role == "device":
         raise click.UsageError(
             "give --array for each array that it may report for, or --any-array. "
             "A token for any array can forge a gunshot anywhere"
         )
-    body = msgspec.json.encode({"role": role, "label": label, **wish})
+    body = msgspec.json.encode({"role": role, "label": label, "sections": sections or None, **wish})
     issued = await client.call("POST", "/v1/tokens", body=body)
     click.echo(f"Issued the {role} token with the id {issued['id']}:", err=True)
     click.echo(issued["token"])
@@ -88,7 +91,8 @@ def _print(tokens: list[dict[str, Any]]) -> None:
     for each in tokens:
         limits = [len(each["arrays"] or ()) or "any", f"{each['unplaced']}/{each['max_unplaced']}"]
         shown = ["-", "-"] if each["role"] == "viewer" else limits
-        rows.append([each["id"], each["role"], format_time(each["issued"]), *shown, each["label"]])
+        label = each["label"] + (f" (only {', '.join(each['sections'])})" if each["sections"] else "")
+        rows.append([each["id"], each["role"], format_time(each["issued"]), *shown, label])
     print_table(["ID", "ROLE", "ISSUED", "ARRAYS", "UNPLACED", "LABEL"], rows)
 
 

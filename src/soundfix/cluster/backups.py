@@ -37,6 +37,8 @@ from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
 _FLUSH_TIMEOUT_S = 20.0
+BACKUP_MARK_FILE = "last-backup"
+"""In a node's folder. Its time is that of the newest whole backup of that node."""
 _NO_ANSWER = "no node here has caught up when asked: none is ready"
 # SQLite makes side files even to read.
 _ROOM_TO_READ_BYTES = 1 << 20
@@ -91,6 +93,8 @@ def _back_up(
         carried = collect(site_dir) if settings else None
         try:
             export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+            with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
+                (folder / BACKUP_MARK_FILE).touch(0o600)
             return read_state(destination), None
         except ArchiveDamaged as error:
             if not incomplete:

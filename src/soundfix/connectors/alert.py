@@ -1,7 +1,7 @@
 """What is sent to rangers' tools, and what every such tool must do with it."""
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, Protocol
 
@@ -43,6 +43,15 @@ class Area(NamedTuple):
         return cls(round(lat, 7), round(lon, 7), Ellipse(radius_m, radius_m, 0.0))
 
 
+def box_round(boxes: Sequence[Box]) -> Box | None:
+    """Return the box that holds these, which may lie on both sides of the 180th meridian."""
+    if not boxes:
+        return None
+    _, souths, _, norths = zip(*boxes, strict=True)
+    lons = sorted((lon for box in boxes for lon in box[::2]), key=lambda lon: (lon - boxes[0][0] + 180) % 360)
+    return lons[0], min(souths), lons[-1], max(norths)
+
+
 @dataclass(frozen=True, slots=True)
 class Alert:
     """An incident as it stands. It is whole, so a tool that missed earlier ones needs none of them."""
@@ -59,6 +68,8 @@ class Alert:
     """Whether the incident may be from before the tool was added, which release 0.3.0 did not record."""
     link: str = ""
     """Where the map page shows the incident."""
+    sections: tuple[str, ...] = ()
+    """The names of those that it may be in, if its place on the Earth is known."""
 
     @property
     def area(self) -> Area | None:
@@ -99,6 +110,8 @@ class Notice(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     topic: str
     title: str
     since: float
+    revision: int
+    """It starts at 1, and rises when the problem has grown, and at its end."""
     over: bool = False
     bbox: Box | None = None
     """The ground that it concerns, in degrees."""

@@ -4,41 +4,60 @@ import contextlib
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Gauge
 
 from soundfix.cluster.files.settings import (
     AlertSettings,
+    AppriseSettings,
     CotSettings,
     EarthRangerSettings,
     MqttSettings,
     WebhookSettings,
 )
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import Tool
 from soundfix.connectors.cot import CotTool
 from soundfix.connectors.dispatch import Dispatch
 from soundfix.connectors.earthranger import EarthRangerTool
+from soundfix.connectors.locale import Locale
 from soundfix.connectors.mqtt import Subscription, sender_of
 from soundfix.connectors.tables import Table, destinations_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
 
 
-def open_tool(settings: AlertSettings) -> Tool:
-    """Return the tool, which has not connected yet. Raises `InputError` if its files are wrong."""
+def open_tables(settings: AlertSettings, locale: Locale) -> list[Table]:
+    """Return a table with its tool, which has not connected yet. Raises `InputError` if its files are wrong.
+
+    A table of Apprise's gives one for each URL, so that a phone which cannot be reached holds up no other.
+    """
     match settings:
         case WebhookSettings():
-            return WebhookTool(settings)
+            return [Table(settings, WebhookTool(settings), locale)]
         case EarthRangerSettings():
-            return EarthRangerTool(settings)
+            return [Table(settings, EarthRangerTool(settings), locale)]
         case CotSettings():
-            return CotTool(settings)
+            return [Table(settings, CotTool(settings), locale)]
+        case AppriseSettings():
+            # Loading Apprise takes a second, which a site without it is spared.
+            from soundfix.connectors.messages import AppriseTool, read_urls
+
+            return [
+                Table(
+                    replace(settings, name=settings.name + f".{number}" * (number > 1)),
+                    AppriseTool(url, locale),
+                    locale,
+                )
+                for number, url in enumerate(read_urls(settings), 1)
+            ]
 
 
-def add_couriers(service: Service, tools: Sequence[AlertSettings], page_url: str) -> None:
+def add_couriers(
+    service: Service, tools: Sequence[AlertSettings], locale: Locale, backup_days: float
+) -> None:
     """Call it before the service runs, so that its first term as leader has its couriers."""
-    destinations = destinations_of(Table(settings, open_tool(settings)) for settings in tools)
-    service.while_leading(Dispatch(service, destinations, page_url).run)
+    destinations = destinations_of(table for settings in tools for table in open_tables(settings, locale))
+    service.while_leading(Dispatch(service, destinations, locale, backup_days).run)
 
 
 class Radios:
@@ -48,12 +67,17 @@ class Radios:
         self.registry = CollectorRegistry()
         senders = {sender.name: sender for sender in map(sender_of, brokers)}
         self.uplinks = Uplinks(folder, senders, self.registry)
-        connected = Gauge(
+        self._connected = connected = Gauge(
             "soundfix_mqtt_connected", "Whether a broker is subscribed to", ["name"], registry=self.registry
         )
         self._subscriptions = [
             Subscription(broker, node, self.uplinks, connected.labels(broker.name)) for broker in brokers
         ]
+
+    def silent_brokers(self) -> list[str]:
+        """Return the names of those that the node has no working subscription to."""
+        (metric,) = self._connected.collect()
+        return [sample.labels["name"] for sample in metric.samples if not sample.value]
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:

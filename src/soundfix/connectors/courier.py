@@ -15,8 +15,11 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Memo, Undelivered
-from soundfix.connectors.outbox import Outbox
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Undelivered
+from soundfix.connectors.floods import Flood
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.outbox import RECENT_S, Outbox
+from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records
 from soundfix.site.incidents import Incident
@@ -26,6 +29,7 @@ _PAGE_PREFIX = "told/"
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
+_FLOOD_SAMPLE = 100  # The ground of a flood is that of so many of its newest incidents.
 _STORED_AT_ONCE = 32  # pages
 # From reading an incident to the end of its last call, so that a node that was paused sends nothing stale.
 _ROUND_S = 3 * TIMEOUT_S
@@ -84,12 +88,14 @@ class Courier:
     """One destination's, for one term. The log must have its place."""
 
     def __init__(
-        self, service: Service, destination: Destination, key: str, metrics: AlertMetrics, page_url: str
+        self, service: Service, destination: Destination, key: str, metrics: AlertMetrics, locale: Locale
     ) -> None:
         self._service, self._destination, self._shelf = service, destination, Shelf(service, key)
-        self._metrics, self._page_url = metrics, page_url
+        self._metrics, self._locale = metrics, locale
         self._rest_until_s = 0.0
-        self._trouble = ""
+        self._trouble, self._failing_key = "", FAILING_PREFIX + key
+        self._failure: bytes | None = None
+        """Why the last alert did not arrive, if none has since."""
 
     async def run(self) -> NoReturn:
         """Work until cancelled."""
@@ -107,6 +113,8 @@ class Courier:
     async def _carry(self) -> NoReturn:
         service, destination = self._service, self._destination
         outbox = Outbox(*await self._shelf.load(), destination.tool.traits, service.now_s())
+        self._failure = shared_failure = await service.get_value(self._failing_key)
+        flood = Flood(outbox.records, service.now_s())
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
             lines = await service.lines_after(outbox.place.cursor, _PAGE_LINES)
@@ -117,15 +125,20 @@ class Courier:
                     outbox.correct(epoch)
             due = outbox.due(service.now_s(), _AT_ONCE) if time.monotonic() >= self._rest_until_s else []
             if due:
-                await self._send_round(outbox, due, epoch)
+                await self._send_round(outbox, flood, due, epoch)
+                has_changed = True
+            if flood.is_due(service.now_s()):
+                await self._tell_of(flood, outbox)
                 has_changed = True
             self._metrics.owed.labels(destination.names[0]).set(len(outbox))
             if time.monotonic() > stored_s + (_STORE_GAP_S if has_changed else _IDLE_STORE_GAP_S):
                 await self._shelf.store(outbox.place, outbox.records)
                 stored_s, has_changed = time.monotonic(), False
+                if (failure := self._failure if len(outbox) else None) != shared_failure:
+                    await service.put_value(self._failing_key, shared_failure := failure)
             await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)
 
-    async def _send_round(self, outbox: Outbox, names: list[str], epoch: int) -> None:
+    async def _send_round(self, outbox: Outbox, flood: Flood, names: list[str], epoch: int) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
         now_s = service.now_s()
         revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever)
@@ -134,7 +147,7 @@ class Courier:
             for name in names:
                 outbox.put_back(name, now_s)
             return
-        drafts = [draft for each in incidents if (draft := self._draft(outbox, each, revision, now_s))]
+        drafts = [draft for each in incidents if (draft := self._draft(outbox, flood, each, revision, now_s))]
         if not drafts:
             return
         await self._shelf.store(outbox.place, outbox.records)
@@ -144,18 +157,29 @@ class Courier:
             self._rest(_REST_AFTER_FAILURE_S)
 
     def _draft(
-        self, outbox: Outbox, incident: Incident, revision: int, now_s: float
+        self, outbox: Outbox, flood: Flood, incident: Incident, revision: int, now_s: float
     ) -> tuple[Table, Alert] | None:
         told, tables = outbox.records[incident.incident], self._destination.tables
         fitting = [table for kind in (incident.kind, told.kind) for table in tables if table.takes(kind)]
         table = (fitting or tables)[0]
         can_show = table.tool.can_show(incident)
-        if outbox.is_opening(incident, can_show) and not fitting:
-            outbox.pass_over(incident)
-            return None
+        if outbox.is_opening(incident, can_show):
+            if not (willing := [each for each in fitting if each.opens(incident, told.heard_s)]):
+                outbox.pass_over(incident)
+                return None
+            table = willing[0]
+            # Nobody is woken for what is days old, as after an outage or new ties.
+            is_old = table.tool.traits.wakes_people and told.heard_s < now_s - RECENT_S
+            if not flood.admits(incident.incident, 0 if is_old else table.settings.limit, now_s):
+                outbox.pass_over(incident, for_good=True)
+                self._metrics.alerts.labels(table.settings.name, "folded").inc()
+                return None
         if alert := outbox.draft(incident, revision, now_s, can_show):
-            link = self._page_url and f"{self._page_url}/#incident={incident.incident}"
-            return table, dataclasses.replace(alert, link=link)
+            sections = self._locale.sections.values() if Area.of(incident) else ()
+            names = tuple(section.name for section in sections if section.may_hold(incident))
+            return table, dataclasses.replace(
+                alert, link=self._locale.link(incident.incident), sections=names
+            )
         if incident.status == "located" and not can_show:
             self._note(
                 table, "untied", "its map has no ties yet, so an incident has no latitude and longitude"
@@ -188,6 +212,18 @@ class Courier:
         self._note(table, alert.news)
         return True
 
+    async def _tell_of(self, flood: Flood, outbox: Outbox) -> None:
+        service, table = self._service, self._destination.tables[0]
+        _, newest = await service.incidents_of_kinds(flood.folded[-_FLOOD_SAMPLE:], outbox.place.kinds_ever)
+        try:
+            async with asyncio.timeout(_ROUND_S):
+                notice = flood.notice(newest, self._locale.link(), service.now_s())
+                await table.tool.notify(notice, service.now_s(), Memo())
+        except (Undelivered, TimeoutError) as error:
+            self._note(table, "failed", str(error) or TOO_SLOW)
+        else:
+            flood.told(service.now_s())
+
     def _rest(self, wait_s: float) -> None:
         self._rest_until_s = max(self._rest_until_s, time.monotonic() + wait_s)
 
@@ -199,3 +235,5 @@ class Courier:
         elif self._trouble and not trouble:
             _logger.info("alerts reach %s again", name)
         self._trouble = trouble
+        if outcome != "untied":
+            self._failure = f"Alerts do not reach {name}: {trouble}".encode() if trouble else None

@@ -1,8 +1,11 @@
-"""A leader's work for rangers' tools: it gives each tool of its settings a place, and then a courier."""
+"""A leader gives each tool of its settings a place, a courier and a notifier."""
 
 import asyncio
+import contextlib
+import functools
 import secrets
 from collections.abc import Sequence
+from typing import NoReturn
 
 import msgspec
 
@@ -11,10 +14,14 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.courier import PLACE_PREFIX, AlertMetrics, Courier, Shelf
 from soundfix.connectors.inheritance import OLD_PREFIX, OldPlace, inherit
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.notices import Notifier
+from soundfix.connectors.problems import FAILING_PREFIX, Sign, find_signs
 from soundfix.connectors.tables import Destination, find_places
 from soundfix.connectors.told import Place, Records
 
 _RETRY_S = 0.5
+_LOOK_EVERY_S = 15.0  # for the site's problems
 # A tool whose table is put back is sent what it has just missed, as while each node is restarted in turn.
 _MISSED_S = 3600.0
 _MISSED_LINES = 20_000  # It reads no further back than this, which is ten minutes of a busy forest.
@@ -24,8 +31,13 @@ _KEY_BYTES = 4
 class Dispatch:
     """`run` is for `Service.while_leading`."""
 
-    def __init__(self, service: Service, destinations: Sequence[Destination], page_url: str) -> None:
-        self._service, self._destinations, self._page_url = service, destinations, page_url
+    def __init__(
+        self, service: Service, destinations: Sequence[Destination], locale: Locale, backup_days: float
+    ) -> None:
+        self._service, self._destinations = service, destinations
+        self._locale, self._backup_days = locale, backup_days
+        self._signs: list[Sign] = []
+        self._looked = asyncio.Condition()
         self._metrics = AlertMetrics(service.registry)
 
     async def run(self) -> None:
@@ -38,8 +50,27 @@ class Dispatch:
                 await asyncio.sleep(_RETRY_S)
         async with asyncio.TaskGroup() as tasks:
             for destination, key in zip(self._destinations, keys, strict=True):
-                courier = Courier(self._service, destination, key, self._metrics, self._page_url)
+                courier = Courier(self._service, destination, key, self._metrics, self._locale)
+                notifier = Notifier(self._service, destination, key, self._locale)
                 tasks.create_task(keep_running(courier.run))
+                tasks.create_task(keep_running(functools.partial(self._keep_notifying, notifier)))
+            if keys:
+                tasks.create_task(keep_running(self._keep_looking))
+
+    async def _keep_looking(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                self._signs = await find_signs(self._service, self._backup_days)
+                async with self._looked:
+                    self._looked.notify_all()
+
+    async def _keep_notifying(self, notifier: Notifier) -> NoReturn:
+        while True:
+            async with self._looked:
+                await self._looked.wait()
+            with contextlib.suppress(Unavailable):
+                await notifier.update(self._signs)
 
     async def _give_places(self) -> list[str]:
         """Return each destination's key, once the log has its place. Mark the other places as absent."""
@@ -63,6 +94,7 @@ class Dispatch:
         for key, place in places.items():
             if key not in keys and not place.absent:
                 place.absent = True
+                await service.put_value(FAILING_PREFIX + key, None)
                 await Shelf(service, key).store(place, Records())
         return keys
 

@@ -137,7 +137,9 @@ class Outbox:
     def correct(self, epoch: int) -> None:
         """This epoch may have moved any incident, or changed whether it is tied, with no line on the feed."""
         self._place.epoch = epoch
-        self._correcting, self._unscheduled = set(self.records), list(self.records)
+        # An opening that is still to come will be right, and must not take a correction's turn.
+        self._unscheduled = [name for name, told in self.records.items() if told.sent or not told.owed]
+        self._correcting = set(self._unscheduled)
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now. Each must then go to `draft`, `pass_over` or `put_back`."""

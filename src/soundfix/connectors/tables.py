@@ -3,25 +3,57 @@
 Tables with one address write to the same incidents there, so they are served together, as one destination.
 """
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import UTC
 
 from soundfix.cluster.files.settings import AlertSettings
-from soundfix.connectors.alert import Tool
+from soundfix.connectors.alert import Area, Tool
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.sections import is_in_any
 from soundfix.connectors.told import Place, digest_of
+from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
+from soundfix.site.incidents import Incident
+from soundfix.store.queries import Box
+
+_DAY_MINUTES = 24 * 60
 
 
-@dataclass(frozen=True, slots=True)
 class Table:
-    """One table, with its connection."""
+    """One table, with its connection. Raises `InputError` if it asks for what the site does not have."""
 
-    settings: AlertSettings
-    tool: Tool
+    def __init__(self, settings: AlertSettings, tool: Tool, locale: Locale) -> None:
+        self.settings, self.tool, self._locale = settings, tool, locale
+        self._sections = locale.named(settings.sections or ())
+        if settings.hours and locale.zone is UTC:
+            raise InputError(f"{settings.name} has `hours`, so `site.time_zone` must be set")
 
     def takes(self, *kinds: str | None) -> bool:
         """Return whether it is for any of these kinds."""
         return not set(map(kind_key, kinds)).isdisjoint(map(kind_key, self.settings.kinds))
+
+    def opens(self, incident: Incident, heard_s: float) -> bool:
+        """Return whether it wants an incident of its kinds, whose newest sound was published at this time."""
+        ellipse = area.ellipse if (area := Area.of(incident)) else incident.ellipse
+        most_m = self.settings.max_ellipse_m
+        if most_m and not (ellipse and ellipse.semi_major_m <= most_m):
+            return False
+        return is_in_any(self._sections, incident) and self.is_on_duty(heard_s)
+
+    def covers(self, box: Box | None) -> bool:
+        """Return whether it is for any of this ground. With None, that is the whole site."""
+        return not (box and self._sections) or any(section.overlaps(box) for section in self._sections)
+
+    def is_on_duty(self, time_s: float) -> bool:
+        """Return whether a time is within its `hours`, which may span midnight."""
+        if not self.settings.hours:
+            return True
+        first_h, first_min, last_h, last_min = map(int, re.findall(r"\d+", self.settings.hours))
+        local, start = self._locale.time_of(time_s), 60 * first_h + first_min
+        length = (60 * last_h + last_min - start) % _DAY_MINUTES or _DAY_MINUTES
+        return (60 * local.hour + local.minute - start) % _DAY_MINUTES < length
 
 
 @dataclass(frozen=True, slots=True)

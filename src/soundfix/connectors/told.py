@@ -13,6 +13,7 @@ from collections.abc import Iterable
 import msgspec
 
 from soundfix.connectors.alert import Area
+from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
 from soundfix.site.incidents import Incident
 
@@ -20,7 +21,6 @@ from soundfix.site.incidents import Incident
 _PAGE_CURSORS = 64
 _TRIFLING = 0.25  # A move or a change of size below this share of the ellipse changes no ranger's path.
 _TRIFLING_S = 2.0  # Nor does a change of time below this.
-_METRES_A_DEGREE = 111_320.0
 
 
 class Place(msgspec.Struct, kw_only=True):
@@ -108,7 +108,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if self.lat_lon and new.lat_lon:
             east_deg = (new.lat_lon[1] - self.lat_lon[1] + 180) % 360 - 180
             east_deg *= math.cos(math.radians(new.lat_lon[0]))
-            return _METRES_A_DEGREE * math.hypot(east_deg, new.lat_lon[0] - self.lat_lon[0])
+            return METRES_A_DEGREE * math.hypot(east_deg, new.lat_lon[0] - self.lat_lon[0])
         return math.dist(self.xy_m, new.xy_m) if self.xy_m and new.xy_m else 0.0
 
 

@@ -38,15 +38,15 @@ class WebhookTool(HttpTool):
         incident = alert.incident
         message_id = f"{incident.incident}-{'opened' if alert.news == 'opened' else alert.revision}"
         data = {**msgspec.to_builtins(incident), "revision": str(alert.revision), "title": alert.title}
-        data |= {"link": alert.link} if alert.link else {}
+        data |= {key: value for key, value in (("link", alert.link), ("sections", alert.sections)) if value}
         # A receiver takes an update of an incident that it lacks for an opening.
         news = "amended" if alert.may_predate_tool and alert.news == "updated" else alert.news
         await self._post(message_id, f"incident.{news}", incident.published, data, alert.time_s)
 
     async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
         """Post the notice."""
-        news = "ended" if notice.over else "began"
-        await self._post(f"{notice.id}-{news}", f"notice.{news}", time_s, notice, time_s)
+        news = "ended" if notice.over else "began" if notice.revision == 1 else "updated"
+        await self._post(f"{notice.id}-{notice.revision}", f"notice.{news}", time_s, notice, time_s)
 
     async def _post(self, message_id: str, kind: str, dated_s: float, data: object, now_s: float) -> None:
         """Each try is signed afresh, so that a late one is not taken for a replay."""

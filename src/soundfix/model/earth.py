@@ -9,6 +9,8 @@ import pyproj
 
 from soundfix.model.arrays import Floats
 
+METRES_A_DEGREE = 111_320.0
+"""Of latitude, to within 1%."""
 _GEOCENTRIC = pyproj.Transformer.from_pipeline("+proj=cart +ellps=WGS84")
 
 

@@ -40,6 +40,8 @@ class Token(msgspec.Struct, frozen=True):
     max_unplaced: int = MAX_UNPLACED
     limited_s: float = 0.0
     """When its limits were last set, which orders them between histories. 0 if that is not known."""
+    sections: tuple[str, ...] | None = None
+    """The only sections whose sounds a viewer is shown. None for the whole site."""
 
     def limited(self, now_s: float, **limits: object) -> "Token":
         """Return it with other `arrays` or `max_unplaced`."""

@@ -10,9 +10,12 @@ from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.typedefs import Middleware
 
-from soundfix.cluster.files.settings import AlertSettings
+from soundfix.cluster.files.settings import AlertSettings, SiteSettings
 from soundfix.cluster.service import Service
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.assembly import Radios, add_couriers
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.node_checks import NodeChecks
 from soundfix.web import (
     admin,
     arrays,
@@ -25,7 +28,9 @@ from soundfix.web import (
     ingest,
     known_sounds,
     needs,
+    problems,
     radios,
+    sections,
     senders,
     ties,
 )
@@ -46,6 +51,8 @@ CALLS = (
     *needs.calls,
     *senders.calls,
     *devices.calls,
+    *problems.calls,
+    *sections.calls,
     *health.calls,
     *basemap.calls,
 )
@@ -73,6 +80,8 @@ def create_app(
     basemap_path: Path | None = None,
     tools: Sequence[AlertSettings] = (),
     node_urls: Sequence[str] = (),
+    site: SiteSettings | None = None,
+    checks: NodeChecks | None = None,
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
     app = bare_app(receivers)
@@ -82,8 +91,11 @@ def create_app(
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
     service.registry.register(receivers.registry)
-    add_couriers(service, tools, node_urls[0] if node_urls else "")
     needs.log_needs(service)
+    site = site or SiteSettings()
+    app[sections.LOCALE] = locale = Locale.read(site, node_urls[0] if node_urls else "")
+    app[problems.BACKUP_DAYS] = site.backup_days
+    add_couriers(service, tools, locale, site.backup_days)
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
     add_siblings(app, node_urls, [call.path for call in CALLS])
@@ -95,6 +107,8 @@ def create_app(
     app.cleanup_ctx.append(condition.keep_sampling)
     app.cleanup_ctx.append(_store_uplinks)
     app.cleanup_ctx.append(devices.keep_sharing)
+    if checks:
+        app.cleanup_ctx.append(functools.partial(_keep_checking, checks))
     app.on_shutdown.append(feed.end_streams)
     app.on_response_prepare.append(_add_headers)
     return app
@@ -102,6 +116,11 @@ def create_app(
 
 async def _store_uplinks(app: web.Application) -> AsyncIterator[None]:
     async with app[radios.UPLINKS].storing(app[SERVICE]):
+        yield
+
+
+async def _keep_checking(checks: NodeChecks, app: web.Application) -> AsyncIterator[None]:
+    async with running(keep_running(functools.partial(checks.keep_checking, app[SERVICE]))):
         yield
 
 

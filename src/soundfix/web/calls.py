@@ -38,7 +38,10 @@ _CATCH_UP_S = 1.0
 MAX_SMALL_BODY_BYTES = 1 << 20
 # Long enough for the largest body at 1 Mbit/s.
 _BODY_TIMEOUT_S = 90.0
-_REPEATABLE = ("kind",)
+_REPEATABLE = (
+    "kind",
+    "section",
+)
 _CUT_SHORT = "the body is cut short or wrongly encoded"
 
 _Body = TypeVar("_Body")

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
 from soundfix.store.queries import Box, Line, halves, holds, overlap
@@ -26,6 +27,7 @@ class FeedFilter(NamedTuple):
     """Each is a `kind_key`."""
     box: Box | None = None
     frame: str | None = None
+    sections: tuple[Section, ...] = ()
 
 
 class FilterIndex:
@@ -62,7 +64,8 @@ class FilterIndex:
         passed = set()
         for revision in (*line.earlier, line.location):
             for wanted in self._covering(revision):
-                if not wanted.kinds or kind_key(revision.kind) in wanted.kinds:
+                is_of_kind = not wanted.kinds or kind_key(revision.kind) in wanted.kinds
+                if is_of_kind and is_in_any(wanted.sections, revision):
                     passed.add(wanted)
         return passed
 

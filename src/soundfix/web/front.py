@@ -16,6 +16,7 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Radios
+from soundfix.connectors.node_checks import NodeChecks
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_token
@@ -33,6 +34,7 @@ class WebFront:
         self._urls = urls or [settings.http.url(each.host, each.port) for each in settings.nodes]
         self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
         self._radios = Radios(node.name, node.dir, settings.mqtt)
+        self._checks = NodeChecks(settings, node, self._radios.silent_brokers)
         self._archived: Mapping[str, Setting] = {}
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
@@ -40,7 +42,15 @@ class WebFront:
 
     def app(self, service: Service) -> web.Application:
         settings = self._settings
-        return create_app(service, self._radios, settings.http.basemap, settings.alerts, self._urls)
+        return create_app(
+            service,
+            self._radios,
+            settings.http.basemap,
+            settings.alerts,
+            self._urls,
+            settings.site,
+            self._checks,
+        )
 
     def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
         with (

@@ -1,5 +1,6 @@
 """What a viewer may ask: events, incidents, marks, regions and exports. None shows an array's place."""
 
+import asyncio
 import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
@@ -11,15 +12,18 @@ from aiohttp import web
 
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.field_notes import Choice
+from soundfix.connectors.sections import is_in_any
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
+from soundfix.site.incidents import Incident
 from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
-from soundfix.store.queries import Page, Query, StoredIncident
+from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
+from soundfix.web.sections import own_sections, wanted_sections
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
 _EXPORT_PAGE = 50
@@ -99,7 +103,7 @@ calls = Calls()
 async def get_event(request: web.Request) -> web.Response:
     """Get an event's newest revision, placed by the best ties now known."""
     line = await request.app[SERVICE].event(request.match_info["id"])
-    if line is None:
+    if line is None or not _is_shown(request, line.location):
         raise web.HTTPNotFound(text="there is no such event")
     return reply(msgspec.Raw(line.json_for(request[TOKEN].role)))
 
@@ -108,8 +112,8 @@ async def get_event(request: web.Request) -> web.Response:
 async def get_events(request: web.Request) -> web.StreamResponse:
     """List events by their newest revision, without the retracted ones."""
     if _is_export(request):
-        return await _export(request, "events", EVENT_COLUMNS, _event_rows)
-    page = await request.app[SERVICE].events(params.history_query(request))
+        return await _export(request, "events", EVENT_COLUMNS, partial(_event_rows, request))
+    page = await _events(request, params.history_query(request))
     events = [msgspec.Raw(line.json_for(request[TOKEN].role)) for line in page.items]
     return reply({"events": events, "next": page.next})
 
@@ -125,8 +129,10 @@ async def get_incidents(request: web.Request) -> web.StreamResponse:
     """List the incidents that have a matching event."""
     verdicts = params.choices_of(request, "verdict", _VERDICTS)
     if _is_export(request):
-        return await _export(request, "incidents", INCIDENT_COLUMNS, partial(_incident_rows, verdicts))
-    page = await _incidents(verdicts, request.app[SERVICE], params.history_query(request))
+        return await _export(
+            request, "incidents", INCIDENT_COLUMNS, partial(_incident_rows, verdicts, request)
+        )
+    page = await _incidents(verdicts, request, params.history_query(request))
     return reply(Incidents(page.items, page.next))
 
 
@@ -146,7 +152,13 @@ async def put_mark(request: web.Request) -> web.Response:
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})
 async def get_marks(request: web.Request) -> web.Response:
     """List marks."""
-    return reply(Marks(await request.app[SERVICE].marks.since(params.span_of(request)[0] or 0.0)))
+    service = request.app[SERVICE]
+    marks = await service.marks.since(params.span_of(request)[0] or 0.0)
+    if own_sections(request):
+        incidents = await asyncio.gather(*map(service.incident, {mark.incident for mark in marks}))
+        shown = {each.incident for each in incidents if each and _is_shown(request, each)}
+        marks = [mark for mark in marks if mark.incident in shown]
+    return reply(Marks(marks))
 
 
 @calls.add("GET /v1/restated", "viewer", gives=Restated, query={"epoch": "That of the caller's copy."})
@@ -176,7 +188,7 @@ def _choice_of(request: web.Request) -> Choice | None:
 
 async def _incident(request: web.Request) -> StoredIncident:
     incident = await request.app[SERVICE].incident(request.match_info["id"])
-    if incident is None:
+    if incident is None or not _is_shown(request, incident):
         raise web.HTTPNotFound(text="there is no such incident")
     return incident
 
@@ -194,22 +206,33 @@ async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list
     ]
 
 
-async def _incidents(verdicts: Collection[str], service: Service, query: Query) -> Page[MarkedIncident]:
+def _is_shown(request: web.Request, sound: Location | Incident) -> bool:
+    """A retraction has no place, and whoever was shown the sound must be able to learn of it."""
+    return sound.status == "retracted" or is_in_any(own_sections(request), sound)
+
+
+async def _events(request: web.Request, query: Query) -> Page[Line]:
+    sections, page = wanted_sections(request), await request.app[SERVICE].events(query)
+    return Page([line for line in page.items if is_in_any(sections, line.location)], page.next)
+
+
+async def _incidents(verdicts: Collection[str], request: web.Request, query: Query) -> Page[MarkedIncident]:
+    service, sections = request.app[SERVICE], wanted_sections(request)
     page = await service.incidents(query)
-    marked = await _marked(service, page.items)
+    marked = await _marked(service, [each for each in page.items if is_in_any(sections, each)])
     return Page([each for each in marked if (each.verdict or "none") in verdicts], page.next)
 
 
-_Rows = Callable[[Service, Query], Awaitable[Page[Row]]]
+_Rows = Callable[[Query], Awaitable[Page[Row]]]
 
 
-async def _event_rows(service: Service, query: Query) -> Page[Row]:
-    page = await service.events(query)
+async def _event_rows(request: web.Request, query: Query) -> Page[Row]:
+    page = await _events(request, query)
     return Page([flatten(line.location, EVENT_COLUMNS) for line in page.items], page.next)
 
 
-async def _incident_rows(verdicts: Collection[str], service: Service, query: Query) -> Page[Row]:
-    page = await _incidents(verdicts, service, query)
+async def _incident_rows(verdicts: Collection[str], request: web.Request, query: Query) -> Page[Row]:
+    page = await _incidents(verdicts, request, query)
     return Page([flatten(incident, INCIDENT_COLUMNS) for incident in page.items], page.next)
 
 
@@ -234,16 +257,14 @@ async def _export(request: web.Request, name: str, columns: Sequence[str], rows:
     query = dataclasses.replace(params.history_query(request), limit=_EXPORT_PAGE)
     if suffix == "gpx":
         await _check_tied(service)
-    pieces = _pieces(FORMATS[suffix], columns, service, query, rows)
+    pieces = _pieces(FORMATS[suffix], columns, query, rows)
     return await download(request, pieces, FORMATS[suffix].media_type, f"{name}.{suffix}")
 
 
-async def _pieces(
-    form: Format, columns: Sequence[str], service: Service, query: Query, rows: _Rows
-) -> AsyncIterator[bytes]:
+async def _pieces(form: Format, columns: Sequence[str], query: Query, rows: _Rows) -> AsyncIterator[bytes]:
     head, lead = form.head(columns), ""
     while True:
-        page = await rows(service, query)
+        page = await rows(query)
         items = lead + form.between.join(map(form.item, page.items)) if page.items else ""
         yield (head + items + ("" if page.next else form.tail)).encode()
         if page.next is None:

@@ -10,11 +10,13 @@ from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
 from soundfix.store.queries import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
+from soundfix.web.sections import wanted_sections
 
 FILTER = {
     "kind": "Only these kinds, separated by commas or repeated.",
     "bbox": "West,south,east,north: in degrees, or in metres together with `frame`.",
     "frame": "The frame whose metres `bbox` is in.",
+    "section": "Only sounds that may be in this section. Repeat it for more. Pages may then be short.",
 }
 SPAN = {
     "since": "From this time, inclusive: Unix seconds, or ISO 8601 with a zone.",
@@ -70,12 +72,14 @@ def choices_of(request: web.Request, name: str, choices: tuple[str, ...]) -> fro
 
 
 def feed_filter(request: web.Request) -> FeedFilter:
-    """Return the filter given by `kind`, `bbox` and `frame`."""
+    """Return the filter given by `kind`, `bbox`, `frame` and `section`, and by the token's sections."""
     kinds = _kinds_of(request, "kind")
     bbox, frame = request.query.get("bbox"), request.query.get("frame") or None
     if frame and not bbox:
         raise InputError("`frame` only says whose metres `bbox` is in: give `bbox` too")
-    return FeedFilter(kinds, _box(bbox, in_degrees=frame is None) if bbox else None, frame)
+    return FeedFilter(
+        kinds, _box(bbox, in_degrees=frame is None) if bbox else None, frame, wanted_sections(request)
+    )
 
 
 def _kinds_of(request: web.Request, name: str) -> frozenset[str]:

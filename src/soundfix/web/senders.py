@@ -12,6 +12,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.senders import ArrayName, ArrayNames, Places, Quota, Withdrawal, permitted
 from soundfix.store.settings import Role, Token
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
+from soundfix.web.sections import LOCALE
 
 
 class TokenLimits(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
@@ -35,6 +36,8 @@ class NewToken(TokenLimits, kw_only=True):
 
     role: Role
     label: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    sections: Annotated[list[str], msgspec.Meta(min_length=1)] | None = None
+    """The only sections whose sounds a viewer is shown."""
 
 
 class ListedToken(msgspec.Struct):
@@ -48,6 +51,7 @@ class ListedToken(msgspec.Struct):
     max_unplaced: int
     unplaced: int
     """How much of `max_unplaced` is used."""
+    sections: list[str] | None
 
 
 class IssuedToken(ListedToken):
@@ -119,8 +123,11 @@ async def post_token(request: web.Request) -> web.Response:
             "a device token needs `arrays`: the names that it may report for, or null for any. "
             "One that may report for any array can forge a gunshot anywhere"
         )
+    if wish.sections and wish.role != "viewer":
+        raise InputError("only a viewer token can have `sections`")
+    sections = tuple(section.name for section in request.app[LOCALE].named(wish.sections or ())) or None
     token, secret = await request.app[SERVICE].issue_token(
-        wish.role, wish.label, request[CALLER], **wish.given()
+        wish.role, wish.label, request[CALLER], sections=sections, **wish.given()
     )
     return reply(IssuedToken(**_fields(token, {}), token=secret))
 

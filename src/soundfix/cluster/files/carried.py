@@ -73,7 +73,7 @@ class PutBack(NamedTuple):
 
 def named_files(settings: Settings) -> dict[str, Path]:
     """Return the files that the settings name, each by its path in a backup."""
-    sections: dict[str, msgspec.Struct] = {"http": settings.http}
+    sections: dict[str, msgspec.Struct] = {"http": settings.http, "site": settings.site}
     sections |= {f"{name}.{each.name}": each for name in _CONNECTORS for each in getattr(settings, name)}
     return {
         _carried_path(label, key): path
@@ -110,6 +110,7 @@ def collect(site_dir: Path) -> Carried:
     basemap = {key: value for key, value in written.get("http", {}).items() if key == "basemap"}
     carried.table = {
         "http": carry("http", basemap),
+        "site": carry("site", written.get("site", {})),
         "calibration": written.get("calibration", {}),
     }
     for connector in _CONNECTORS:

@@ -131,13 +131,10 @@ class TlsSettings(Section, frozen=True, kw_only=True):
     """The name in the server's certificate, if that is not the one by which it is reached."""
 
 
-class SocketSettings(TlsSettings, frozen=True, kw_only=True):
+class MqttSettings(TlsSettings, frozen=True, kw_only=True):
     host: Host
     port: Port | None = None
     tls: bool = True
-
-
-class MqttSettings(SocketSettings, frozen=True, kw_only=True):
     server: RadioServer
     topic: Annotated[str, Meta(pattern=r"^(([^/+#]*|\+)/)*([^/+#]+|\+|#)\Z")] | None = None
     username: str | None = None
@@ -146,28 +143,62 @@ class MqttSettings(SocketSettings, frozen=True, kw_only=True):
     max_unplaced: Quota = MAX_UNPLACED
 
 
-Kinds = Annotated[tuple[str, ...], Meta(min_length=1)]
+Names = Annotated[tuple[str, ...], Meta(min_length=1)]
 
 
-class WebhookSettings(TlsSettings, frozen=True, kw_only=True, tag_field="tool", tag="webhook"):
+Topic = Literal["regions", "arrays", "devices", "nodes"]
+Hours = Annotated[str, Meta(pattern=r"^([01]?\d|2[0-3]):[0-5]\d ?- ?([01]?\d|2[0-4]):[0-5]\d\Z")]
+Limit = Annotated[int, Meta(ge=1)]
+
+
+class ToolSettings(TlsSettings, frozen=True, kw_only=True):
+    """What every `[[alerts]]` table may ask for."""
+
+    kinds: tuple[str, ...] = ALERT_KINDS
+    sections: Names | None = None
+    hours: Hours | None = None
+    max_ellipse_m: Annotated[float, Meta(gt=0)] | None = None
+    limit: Limit | None = None
+    """How many incidents may be opened in ten minutes. Further ones are summed up in one message."""
+    notices: tuple[Topic, ...] = ("regions",)
+
+    def __post_init__(self) -> None:
+        if not (self.kinds or self.notices):
+            raise ValueError("with neither `kinds` nor `notices`, nothing would be sent")
+
+
+class WebhookSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag="webhook"):
     url: Url
     secret_file: Path
-    kinds: Kinds = ALERT_KINDS
 
 
-class EarthRangerSettings(TlsSettings, frozen=True, kw_only=True, tag_field="tool", tag="earthranger"):
+class EarthRangerSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag="earthranger"):
     url: Url
     token_file: Path
     event_type: str = "soundfix_incident"
-    kinds: Kinds = ALERT_KINDS
 
 
-class CotSettings(SocketSettings, frozen=True, kw_only=True, tag_field="tool", tag="cot"):
+class CotSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag="cot"):
+    host: Host
+    port: Port | None = None
+    tls: bool = True
     stale_s: Annotated[float, Meta(ge=60, le=7 * 86_400)] = 4 * 3600.0
-    kinds: Kinds = ALERT_KINDS
 
 
-AlertSettings = WebhookSettings | EarthRangerSettings | CotSettings
+class AppriseSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag="apprise"):
+    urls_file: Path
+    limit: Limit | None = 10
+
+
+AlertSettings = WebhookSettings | EarthRangerSettings | CotSettings | AppriseSettings
+
+
+class SiteSettings(Section, frozen=True):
+    sections: Path | None = None
+    time_zone: str | None = None
+    page_url: Url | None = None
+    backup_days: Annotated[float, Meta(ge=0)] = 7.0
+    """A newest backup that is older is a problem. With 0 it never is."""
 
 
 class Settings(Section, frozen=True, kw_only=True):
@@ -176,6 +207,7 @@ class Settings(Section, frozen=True, kw_only=True):
     http: HttpSettings = field(default_factory=HttpSettings)
     log: LogSettings = field(default_factory=LogSettings)
     calibration: CalibrationSettings = field(default_factory=CalibrationSettings)
+    site: SiteSettings = field(default_factory=SiteSettings)
     mqtt: tuple[MqttSettings, ...] = ()
     alerts: tuple[AlertSettings, ...] = ()
 
@@ -281,6 +313,16 @@ listen = {_toml(http.listen)}
 # Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
 # true_clocks = false
 
+[site]
+# A GeoJSON, KML or KMZ file of named polygons, such as rangers' beats. Alerts and tokens can ask for them.
+# sections = "sections.geojson"
+# For the `hours` of alerts, and for the times in messages.
+# time_zone = "Europe/London"
+# Where rangers' phones reach the map page, for the link in each alert. By default, the first node.
+# page_url = "https://soundfix.example.org"
+# A newest backup that is older than this is a problem. With 0 it never is.
+# backup_days = 7
+
 # A LoRaWAN server's MQTT broker, to take uplinks from. There is none until one is added: see docs/radios.md.
 # [[mqtt]]
 # name = "forest"
@@ -292,7 +334,7 @@ listen = {_toml(http.listen)}
 # A rangers' tool, to send incidents to. Nothing is sent until one is added: see docs/ranger-tools.md.
 # [[alerts]]
 # name = "control-room"
-# tool = "webhook"  # or "earthranger", or "cot"
+# tool = "webhook"  # or "earthranger", "cot", or "apprise" for SMS, mail and push
 # url = "https://alerts.example.org/soundfix"
 # secret_file = "control-room.secret"
 

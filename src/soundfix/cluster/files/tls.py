@@ -88,9 +88,13 @@ def server_context(certificate: Path, key: Path | None) -> ssl.SSLContext:
     return context
 
 
-def lifetime_s(certificate: Path) -> tuple[float, float]:
-    """Return when a PEM file's first certificate begins and ends. Raises `OSError` or `ValueError`."""
-    first = x509.load_pem_x509_certificates(certificate.read_bytes())[0]
+def lifetime_s(certificate: Path, is_bundle: bool) -> tuple[float, float]:
+    """Return when a PEM file's certificate begins and ends. Raises `OSError` or `ValueError`.
+
+    Of a chain it is the first. Of a bundle of authorities, it is the one that ends last.
+    """
+    every = x509.load_pem_x509_certificates(certificate.read_bytes())
+    first = max(every, key=lambda each: each.not_valid_after_utc) if is_bundle else every[0]
     return first.not_valid_before_utc.timestamp(), first.not_valid_after_utc.timestamp()
 
 

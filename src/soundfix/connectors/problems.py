@@ -1,0 +1,153 @@
+"""What is wrong with the site now, as any node can tell from the log. No problem names or places an array."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from soundfix.cluster.files.settings import Topic
+from soundfix.cluster.service import Service
+from soundfix.connectors import node_checks
+from soundfix.connectors.alert import box_round
+from soundfix.connectors.device_faults import site_device_faults
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.node_checks import Findings
+from soundfix.formats.times import format_time
+from soundfix.model.arrays import Ints
+from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration, Reason, State
+from soundfix.store.queries import Box
+
+FAILING_PREFIX = "failing/"
+"""With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""
+_DAY_S = 86_400.0
+_MOVED_S = _DAY_S  # A move is a problem for this long, since somebody should go and see why.
+_DEVICE_FAULT_S = 3600.0  # A device's fault is a problem for this long after it last showed.
+_MOST_SECTIONS_NAMED = 4
+_MOST_CHARACTERS = 300
+
+# By key: the topic, how many seconds it must last before anybody is told, and its title.
+_KINDS: dict[str, tuple[Topic, float, str]] = {
+    "degraded": ("regions", 60.0, "Sounds may be missed or late{where}: {count} degraded ({cause})"),
+    # It comes and goes with a forest's traffic.
+    "unconfirmed": (
+        "regions",
+        1800.0,
+        "Nothing shows that sounds are heard{where}: {count} unconfirmed ({cause})",
+    ),
+    "silent": ("arrays", 900.0, "{count} silent{where}"),
+    "moved": ("arrays", 60.0, "{count} moved or turned in the last day{where}"),
+    "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
+}
+_NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
+_NODE_LASTS_S = 120.0  # longer than a restart
+
+
+class Sign(NamedTuple):
+    """One piece of evidence. Those with the same key make one problem."""
+
+    key: str
+    cause: str = ""
+    size: int = 1
+    bbox: Box | None = None
+
+
+class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Something that somebody should know of, or mend."""
+
+    key: str
+    """It stays the same for as long as the problem lasts."""
+    topic: Topic
+    title: str
+    size: int
+    """How many regions, arrays or devices have it."""
+    bbox: Box | None = None
+
+    @property
+    def must_last_s(self) -> float:
+        """How long it must last, or be over, before the tools are told."""
+        return _KINDS[self.key][1] if self.key in _KINDS else _NODE_LASTS_S
+
+
+async def find_signs(service: Service, backup_days: float) -> list[Sign]:
+    """Return the signs of every problem. Raises `Unavailable`."""
+    epoch = await service.calibration()
+    assert epoch is not None
+    signs = [*_of_regions(service), *_of_arrays(service, epoch.calibration), *_of_nodes(service, backup_days)]
+    since_s = service.now_s() - _DEVICE_FAULT_S
+    return signs + [
+        Sign("devices") for each in site_device_faults(service) if each.lost and each.last > since_s
+    ]
+
+
+def as_problems(signs: Sequence[Sign], locale: Locale) -> list[Problem]:
+    """Return one problem for each key, however many regions it spans."""
+    problems = []
+    for key in dict.fromkeys(sign.key for sign in signs):
+        own = [sign for sign in signs if sign.key == key]
+        size, boxes = sum(sign.size for sign in own), [sign.bbox for sign in own if sign.bbox]
+        topic, _, words = _KINDS.get(key, ("nodes", 0.0, "{cause}"))
+        names = [name for name, section in locale.sections.items() if any(map(section.overlaps, boxes))]
+        where = ", ".join(names) if len(names) <= _MOST_SECTIONS_NAMED else f"{len(names)} sections"
+        title = words.format(
+            count=f"{size:,} {_NOUNS.get(topic)}{'s' * (size > 1)}",
+            cause=", ".join(dict.fromkeys(sign.cause for sign in own))[:_MOST_CHARACTERS],
+            where=where and f" in {where}",
+        )
+        problems.append(Problem(key, topic, title, size, box_round(boxes)))
+    return problems
+
+
+def _of_regions(service: Service) -> Iterator[Sign]:
+    """Arrays with no place yet are `calibrating` whatever happens to them, and only their reason tells."""
+    for region in service.regions:
+        state = {"unreachable": "degraded", "quiet": "unconfirmed"}.get(region.reason or "", region.state)
+        if state in _KINDS:
+            yield Sign(state, region.reason or "cause unknown", 1, region.bbox)
+
+
+def _of_arrays(service: Service, calibration: Calibration) -> Iterator[Sign]:
+    present, changes = np.flatnonzero(~service.census.absent()), calibration.changes
+    unreachable = service.last_heard()[1].unreachable
+    silent = np.union1d(np.flatnonzero(calibration.arrays["state"] == State.SILENT), unreachable)
+    is_move = np.isin(changes["what"], (Reason.MOVED, Reason.TURNED))
+    moved = changes["array"][is_move & (changes["time_s"] > service.now_s() - _MOVED_S)]
+    boxes = {region.region: region.bbox for region in service.regions}
+    for key, arrays in (("silent", silent), ("moved", moved)):
+        for region, size in _count_by_region(calibration, present[np.isin(present, arrays)]).items():
+            yield Sign(key, "", size, boxes.get(region))
+
+
+def _count_by_region(calibration: Calibration, arrays: Ints) -> Counter[str]:
+    """Those with no place are under an empty name."""
+    rows = calibration.arrays["placement"][arrays[arrays < len(calibration.arrays)]]
+    numbers = calibration.regions["number"][calibration.placements["region"][rows[rows != NO_ROW]]]
+    counts = Counter({f"{REGION_LETTER}{number}": size for number, size in Counter(numbers.tolist()).items()})
+    return counts + Counter({"": len(arrays) - len(numbers)})
+
+
+def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
+    findings = {
+        key.removeprefix(node_checks.PREFIX): msgspec.msgpack.decode(value, type=Findings)
+        for key, value in service.known_values(node_checks.PREFIX).items()
+    }
+    for node in service.health():
+        if not node.alive:
+            yield Sign(f"node/{node.name}", f"The node {node.name} is down")
+        elif node.faults or not node.ready:
+            yield Sign(
+                f"node/{node.name}",
+                f"The node {node.name} is not ready: {'; '.join(node.faults) or 'it is catching up'}",
+            )
+        for key, text in findings[node.name].problems.items() if node.name in findings else ():
+            yield Sign(f"{key}/{node.name}", text)
+    backup_s = max((each.backup_s for each in findings.values()), default=0.0)
+    watched_s = min((each.since_s for each in findings.values()), default=service.now_s())
+    if backup_days and service.now_s() - (backup_s or watched_s) > backup_days * _DAY_S:
+        newest = (
+            f"The newest backup is of {format_time(backup_s)}" if backup_s else "No backup has been taken"
+        )
+        yield Sign("backup", f"{newest}: run `soundfix backup`")
+    for key, value in service.known_values(FAILING_PREFIX).items():
+        yield Sign(key, value.decode())
