@@ -24,7 +24,11 @@ SETTLED_S = 20  # without a new line, after which the backlog counts as located
 
 def timed(*words: object) -> float:
     began_s = time.perf_counter()
-    call(*SOUNDFIX, *words)
+    try:
+        call(*SOUNDFIX, *words)
+    except subprocess.CalledProcessError as error:
+        if (words[0], error.returncode) != ("status", 3):  # It has only listed a problem.
+            raise
     return time.perf_counter() - began_s
 
 
