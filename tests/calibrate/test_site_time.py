@@ -95,7 +95,8 @@ def test_what_the_service_gains_on_its_uptime_is_followed_at_once_if_receipts_sh
     for time_s in range(10, 490, 10):
         drive.until(time_s)
         drive.calibrator.note_uptime(WORLD.header.start + time_s, time_s - gain_s * (time_s >= 300))
-    assert troubles.share_right(drive.last, 60, 295, 0.5) > 0.99 and not drive.last.unproven_lags
+    assert troubles.share_right(drive.last, 60, 295, 0.5) > 0.99
+    assert (drive.last.proven_lag or (0.0, 0.0))[1] == pytest.approx(lag_s, abs=0.01)
     assert np.median(troubles.errors_s(drive.last, 305, 480)) == pytest.approx(lag_s, abs=0.2)
 
 

@@ -308,10 +308,9 @@ class Calibration:
     radio_delays_s: tuple[float, ...] = ()
     """Quantiles of the radio's delay, once they are known. A quiet site could not learn them again."""
     lags: Table = field(default_factory=lambda: np.zeros(0, LAG))
-    unproven_lags: tuple[tuple[float, float], ...] = ()
-    """Rising site times, each with how late sounds are dated from then on, if what has been taken for a step
-    back of all the clocks was a slower link."""
     lapsed_loans: Table = field(default_factory=lambda: np.zeros(0, LAPSED_LOAN))
+    proven_lag: tuple[float, float] | None = None
+    """When all reports last became late alike and were proven not to owe it to the link, and by how much."""
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
     forgotten: tuple[str, ...] = ()

@@ -83,6 +83,8 @@ class Guidance(Verdicts, frozen=True):
     """The fields of a `Checkpoint` that a standby needs, which are quick to read."""
 
     plan: Plan | None = None
+    lags_s: dict[int, float] = msgspec.field(default_factory=dict)
+    """`LiveSpans.lags_s`."""
 
 
 class Checkpoint(Guidance, msgspec.Struct, frozen=True):
@@ -132,7 +134,7 @@ class Leader:
         self._roster = roster
         self._history = history
         self._checkpoint = Checkpoint.decode(head.checkpoint)
-        self._published = published
+        self._published, self._spans = published, spans
         self._pen = Pen(head, roster, labels, spans, self._published)
         self._pen.degraded = {state.region for state in head.regions if state.state == "degraded"}
         self._jobs, checkpoint = Jobs(history, executor, workers, epoch), self._checkpoint
@@ -280,6 +282,7 @@ class Leader:
                 settled_cursor=self._unsettled.settled_cursor,
                 withdrawals=dict(self.withdrawals.progress),
                 plan=plan,
+                lags_s=self._spans.lags_s,
                 **msgspec.structs.asdict(verdicts),
             )
             self._checkpoint_changed |= checkpoint != self._checkpoint

@@ -6,7 +6,7 @@ through that, also across an outage, so any report of that stretch can be dated 
 spans, and after the newest, is a *break*. The clock may have been set there, any number of times, so a report
 that was made in a break may have been made at any time in it before its receipt.
 
-Boot counters are not consulted, since firmware counts them in many ways.
+A new boot ends a span only if other leads came between, since firmware counts boots in many ways.
 """
 
 import math
@@ -18,10 +18,11 @@ from soundfix.calibrate.state.leads import MOST_DRIFT, steady_s
 from soundfix.calibrate.state.radio import Radio
 from soundfix.locate.kernel import Record, kernel
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import EVERY_BOOT, Calibration
 from soundfix.model.jit import compiled
 from soundfix.model.report import Roster
 from soundfix.model.tables import widened
+from soundfix.site.link_lags import LINK_LAG, follow_lead, heed_proof, heed_proof_in_all
 
 _KEPT_SPANS = 6  # for each array; what was received before the oldest is judged by its clock alone
 _RATE_CHANGE = 10e-6  # seconds a second; a crystal's rate differs by this at most between two seasons
@@ -40,6 +41,7 @@ _SPAN = np.dtype(
         ("lead_s", "f8"),  # the mean of its last few
         ("resumed_s", "f8"),  # the receipt that ended its last silence
         ("drifted_s", "f8"),  # how long the deliveries just after that may have waited, and passed for drift
+        ("lag_s", "f8"),  # its link's possible lag
     ],
     align=True,
 )
@@ -51,19 +53,23 @@ SPANS = np.dtype(
         ("num_off", "i8"),  # deliveries since the newest span's last; there is a trial if it is not 0
         ("received_s", "f8"),  # of the last delivery
         ("boot", "i8"),  # of the newest span's last
+        ("ignores_boots", "?"),
+        ("link", LINK_LAG),
     ],
     align=True,
 )
 
 
 class LiveSpans:
-    """A `SPANS` row for each array. Every node's core keeps them, and nothing stores them."""
+    """A `SPANS` row for each array. Every node's core keeps them, and only their `lags_s` are stored."""
 
-    def __init__(self, roster: Roster) -> None:
+    def __init__(self, roster: Roster, lags_s: dict[int, float]) -> None:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
         self._has_epoch = False
+        self._proven_lag = -math.inf, 0.0
+        self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
 
     @property
     def rows(self) -> Table:
@@ -71,6 +77,12 @@ class LiveSpans:
         if len(self._arrays) > len(self._rows):
             self._rows = widened(self._rows, 2 * len(self._arrays))
         return self._rows
+
+    @property
+    def lags_s(self) -> dict[int, float]:
+        """By array: its link's possible lag, rounded up to a tenth of a second, if it has one."""
+        arrays = np.flatnonzero(lags_s := self.rows["link"]["lag_s"])
+        return dict(zip(arrays.tolist(), (np.ceil(10 * lags_s[arrays]) / 10).tolist(), strict=True))
 
     def adopt(self, calibration: Calibration) -> None:
         """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
@@ -86,12 +98,19 @@ class LiveSpans:
             first = self.rows["spans"][:, 0]
             first["first_s"][arrays] = first["last_s"][arrays] = heard_s
             first["first_lead_s"][arrays] = first["lead_s"][arrays] = leads_s
+            links = self.rows["link"]
+            links["lead_s"][arrays], links["heard_s"][arrays] = leads_s, heard_s
+            first["lag_s"][arrays], links["is_inherited"][arrays] = links["lag_s"][arrays], True
         self._has_epoch = True
+        self.rows["ignores_boots"][: len(calibration.arrays)] = calibration.arrays["boot"] == EVERY_BOOT
+        if calibration.proven_lag and calibration.proven_lag != self._proven_lag:
+            self._proven_lag = calibration.proven_lag
+            heed_proof_in_all(self.rows, self._proven_lag, self.radio.tolerance_s)
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too."""
         self.num_deliveries += len(reports)
-        _follow(reports, self.rows, self.radio.tolerance_s)
+        _follow(reports, self.rows, self._proven_lag, self.radio.tolerance_s)
 
 
 @kernel
@@ -103,34 +122,39 @@ def made_between(
     It shows one time and was heard at another. `read_s` is the same moment by the calibration.
     """
     spans, count = row["spans"], row["count"]
-    earliest_s, latest_s, newest = math.inf, -math.inf, -1
+    earliest_s, latest_s, newest, most_lag_s = math.inf, -math.inf, -1, 0.0
     for index in range(count):
         span = spans[index]
         if span["first_s"] > heard_s:
             break
-        newest = index
+        lag_s = span["lag_s"] if index < count - 1 else row["link"]["lag_s"]
+        newest, most_lag_s = index, max(most_lag_s, lag_s)
         made_s = shown_s - _lead_at_s(span, heard_s)
         slack_s = _bend_s(span, heard_s)
         if heard_s <= span["last_s"] and abs(made_s - heard_s) < tolerance_s + slack_s:
             drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
-            return min(made_s, heard_s) - slack_s - drifted_s, heard_s
+            return min(made_s, heard_s) - slack_s - drifted_s - lag_s, heard_s
         made_s = shown_s - _lead_at_s(span, made_s)
         slack_s = tolerance_s + _bend_s(span, made_s)
         if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:
-            earliest_s, latest_s = min(earliest_s, made_s - slack_s), max(latest_s, made_s + slack_s)
+            earliest_s, latest_s = min(earliest_s, made_s - slack_s - lag_s), max(latest_s, made_s + slack_s)
     if count == 0 or read_s < spans[0]["first_s"]:
         # Nothing is known of that time, so the calibration is believed unless a later clock gainsays it.
         made_s = shown_s - spans[0]["first_lead_s"]
+        lag_s = spans[0]["lag_s"] if count > 1 else row["link"]["lag_s"]
         slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
         if count and abs(made_s - read_s) < slack_s:
-            earliest_s, latest_s = min(earliest_s, read_s - tolerance_s), max(latest_s, read_s + tolerance_s)
+            earliest_s, latest_s = (
+                min(earliest_s, read_s - tolerance_s - lag_s),
+                max(latest_s, read_s + tolerance_s),
+            )
         elif newest < 0:
-            return min(read_s, heard_s), heard_s
+            return min(read_s, heard_s - lag_s), heard_s
     if earliest_s == math.inf:
         earliest_s = min(read_s, heard_s)
         for index in range(newest, -1, -1):
             if spans[index]["last_s"] <= min(read_s, heard_s):
-                earliest_s = spans[index]["last_s"] - tolerance_s
+                earliest_s = spans[index]["last_s"] - tolerance_s - most_lag_s
                 break
     # A break between that time and the receipt may have made the clock show the same time again.
     if newest >= 0:
@@ -187,18 +211,20 @@ def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> N
 
 
 @compiled
-def _follow(reports: Table, rows: Table, tolerance_s: float) -> None:
+def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
     for i in range(len(reports)):
         report, row = reports[i], rows[reports[i]["array"]]
-        count, trial, shown_s = row["count"], row["trial"], report["array_time_s"]
+        count, trial, link, shown_s = row["count"], row["trial"], row["link"], report["array_time_s"]
         span, heard_s = row["spans"][max(count - 1, 0)], report["received_s"] - report["age_s"]
         # An age by which a report came before its sound is taken to be faulty.
-        same_clock = count > 0 and report["boot"] == row["boot"]
+        same_clock = count > 0 and (report["boot"] == row["boot"] or row["ignores_boots"])
         if same_clock and _excess_s(span, shown_s - heard_s, heard_s, tolerance_s) > 0:
             heard_s = report["received_s"]
         lead_s, gap_s = shown_s - heard_s, report["received_s"] - row["received_s"]
         row["received_s"] = report["received_s"]
         returned = count > 0 and _excess_s(span, lead_s, heard_s, tolerance_s) == 0
+        # A clock that is set at each boot often has about its old lead by chance.
+        returned &= same_clock or row["num_off"] == 0
         if not returned or (row["num_off"] >= _DRAINING_DELIVERIES and gap_s < _DRAINING_GAP_S):
             held_s = _try(trial, lead_s, heard_s, tolerance_s, row["num_off"] > 0)
             row["num_off"] += 1
@@ -207,11 +233,17 @@ def _follow(reports: Table, rows: Table, tolerance_s: float) -> None:
         if returned:
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
+            span["lag_s"] = link["lag_s"]
             if count == _KEPT_SPANS:
                 for index in range(1, count):
                     row["spans"][index - 1] = row["spans"][index]
             row["count"] = min(count + 1, _KEPT_SPANS)
             row["spans"][row["count"] - 1] = trial
+        steady_lead_s = row["spans"][row["count"] - 1]["lead_s"]
+        if not (same_clock or returned):
+            link["lead_s"] = steady_lead_s
+        follow_lead(link, steady_lead_s, heard_s, tolerance_s)
+        heed_proof(link, proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
 
 

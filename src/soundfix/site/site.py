@@ -87,7 +87,7 @@ class Site:
         self._published = Published(history)
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
-        self._spans = LiveSpans(roster)
+        self._spans = LiveSpans(roster, _guidance(head.checkpoint).lags_s)
         self._reachability = Reachability(_guidance(head.checkpoint))
         self._deafness: Deafness | None = None
         self._bursts, self._places = Bursts(), Places(roster)

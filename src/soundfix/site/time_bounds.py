@@ -17,10 +17,11 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.location import Ellipse
 from soundfix.site.epoch import Epoch
+from soundfix.site.link_lags import heed_sound
 from soundfix.site.live_spans import LiveSpans, has_open_break, made_between
 
 # Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much.
-_HIDDEN_DELAY_S = 0.3
+_HIDDEN_DELAY_S = 0.4
 _WAY_ERROR_S = 0.05  # what the air's error adds to that of a sound's time
 _ERROR_S_PER_M = 2 / 340  # of the semi-major: sound takes this to travel two, and hardly any is further out
 _UNLOCATED_WAY_S = 4.0  # a sound with no position was made within this of its rough time
@@ -43,8 +44,6 @@ class Onsets(NamedTuple):
     time_s: float
     error_s: float
     """That of `time_s`, if the clocks are right."""
-    unproven_s: float
-    """See `Calibration.unproven_lags`."""
     reports: Table
     onsets_s: Floats
     """Each report's site time."""
@@ -60,16 +59,15 @@ class Onsets(NamedTuple):
             speed_mps = float(calibration.regions["speed_mps"][proposal.region])
             _arrivals(source, speed_mps, rows, calibration.clocks, calibration.placements, onsets_s)
         error_s = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m if ellipse else _UNLOCATED_WAY_S
-        lags_s = [lag_s for since_s, lag_s in calibration.unproven_lags if since_s <= time_s]
-        return cls(time_s, error_s, lags_s[-1] if lags_s else 0.0, reports, onsets_s)
+        return cls(time_s, error_s, reports, onsets_s)
 
     def bounds(self, spans: LiveSpans) -> Bounds:
-        """Return the bounds by the deliveries so far."""
+        """Return the bounds by the deliveries so far. The spans learn what they say of the arrays' links."""
         usual_s, tolerance_s = spans.radio.usual_s, spans.radio.tolerance_s
         before_s, after_s, is_open = _errors_s(
             self.reports, self.onsets_s, self.time_s, spans.rows, usual_s, tolerance_s
         )
-        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S - self.unproven_s
+        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S
         latest_s = self.time_s + after_s + self.error_s
         return Bounds(math.floor(earliest_s * 100) / 100, math.ceil(latest_s * 100) / 100, is_open)
 
@@ -109,7 +107,12 @@ def _errors_s(
         num_refuting += not earliest_s - usual_s - _REFUTING_S < onset_s < latest_s + _REFUTING_S
     # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
     rank = len(reports) // 2 if 2 * num_refuting >= len(reports) else min(_STRAYS, len(reports) - 1)
-    return np.sort(befores_s)[rank], np.sort(afters_s)[rank], is_open
+    before_s = np.sort(befores_s)[rank]
+    for i in range(len(reports)):
+        row, heard_s = rows[reports[i]["array"]], _heard_s(reports[i], onsets_s[i], tolerance_s)
+        if row["link"]["fell_before_s"] <= heard_s and not has_open_break(row, heard_s):
+            heed_sound(row["link"], time_s, heard_s - usual_s - onsets_s[i] + before_s < tolerance_s)
+    return before_s, np.sort(afters_s)[rank], is_open
 
 
 @kernel

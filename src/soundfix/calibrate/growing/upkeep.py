@@ -91,16 +91,12 @@ class Upkeep:
             # A restarted calibrator has the last reports of a quiet site, however old they are.
             self._met_s.setdefault(frame, float(self._intake.reports["received_s"][:1].min(initial=now_s)))
             checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
-            guessed = self._is_guessed(chart.frame_of_arrays() == frame)
             if (shift_s := self._gain_s(frame) or self._shift_due_s(frame, now_s)) is not None:
-                drifted_s = _MOST_SHARED_DRIFT * (now_s - checked_s)
-                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + drifted_s
-                if not sudden:
+                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
+                if not (sudden or chart.radio.shared_lags.is_gain(shift_s)):
                     self._shift(frame, shift_s)
-                if (since_s := self._follow(frame, shift_s) if sudden else checked_s) is None:
+                elif not self._follow(frame, shift_s):
                     continue
-                if not guessed and (sudden or abs(shift_s) > drifted_s + _CLOCK_TOLERANCE_S):
-                    chart.radio.shared_lags.follow(since_s, shift_s)
                 shifted = True
         chart.radio.in_slow_spell = not self._excused_s.keys().isdisjoint(chart.frames())
         return shifted
@@ -109,24 +105,25 @@ class Upkeep:
         self._chart.shift_time(frame, shift_s)
         self._evidence.transform(frame, Motion(), shift_s)
 
-    def _follow(self, frame: int, shift_s: float) -> float | None:
-        """Follow a sudden lag as a step and return its start, or put it down to the link and return None."""
+    def _follow(self, frame: int, shift_s: float) -> bool:
+        """Follow a sudden lag as a step, unless it is seen to be the link's. Return whether it was."""
         chart, intake, own = self._chart, self._intake, self._chart.frame_of_arrays() == frame
         if (first := lag_began(own, shift_s, chart, intake)) is None:
             # Of a frame that is older than every report held, the past is not known to have had the lag.
             first = intake.reports[:1]
             if not len(first) or first["received_s"][0] < chart.sheets[frame].founded_s:
                 self._shift(frame, shift_s)
-                return chart.sheets[frame].founded_s
+                return True
         excused_s = self._excused_s.get(frame, 0.0) + shift_s
         may_be_link = (
             shift_s > 0 and excused_s < LONGEST_LAG_S and not chart.radio.shared_lags.is_gain(shift_s)
         )
         if may_be_link and kept_the_beat(own, first, intake):
             self._excused_s[frame] = excused_s
-            return None
+            return False
         self._step(frame, shift_s, first)
-        return float(first["received_s"][0])
+        chart.radio.shared_lags.follow(first["received_s"][0], shift_s)
+        return True
 
     def _gain_s(self, frame: int) -> float | None:
         """Return what the service's clock has gained on uptime, once a frame's receipts show as much."""
@@ -136,10 +133,6 @@ class Upkeep:
         reports = intake.of(own, intake.first_id_after(gain[1]), _CLOCK_READ_REPORTS * int(own.sum()))
         lag_s = (live_lag_s(own, reports, chart, intake) or 0.0) - self._excused_s.get(frame, 0.0)
         return gain[0] if chart.radio.shared_lags.is_gain(lag_s) else None
-
-    def _is_guessed(self, arrays: Mask) -> bool:
-        """Return whether the time of these arrays' frame rests on a backlog alone."""
-        return bool(np.append(self._chart.clocks["rough"], False)[self._chart.arrays["clock"][arrays]].any())
 
     def _step(self, frame: int, shift_s: float, first: Table) -> None:
         """Mend a lag from one report on, as a step of all the clocks, which leaves the past as it was."""
@@ -163,7 +156,7 @@ class Upkeep:
         """Check a frame's clocks if it is time to, and return any shift that they need."""
         chart, intake = self._chart, self._intake
         own = chart.frame_of_arrays() == frame
-        if self._is_guessed(own):
+        if chart.clocks["rough"][chart.arrays["clock"][own & (chart.arrays["clock"] != NO_ROW)]].any():
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, chart, intake)

@@ -123,7 +123,7 @@ class Publisher:
             unheard=chart.gaps.unheard(
                 clocks["array"], site_time_s(clocks, clocks["reference_array_time_s"])
             ),
-            unproven_lags=chart.radio.shared_lags.unproven,
+            proven_lag=chart.radio.shared_lags.proven,
             radio_delays_s=chart.radio.known_s,
             lags=chart.radio.links.table(chart.radio.usual_s),
         )

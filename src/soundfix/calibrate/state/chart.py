@@ -161,7 +161,7 @@ class Chart:
         """Carry on from a published calibration."""
         chart = cls(Calibration(noise=previous.noise), changes=ChangeLog(previous.changes))
         chart.gaps, chart.last_region = Gaps(previous.gaps), last_numbers(previous)[REGION_LETTER]
-        chart.radio = Radio(previous.radio_delays_s, previous.unproven_lags)
+        chart.radio = Radio(previous.radio_delays_s, previous.proven_lag)
         chart.sheets = [Sheet(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames]
         chart.regions = recast(previous.regions, WEATHER)
         sigmas_mps = np.column_stack(

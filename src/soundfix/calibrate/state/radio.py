@@ -22,12 +22,12 @@ class Radio:
     """Running quantiles of the time from an onset to its report's receipt, over the whole site."""
 
     def __init__(
-        self, known_s: tuple[float, ...] = (), unproven_lags: tuple[tuple[float, float], ...] = ()
+        self, known_s: tuple[float, ...] = (), proven_lag: tuple[float, float] | None = None
     ) -> None:
         self._delays_s = np.array(known_s or _FIRST_DELAYS_S)
         self._weight = _SETTLED_WEIGHT if known_s else 0.0
         self._gathered_s = np.zeros(0)
-        self.links, self.shared_lags = Links(), SharedLags(unproven_lags)
+        self.links, self.shared_lags = Links(), SharedLags(proven_lag)
         self.in_slow_spell = False
         """Its delays are then not learned, or its usual ones would afterwards pass for a step."""
 
