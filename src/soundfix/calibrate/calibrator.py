@@ -174,11 +174,12 @@ class Calibrator:
         doubt_headings(self._chart)
         self._bearings.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()
-        unfit = self._name_unfit()
+        unfit = self.name_unfit()
         calibration = self._publisher.publish(now_s, hidden, self._bearings.refuted())
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
 
-    def _name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
+    def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
+        """Return `Round.unfit`, which needs no round."""
         arrays, names = self._chart.arrays, self._roster.arrays.names
         unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain())
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())

@@ -41,6 +41,9 @@ _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
 _DELIVERY_S = 4.0  # two such reports are received within this
+_LONGEST_STEP_S = 120.0  # the receipts of a report say on which side of a longer step it was made
+_LEAST_STEPPED = 3  # fewer clocks could make no copy of their own
+_UNNOTICED_S = 900.0  # a step in an outage or among few sounds may be dated this far from its moment
 _MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
 
 _Part = tuple[Location, Table, Epoch]
@@ -83,13 +86,15 @@ def find_copies(
     def epoch(number: int) -> Epoch:
         return Epoch(*next(history.calibrations(number, number + 1), (0, calibration)))
 
+    step_s = _largest_step_s(calibration, since_s, until_s)
     events = [
         event.outline()
-        for event in history.events_between(since_s - _NEAR_S, until_s + _NEAR_S)
+        for event in history.events_between(since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
         if event.location.status == "located" and event.location.sort is None
     ]
     points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
     near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
+    near |= _pairs_across_steps(events, points, step_s)
     lone = _lone_pairs(points)
     pairs = [
         (events[k], events[j], (k, j) in near, (k, j) in lone)
@@ -122,14 +127,47 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
     if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
-    if _share_heard_twice(reports, apart_s, history) >= _BOTH_SHARE:
+    if _share_heard_twice(parts, history) >= _BOTH_SHARE:
         return None
     (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
     if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
         return None
+    # Of two copies across a step, one may be read by the clocks that its own deliveries bear out.
+    widths_s = [_width_s(line) for line, _, _ in parts]
+    if apart_s > _APART_S and 2 * min(widths_s) < max(widths_s):
+        return int(widths_s[0] < widths_s[1])
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
+
+
+def _largest_step_s(calibration: Calibration, since_s: float, until_s: float) -> float:
+    """Return how far apart two copies may be, by the clocks that stepped about a span of time; else 0."""
+    changes = calibration.changes
+    about = (changes["time_s"] > since_s - _UNNOTICED_S) & (changes["time_s"] < until_s + _UNNOTICED_S)
+    sizes_s = np.abs(changes["step_s"][about])
+    sizes_s = sizes_s[(sizes_s > _APART_S / 2) & (sizes_s < _LONGEST_STEP_S)]
+    return float(sizes_s.max()) + _APART_S if len(sizes_s) >= _LEAST_STEPPED else 0.0
+
+
+def _pairs_across_steps(events: list[Revision], points: Floats, step_s: float) -> set[tuple[int, int]]:
+    """Return the near pairs that are no further apart in time than this, and whose bounds on it overlap."""
+    lines = [each.location for each in events]
+    wide = [k for k, line in enumerate(lines) if step_s and _width_s(line) > _APART_S]
+    if not wide:
+        return set()
+    tree = KDTree(points / (_MOST_APART_M, _MOST_APART_M, step_s))
+    bounds_s = np.array([(line.time_earliest, line.time_latest) for line in lines], float)
+    return {
+        (min(k, j), max(k, j))
+        for k, others in zip(wide, tree.query_ball_point(tree.data[wide], 1.0, np.inf), strict=True)
+        for j in others
+        if j != k and bounds_s[j, 0] < bounds_s[k, 1] and bounds_s[k, 0] < bounds_s[j, 1]
+    }
+
+
+def _width_s(line: Location) -> float:
+    return (line.time_latest or 0.0) - (line.time_earliest or 0.0)
 
 
 def _lone_pairs(points: Floats) -> set[tuple[int, int]]:
@@ -195,8 +233,10 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
     return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 
-def _share_heard_twice(reports: Table, apart_s: float, history: History) -> float:
-    """Return the share of these reports whose array has made another like it, so near in time."""
+def _share_heard_twice(parts: list[_Part], history: History) -> float:
+    """Return the share of two events' reports whose array has made one like it for the other event."""
+    reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
+    apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
     reach_s = _DELIVERY_S + max(apart_s - _APART_S, 0.0)
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
@@ -204,7 +244,10 @@ def _share_heard_twice(reports: Table, apart_s: float, history: History) -> floa
         others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
         own = reports[:, None]
         alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
-        alike &= np.abs(others["array_time_s"] - own["array_time_s"]) < apart_s + _SLACK_S
+        after_s = others["array_time_s"] - own["array_time_s"]
+        alike &= np.abs(after_s) < apart_s + _SLACK_S
+        # Across a long step, a busy array has heard other sounds from that way between the two.
+        alike &= (np.abs(after_s - to_other_s[:, None]) < _APART_S / 2) | (apart_s <= _APART_S)
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
     return float(both.mean())

@@ -30,6 +30,7 @@ from soundfix.site.history import Batch, Head, History
 from soundfix.site.jobs import Jobs
 from soundfix.site.labels import Labels
 from soundfix.site.live_spans import LiveSpans
+from soundfix.site.lone_pairs import LonePairs
 from soundfix.site.misreadings import Misreadings
 from soundfix.site.narrowing import Narrowing
 from soundfix.site.outages import Outages
@@ -149,6 +150,7 @@ class Leader:
             self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
         )
         self.narrowing = Narrowing(published, pen, spans)
+        self._lone_pairs = LonePairs()
         self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
         self._unplaced = Unplaced(roster, pen, published, self.withdrawals)
         self._epoch = epoch
@@ -169,7 +171,12 @@ class Leader:
     @property
     def settled(self) -> bool:
         """Whether time alone will bring no more lines, open tracks aside."""
-        return self.backfill.settled and self.narrowing.settled and not self._unsettled.pending
+        return (
+            self.backfill.settled
+            and self.narrowing.settled
+            and not self._lone_pairs.pending
+            and not self._unsettled.pending
+        )
 
     @property
     def idle_until_s(self) -> float:
@@ -258,6 +265,7 @@ class Leader:
             self.backfill.owe(faded.arrays, faded.first_id, next_report_id)
         for ids in self.withdrawals.newly_spared(next_report_id):
             self.backfill.owe(range(len(self._roster.arrays)), ids.start, ids.stop)
+        self._owe_reports(self._lone_pairs.take(heard_s))
         self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()
@@ -312,6 +320,7 @@ class Leader:
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
         batch = Batch(pen.epoch, pen.now_s, pen.written, regions, checkpoint)
         self._unsettled.note(pen.written)
+        self._lone_pairs.note(pen.written)
         pen.written, self._epoch_in_force = [], pen.epoch
         self._regions_changed = self._checkpoint_changed = False
         return batch

@@ -24,6 +24,7 @@ LINK_LAG = np.dtype(
         ("lead_s", "f8"),  # follows the array's lead, but no faster than a clock can drift
         ("heard_s", "f8"),  # when it last did
         ("is_inherited", "?"),  # that lead is a calibration's, and may be from before the lag
+        ("watched_since_s", "f8"),  # from then on, no fall of its lead can have gone unseen
         ("fall_s", "f8"),  # the last fall, and the receipts between which it came
         ("fell_after_s", "f8"),
         ("fell_before_s", "f8"),
@@ -49,6 +50,8 @@ def follow_lead(link: Record, lead_s: float, heard_s: float, tolerance_s: float)
             left_s = link["lag_s"] + fall_s
             link["lag_s"] = left_s if left_s > tolerance_s / 2 else 0.0
         link["lead_s"], link["num_refuting"] = lead_s, 0
+    if drift_s > tolerance_s / 2 or abs(fall_s) > drift_s + tolerance_s / 2 or link["is_inherited"]:
+        link["watched_since_s"] = heard_s
     link["heard_s"], link["is_inherited"] = max(heard_s, link["heard_s"]), False
 
 

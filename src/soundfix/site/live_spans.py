@@ -51,6 +51,9 @@ SPANS = np.dtype(
         ("count", "i8"),
         ("trial", _SPAN),  # deliveries with another lead, which become a span if they go on
         ("num_off", "i8"),  # deliveries since the newest span's last; there is a trial if it is not 0
+        ("peak_lead_s", "f8"),  # the highest of those in the last one's boot, with its receipt and that boot
+        ("peak_s", "f8"),
+        ("peak_boot", "i8"),
         ("received_s", "f8"),  # of the last delivery
         ("boot", "i8"),  # of the newest span's last
         ("ignores_boots", "?"),
@@ -69,13 +72,13 @@ class LiveSpans:
         self.num_deliveries = 0
         self._has_epoch = False
         self._proven_lag = -math.inf, 0.0
+        self._know(max(lags_s, default=-1) + 1)
         self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
 
     @property
     def rows(self) -> Table:
         """By array of the roster, which may grow."""
-        if len(self._arrays) > len(self._rows):
-            self._rows = widened(self._rows, 2 * len(self._arrays))
+        self._know(len(self._arrays))
         return self._rows
 
     @property
@@ -87,9 +90,10 @@ class LiveSpans:
     def adopt(self, calibration: Calibration) -> None:
         """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
         self.radio = Radio(calibration.radio_delays_s)
+        # An epoch may reach a core before the names of its newest arrays.
+        self._know(max(len(calibration.arrays), int(calibration.clocks["array"].max(initial=-1)) + 1))
         if not self._has_epoch:
             clocks = calibration.clocks[~calibration.clocks["rough"]]
-            clocks = clocks[clocks["array"] < len(self._arrays)]
             shown_s = np.minimum(clocks["reference_array_time_s"], clocks["until_array_time_s"])
             heard_s = site_time_s(clocks, shown_s) + self.radio.usual_s
             order = np.argsort(heard_s)
@@ -111,6 +115,10 @@ class LiveSpans:
         """Take `REPORT` rows in order of id, heartbeats too."""
         self.num_deliveries += len(reports)
         _follow(reports, self.rows, self._proven_lag, self.radio.tolerance_s)
+
+    def _know(self, num_arrays: int) -> None:
+        if num_arrays > len(self._rows):
+            self._rows = widened(self._rows, 2 * num_arrays)
 
 
 @kernel
@@ -227,6 +235,9 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
         returned &= same_clock or row["num_off"] == 0
         if not returned or (row["num_off"] >= _DRAINING_DELIVERIES and gap_s < _DRAINING_GAP_S):
             held_s = _try(trial, lead_s, heard_s, tolerance_s, row["num_off"] > 0)
+            is_new = row["num_off"] == 0 or (report["boot"] != row["peak_boot"] and not row["ignores_boots"])
+            if is_new or lead_s > row["peak_lead_s"]:
+                row["peak_lead_s"], row["peak_s"], row["peak_boot"] = lead_s, heard_s, report["boot"]
             row["num_off"] += 1
             if held_s <= (_RETURN_TOLERANCES * tolerance_s if returned else steady_s(tolerance_s)):
                 continue
@@ -240,8 +251,13 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
             row["count"] = min(count + 1, _KEPT_SPANS)
             row["spans"][row["count"] - 1] = trial
         steady_lead_s = row["spans"][row["count"] - 1]["lead_s"]
-        if not (same_clock or returned):
-            link["lead_s"] = steady_lead_s
+        if not returned:
+            # No delay is negative, so even one delivery with a higher lead shows that the lead has fallen.
+            has_fallen = row["peak_lead_s"] > steady_lead_s + tolerance_s
+            first_lead_s = row["peak_lead_s"] if has_fallen else steady_lead_s
+            if not same_clock:
+                link["lead_s"], link["watched_since_s"] = first_lead_s, heard_s
+            follow_lead(link, first_lead_s, row["peak_s"] if has_fallen else heard_s, tolerance_s)
         follow_lead(link, steady_lead_s, heard_s, tolerance_s)
         heed_proof(link, proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]

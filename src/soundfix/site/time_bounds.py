@@ -94,24 +94,31 @@ def _errors_s(
     reports: Table, onsets_s: Floats, time_s: float, rows: Table, usual_s: float, tolerance_s: float
 ) -> tuple[float, float, bool]:
     """Return how much earlier and how much later than they are read some reports may have been made."""
-    befores_s, afters_s, is_open = np.empty(len(reports)), np.empty(len(reports)), False
-    num_refuting = 0
-    for i in range(len(reports)):
+    count, num_refuting, is_open, fell_s = len(reports), 0, False, np.inf
+    befores_s, afters_s, delays_s = np.empty(count), np.empty(count), np.empty(count)
+    for i in range(count):
         report, onset_s = reports[i], time_s if np.isnan(onsets_s[i]) else onsets_s[i]
         row, heard_s = rows[report["array"]], _heard_s(report, onset_s, tolerance_s)
-        earliest_s, latest_s = made_between(
-            row, report["array_time_s"], heard_s, onset_s + usual_s, tolerance_s
-        )
-        befores_s[i], afters_s[i] = max(onset_s + usual_s - earliest_s, 0.0), max(latest_s - onset_s, 0.0)
+        read_s, delays_s[i] = onset_s + usual_s, heard_s - onset_s
+        earliest_s, latest_s = made_between(row, report["array_time_s"], heard_s, read_s, tolerance_s)
+        befores_s[i], afters_s[i] = max(read_s - earliest_s, 0.0), max(latest_s - onset_s, 0.0)
         is_open |= has_open_break(row, heard_s)
         num_refuting += not earliest_s - usual_s - _REFUTING_S < onset_s < latest_s + _REFUTING_S
+        if row["link"]["lag_s"] > 0:
+            fell_s = min(fell_s, row["link"]["fell_after_s"])
+    # An array that could not have seen its own lead fall with the others' is no witness against their lag.
+    usual_before_s = np.sort(befores_s)[count // 2]
+    for i in range(count):
+        if rows[reports[i]["array"]]["link"]["watched_since_s"] > fell_s:
+            befores_s[i] = max(befores_s[i], usual_before_s)
     # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
-    rank = len(reports) // 2 if 2 * num_refuting >= len(reports) else min(_STRAYS, len(reports) - 1)
-    before_s = np.sort(befores_s)[rank]
-    for i in range(len(reports)):
-        row, heard_s = rows[reports[i]["array"]], _heard_s(reports[i], onsets_s[i], tolerance_s)
-        if row["link"]["fell_before_s"] <= heard_s and not has_open_break(row, heard_s):
-            heed_sound(row["link"], time_s, heard_s - usual_s - onsets_s[i] + before_s < tolerance_s)
+    strays = min(_STRAYS, count - 1)
+    rank = count // 2 if 2 * num_refuting >= count else strays
+    before_s = max(np.sort(befores_s)[rank], -np.sort(delays_s)[strays])
+    for i in range(count):
+        row = rows[reports[i]["array"]]
+        if row["link"]["fell_before_s"] <= reports[i]["received_s"] <= row["link"]["heard_s"]:
+            heed_sound(row["link"], time_s, delays_s[i] - usual_s + before_s < tolerance_s)
     return before_s, np.sort(afters_s)[rank], is_open
 
 

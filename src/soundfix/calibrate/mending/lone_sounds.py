@@ -3,6 +3,7 @@
 In a quiet forest an array delivers once in days, so a step looks like a backlog, or like drift. If the
 receipts of a lone sound locate it, then its reports were all about equally late. A queue can do that too, so
 they came live only if some of them were not late, or if their clocks are proven to have gone back.
+So did the reports of an array whose lead was steady.
 
 Invariant: such a report is read at its receipt, whatever else becomes of its array's clocks. Where they
 misread it, it gets a pin. Where the present clock misreads its array's last delivery, that has stepped.
@@ -45,6 +46,8 @@ class LoneSounds:
         self._chart, self._intake = chart, intake
         self._checked: tuple[list[int], int, bytes] | None = None
         self._tried_ids = np.zeros(0, np.int64)
+        self._untimed_ids = np.zeros(0, np.int64)
+        """The reports that came with a steady lead, of a run for which sounds have given no clock."""
         self._sounds: dict[int, int] = {}
         """By the id of a report that came live: that of the first report of its sound."""
 
@@ -60,6 +63,7 @@ class LoneSounds:
         misread = ~(np.abs(late_s) < intake.leads.tolerance_s + error_s)
         self._hear(reports, misread & (reports["received_s"] < now_s - _WAY_S), effort)
         self._release_pins()
+        self._pin(self._of_ended_runs(reports))
         live = reports[np.isin(reports["id"], list(self._sounds))]
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
@@ -69,6 +73,14 @@ class LoneSounds:
         self._unpin(live[~self._came_promptly(live, sounds, late_s - error_s)])
         self._pin(live[prompt])
         return self._stepped(live[prompt], sounds[prompt])
+
+    def _of_ended_runs(self, reports: Table) -> Table:
+        """Return the live reports of runs that ended untimed. The next clock would reach back over them."""
+        leads, timed = self._intake.leads, self._chart.arrays["clock"][reports["array"]] != NO_ROW
+        held, known = leads.are_held(reports), np.isin(reports["id"], self._untimed_ids)
+        untimed = np.where(held, ~timed & (known | leads.steady[reports["array"]]), known)
+        self._untimed_ids = reports["id"][untimed]
+        return reports.compress(untimed & ~held)
 
     def _are_mapped(self, reports: Table) -> Mask:
         """Return the reports from the present placements, but for a frame whose time is not yet known."""

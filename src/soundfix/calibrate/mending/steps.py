@@ -303,7 +303,7 @@ class StepFinder:
             # With no other clocks to agree with, it does not matter that receipts tell the step roughly.
             step = _Step(usual_s, _UNHEARD_SIGMA_S, unanimous=True) if whole and alike else _Step()
             if whole:
-                is_proven = proven.mean() > _PROVEN_SHARE
+                is_proven = bool(rows["reversed"].mean() > _PROVEN_SHARE)
                 self._chart.radio.shared_lags.follow(self._whole_at_s, -usual_s, proven=is_proven)
         return self._act(group, proven, votes, step)
 

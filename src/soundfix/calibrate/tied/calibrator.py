@@ -108,6 +108,10 @@ class SiteCalibrator:
             self._start_from_ties()
         if self._tied_map:
             calibration = self._tied_map.update(now_s, effort)
+            done = replace(done, unfit=self._calibrator.name_unfit())
+            for array, refusal in done.unfit if calibration else ():
+                assert calibration is not None
+                calibration.arrays["refusal"][self._roster.arrays.index[array]] = refusal
         elif calibration and self._options.true_clocks:
             calibration = _with_surveyed_starts(calibration, self._stays, self._roster)
         if calibration:

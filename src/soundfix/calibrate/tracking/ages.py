@@ -3,12 +3,25 @@
 import numpy as np
 
 from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.leads import MOST_DRIFT
 from soundfix.calibrate.tracking.receipts import receipt_sigma_s
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
-from soundfix.model.tables import recast
+from soundfix.model.jit import compiled
+from soundfix.model.tables import recast, widened
 
 _CLOCK_SIGMAS = 3.0  # of a clock's error, by which a report may seem to have come before its sound
+_MOST_CREDIT = 8  # an array's ages are judged by about so many of the last that said anything
+
+_RECORD = np.dtype(
+    [
+        ("lead_s", "f8"),  # the time less the receipt of its last delivery, then that one's receipt and age
+        ("received_s", "f8"),
+        ("age_s", "f8"),
+        ("credit", "i8"),  # the times that a change of age explained that of the lead, less those it made one
+    ],
+    align=True,
+)
 
 
 class Ages:
@@ -16,20 +29,46 @@ class Ages:
 
     def __init__(self, chart: Chart) -> None:
         self._chart, self._received_s = chart, -np.inf
+        self._records = np.zeros(0, _RECORD)
 
     def deducted(self, reports: Table) -> Table:
         """Return `REPORT` rows, in order of id, as if they had not waited.
 
-        An age by which a report would have come before its sound is faulty, and is passed over.
+        An age is passed over if by it the report came before its sound, or if its array's ages make their
+        leads less steady, as when they are in milliseconds.
         """
-        if reports["age_s"].any():
+        if (count := int(reports["array"].max(initial=-1)) + 1) > len(self._records):
+            self._records = widened(self._records, count)
+        tolerance_s = self._chart.radio.tolerance_s
+        if (believed := _judge(reports, self._records, tolerance_s)).any():
             reports, clocks = reports.copy(), self._chart.clocks[~self._chart.clocks["rough"]]
-            heard_s = reports["received_s"] - reports["age_s"]
+            heard_s = reports["received_s"] - believed * reports["age_s"]
             rows, made_s = ClockIndex(recast(clocks, CLOCK)).read(reports)
             read = np.flatnonzero(rows != NO_ROW)
             error_s = _CLOCK_SIGMAS * receipt_sigma_s(clocks[rows[read]], reports["array_time_s"][read])
-            faulty = read[heard_s[read] < made_s[read] - error_s - self._chart.radio.tolerance_s]
+            faulty = read[heard_s[read] < made_s[read] - error_s - tolerance_s]
             heard_s[faulty] = reports["received_s"][faulty]
             reports["received_s"] = np.maximum.accumulate(heard_s.clip(self._received_s))
         self._received_s = reports["received_s"][-1:].max(initial=self._received_s)
         return reports
+
+
+@compiled
+def _judge(reports: Table, records: Table, tolerance_s: float) -> Mask:
+    """Return which reports have an age, and are of an array whose ages have not been found faulty."""
+    believed = np.zeros(len(reports), np.bool_)
+    for i in range(len(reports)):
+        report, record = reports[i], records[reports[i]["array"]]
+        lead_s, aged_s = report["array_time_s"] - report["received_s"], report["age_s"] - record["age_s"]
+        reach_s = tolerance_s + MOST_DRIFT * (report["received_s"] - record["received_s"])
+        if abs(aged_s) > 2 * reach_s:
+            risen_s = lead_s - record["lead_s"]
+            credit = record["credit"] + (abs(risen_s + aged_s) < reach_s) - (abs(risen_s) < reach_s)
+            record["credit"] = min(max(credit, -_MOST_CREDIT), _MOST_CREDIT)
+        record["lead_s"], record["received_s"], record["age_s"] = (
+            lead_s,
+            report["received_s"],
+            report["age_s"],
+        )
+        believed[i] = report["age_s"] > 0 and record["credit"] >= 0
+    return believed
