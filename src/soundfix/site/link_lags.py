@@ -46,13 +46,19 @@ def follow_lead(link: Record, lead_s: float, heard_s: float, tolerance_s: float)
         if 0 < fall_s < _LONGEST_LAG_S:
             link["lag_s"] = max(link["lag_s"], fall_s) if link["is_inherited"] else link["lag_s"] + fall_s
             link["fall_s"], link["fell_after_s"], link["fell_before_s"] = fall_s, link["heard_s"], heard_s
-        elif -link["lag_s"] - tolerance_s - drift_s < fall_s < 0:
+        elif fall_s < 0 and _is_recovery(link, -fall_s, tolerance_s + drift_s):
             left_s = link["lag_s"] + fall_s
             link["lag_s"] = left_s if left_s > tolerance_s / 2 else 0.0
         link["lead_s"], link["num_refuting"] = lead_s, 0
     if drift_s > tolerance_s / 2 or abs(fall_s) > drift_s + tolerance_s / 2 or link["is_inherited"]:
         link["watched_since_s"] = heard_s
     link["heard_s"], link["is_inherited"] = max(heard_s, link["heard_s"]), False
+
+
+@kernel
+def _is_recovery(link: Record, rise_s: float, reach_s: float) -> bool:
+    """Return whether a rise is gradual, or undoes the lag or its last fall. Any other is a clock's step."""
+    return bool(min(rise_s, abs(rise_s - link["lag_s"]), abs(rise_s - link["fall_s"])) < reach_s)
 
 
 @kernel
