@@ -44,6 +44,18 @@ def miss_figures(world: World, feed: Feed, verdicts: Verdicts) -> Figures:
     }
 
 
+def time_figures(world: World, feed: Feed) -> Figures:
+    """How often the bounds on a real bang's time miss it, over all its lines, and how wide they end."""
+    earliest_s, latest_s = feed.lines["time_bounds_s"].T
+    bangs = (feed.true_event != NO_EVENT) & world.bangs[feed.true_event] & ~np.isnan(earliest_s)
+    true_s = world.events["time_s"][feed.true_event]
+    return {
+        "time.misses": share(((true_s < earliest_s) | (true_s > latest_s))[bangs]),
+        "time.median_width_s": median((latest_s - earliest_s)[bangs & feed.final]),
+        "time.p99_width_s": percentile((latest_s - earliest_s)[bangs & feed.final], 99),
+    }
+
+
 def ghost_figures(world: World, feed: Feed, verdicts: Verdicts) -> Figures:
     """An event is a ghost if any of its located revisions is one. Those of the rain are counted apart."""
     event, real = feed.lines["event"], feed.true_event != NO_EVENT

@@ -27,6 +27,7 @@ LINE = np.dtype(
         ("kind", "i8"),
         ("frame", "i8"),
         ("time_s", "f8"),
+        ("time_bounds_s", "f8", 2),
         ("published_s", "f8"),
         ("seen_s", "f8"),  # when a client had it; in a replay, when it was published
         ("position_m", "f8", 3),
@@ -124,6 +125,7 @@ def _row(
         world.roster.add_kind(line.kind or "other"),
         frames.add(line.frame or ""),
         line.time,
+        (line.time_earliest, line.time_latest),
         line.published,
         line.seen or line.published,
         (line.x, line.y, line.z),

@@ -46,6 +46,7 @@ def score_result(world: World, result: Path) -> Score:
         "tied": share(~np.isnan(feed.lines["lon_lat"][feed.located, 0])),
         **answers.miss_figures(world, feed, verdicts),
         **answers.ghost_figures(world, feed, verdicts),
+        **answers.time_figures(world, feed),
         **answers.recall_figures(world, feed, verdicts, since_s),
         **answers.accuracy_figures(world, feed, maps, verdicts.offset_m, oracle_fixes(world)),
         **map_figures(world, maps),
