@@ -151,7 +151,7 @@ class Pen:
         self._cursor += 1
         old, time_s = previous.location if previous else None, round(sound.time_s, 4)
         reports = self._labels.reports(sound.report_ids)
-        bounds = Onsets(time_s, sound.time_doubt_s, 0.0, reports, np.full(len(reports), time_s)).bounds(
+        bounds = Onsets(time_s, sound.time_doubt_s, reports, np.full(len(reports), time_s)).bounds(
             self._spans
         )
         location = Location(
