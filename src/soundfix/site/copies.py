@@ -41,6 +41,7 @@ _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
 _DELIVERY_S = 4.0  # two such reports are received within this
+_FAR_BOTH_SHARE = 0.4  # no detector is still deaf for a second sound so much later, so most hear both
 _LONGEST_STEP_S = 120.0  # the receipts of a report say on which side of a longer step it was made
 _LEAST_STEPPED = 3  # fewer clocks could make no copy of their own
 _UNNOTICED_S = 900.0  # a step in an outage or among few sounds may be dated this far from its moment
@@ -127,7 +128,7 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
     if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
-    if _share_heard_twice(parts, history) >= _BOTH_SHARE:
+    if _share_heard_twice(parts, history) >= (_BOTH_SHARE if apart_s <= _APART_S else _FAR_BOTH_SHARE):
         return None
     (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
     if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
@@ -247,7 +248,7 @@ def _share_heard_twice(parts: list[_Part], history: History) -> float:
         after_s = others["array_time_s"] - own["array_time_s"]
         alike &= np.abs(after_s) < apart_s + _SLACK_S
         # Across a long step, a busy array has heard other sounds from that way between the two.
-        alike &= (np.abs(after_s - to_other_s[:, None]) < _APART_S / 2) | (apart_s <= _APART_S)
+        alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (apart_s <= _APART_S)
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
     return float(both.mean())

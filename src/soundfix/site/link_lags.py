@@ -83,4 +83,4 @@ def heed_sound(link: Record, time_s: float, was_prompt: bool) -> None:
     if link["lag_s"] > 0 and abs(time_s - link["refuted_s"]) > _SAME_SOUND_S:
         link["num_refuting"], link["refuted_s"] = was_prompt * (link["num_refuting"] + 1), time_s
         if link["num_refuting"] >= _REFUTING_SOUNDS:
-            link["lag_s"] = link["fall_s"] = 0.0
+            link["lag_s"], link["fall_s"], link["watched_since_s"] = 0.0, 0.0, -np.inf

@@ -83,9 +83,9 @@ class LiveSpans:
 
     @property
     def lags_s(self) -> dict[int, float]:
-        """By array: its link's possible lag, rounded up to a tenth of a second, if it has one."""
+        """By array: its link's possible lag, if it has one."""
         arrays = np.flatnonzero(lags_s := self.rows["link"]["lag_s"])
-        return dict(zip(arrays.tolist(), (np.ceil(10 * lags_s[arrays]) / 10).tolist(), strict=True))
+        return dict(zip(arrays.tolist(), lags_s[arrays].round(2).tolist(), strict=True))
 
     def adopt(self, calibration: Calibration) -> None:
         """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""

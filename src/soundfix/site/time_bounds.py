@@ -107,15 +107,18 @@ def _errors_s(
         if row["link"]["lag_s"] > 0:
             fell_s = min(fell_s, row["link"]["fell_after_s"])
     # An array that could not have seen its own lead fall with the others' is no witness against their lag.
-    usual_before_s = np.sort(befores_s)[count // 2]
+    usual_before_s, num_witnesses = np.sort(befores_s)[count // 2], 0
     for i in range(count):
-        if rows[reports[i]["array"]]["link"]["watched_since_s"] > fell_s:
+        link = rows[reports[i]["array"]]["link"]
+        if link["watched_since_s"] > fell_s:
             befores_s[i] = max(befores_s[i], usual_before_s)
+        else:
+            num_witnesses += link["lag_s"] == 0
     # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
     strays = min(_STRAYS, count - 1)
     rank = count // 2 if 2 * num_refuting >= count else strays
     before_s = max(np.sort(befores_s)[rank], -np.sort(delays_s)[strays])
-    for i in range(count):
+    for i in range(count if num_witnesses > strays else 0):
         row = rows[reports[i]["array"]]
         if row["link"]["fell_before_s"] <= reports[i]["received_s"] <= row["link"]["heard_s"]:
             heed_sound(row["link"], time_s, delays_s[i] - usual_s + before_s < tolerance_s)

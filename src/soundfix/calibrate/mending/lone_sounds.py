@@ -183,8 +183,8 @@ class LoneSounds:
 
     def _unpin(self, held_up: Table) -> None:
         """Remove the pins that were made before any clock could say that their reports were late."""
-        clocks = self._chart.clocks
-        self._chart.void_clocks(np.flatnonzero(are_pins(clocks) & np.isin(clocks["first_id"], held_up["id"])))
+        clocks, ids = self._chart.clocks, np.setdiff1d(held_up["id"], self._untimed_ids)
+        self._chart.void_clocks(np.flatnonzero(are_pins(clocks) & np.isin(clocks["first_id"], ids)))
 
     def _pin(self, live: Table) -> None:
         chart, (_, late_s, error_s) = self._chart, self._lateness_s(live)
