@@ -12,6 +12,7 @@ from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model import earth
 from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
+from soundfix.site.regions import UNPLACED
 from soundfix.site.withdrawals import Withdrawn, is_withdrawn, without_withdrawn
 from tests.locate.forest import SPEED_MPS, START_S
 from tests.site import troubles
@@ -24,6 +25,8 @@ TIES = [
     for array in (0, 3, 6, 21, 24, 27, 42, 45, 48)
 ]
 LEAST_REPORTS, NEAR_M, NEAR_S = 5, 50.0, 1.0
+CHANCE = "invented from three shots at once"
+"""One report of each of three shots may fit a fourth place by chance, however good the clocks are."""
 ON_TOP_S = 0.15  # counting distance as time of travel
 
 
@@ -102,16 +105,20 @@ class Played:
         return shot, 2 * shared > len(event.report_ids)
 
     def faults_on_the_way(self):
-        """No line may be of no shot, or have bounds that miss its shot's time."""
-        faults = defaultdict(list)
+        """No line may be of no shot, or have bounds that miss its shot's time.
+
+        A line of no region stands for a whole burst of shots, so its bounds must hold any one of them.
+        """
+        faults, times_s = defaultdict(list), np.array(self.world.shots)[:, 0]
         for event in (event for event in self.feed if event.report_ids):
             line, (shot, is_real) = event.location, self.shot(event)
-            time_s = self.world.shots[shot][0]
+            is_burst = line.region == UNPLACED
+            made_s = START_S + times_s[self.shot_of[event.report_ids] if is_burst else [shot]]
             assert line.time_earliest <= line.time <= line.time_latest
-            if not (is_real or self._is_blend(event, shot)):
-                faults["invented"].append(time_s)
-            elif not line.time_earliest <= START_S + time_s <= line.time_latest:
-                faults["outside its bounds"].append(time_s)
+            if not (is_real or is_burst or self._is_blend(event, shot)):
+                faults[CHANCE if len(event.report_ids) == 3 else "invented"].append(times_s[shot])
+            elif not ((line.time_earliest <= made_s) & (made_s <= line.time_latest)).any():
+                faults["outside its bounds"].append(times_s[shot])
         return dict(faults)
 
     def _is_blend(self, event, shot):
@@ -158,14 +165,13 @@ def played(seed):
     return Played(troubles.draw(seed))
 
 
-ONCE_FAILED = (102, 213, 217)
+ONCE_FAILED = (12, 51, 102, 129, 213, 217)
 OPEN = {
     5: "two shots at nearly one place and time swap reports while the clocks are rough",
-    12: "a shot between two steps, 2 s apart, is read by the clocks from before both",
-    129: "a slight step of all clocks, a minute after a reboot, moves the shots before it",
     305: "a backlog that the radio has shuffled holds the 4 s that a step back made the clocks show twice",
 }
 SEEDS = sorted({*range(8), *OPEN, *ONCE_FAILED})
+MOST_CHANCE_SHARE = 0.001  # of all lines; about one in 25,000 is
 CLOSE_S = 6.0  # an unproven step back of all the clocks widens every later line, by 4 s in world 305
 
 
@@ -182,7 +188,9 @@ def test_each_sound_ends_once_at_its_place_and_time_whatever_happens(seed):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_no_line_on_the_way_is_invented_or_outside_its_bounds_and_nearly_all_end_close(seed):
-    assert not played(seed).faults_on_the_way(), "\n".join(played(seed).world.story)
+    faults = played(seed).faults_on_the_way()
+    assert len(faults.pop(CHANCE, ())) <= MOST_CHANCE_SHARE * len(played(seed).feed)
+    assert not faults, "\n".join(played(seed).world.story)
     assert np.quantile(widths_s(played(seed).standing), 0.8) < CLOSE_S
 
 

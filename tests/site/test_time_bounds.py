@@ -6,7 +6,7 @@ import pytest
 from tests.locate.forest import START_S
 from tests.site import troubles
 from tests.site.stage import Stage, heartbeats, held_until, shots
-from tests.site.test_any_order import Played, widths_s
+from tests.site.test_any_order import CHANCE, Played, widths_s
 
 CLOSE_S = 2.5  # the radio's spread is not yet known on a scripted stage
 
@@ -81,7 +81,7 @@ def test_a_link_that_turns_slower_misdates_no_line_beyond_its_bounds(lag_s, beat
     world.slow_links, world.states_ages = [(troubles.ARRAYS, 400, np.inf, lag_s)], states_ages
     world.cues = [] if is_right else [(1400, "restart", ()), (1400, "restart_calibrator", ())]
     played = Played(world)
-    assert not played.faults_on_the_way()
+    assert played.faults_on_the_way().keys() <= {CHANCE}
     assert played.faults_at_the_end().keys() <= (set() if is_right else {"misdated"})
     assert np.quantile(widths_s(played.standing), 0.95) < 1.5 + lag_s * (not states_ages)
 
@@ -97,5 +97,5 @@ def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(st
     first = next(
         each for each in played.feed if each.report_ids and world.shots[played.shot(each)[0]][0] == 1000
     )
-    assert not played.faults_on_the_way()
+    assert played.faults_on_the_way().keys() <= {CHANCE}
     assert abs(first.location.time - START_S - 1000) < 1 or not states_ages

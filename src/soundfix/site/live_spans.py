@@ -54,7 +54,8 @@ SPANS = np.dtype(
         ("peak_lead_s", "f8"),  # the highest of those in the last one's boot, with its receipt and that boot
         ("peak_s", "f8"),
         ("peak_boot", "i8"),
-        ("received_s", "f8"),  # of the last delivery
+        ("first_received_s", "f8"),  # of the first delivery that this core saw; 0 until there is one
+        ("received_s", "f8"),  # of the last
         ("boot", "i8"),  # of the newest span's last
         ("ignores_boots", "?"),
         ("link", LINK_LAG),
@@ -139,7 +140,9 @@ def made_between(
         newest, most_lag_s = index, max(most_lag_s, lag_s)
         made_s = shown_s - _lead_at_s(span, heard_s)
         slack_s = _bend_s(span, heard_s)
-        if heard_s <= span["last_s"] and abs(made_s - heard_s) < tolerance_s + slack_s:
+        # What came before this core began is not known to have been a break.
+        is_within = heard_s <= span["last_s"] or not 0 < row["first_received_s"] <= heard_s
+        if is_within and abs(made_s - heard_s) < tolerance_s + slack_s:
             drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
             return min(made_s, heard_s) - slack_s - drifted_s - lag_s, heard_s
         made_s = shown_s - _lead_at_s(span, made_s)
@@ -229,6 +232,7 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
         if same_clock and _excess_s(span, shown_s - heard_s, heard_s, tolerance_s) > 0:
             heard_s = report["received_s"]
         lead_s, gap_s = shown_s - heard_s, report["received_s"] - row["received_s"]
+        row["first_received_s"] = row["first_received_s"] or report["received_s"]
         row["received_s"] = report["received_s"]
         returned = count > 0 and _excess_s(span, lead_s, heard_s, tolerance_s) == 0
         # A clock that is set at each boot often has about its old lead by chance.
@@ -254,6 +258,8 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
         if not returned:
             # No delay is negative, so even one delivery with a higher lead shows that the lead has fallen.
             has_fallen = row["peak_lead_s"] > steady_lead_s + tolerance_s
+            # Between the old lead and the new, the peak is only a backlog's.
+            has_fallen &= not same_clock or row["peak_lead_s"] > link["lead_s"] + tolerance_s
             first_lead_s = row["peak_lead_s"] if has_fallen else steady_lead_s
             if not same_clock:
                 link["lead_s"], link["watched_since_s"] = first_lead_s, heard_s
