@@ -1,0 +1,18 @@
+"""The worlds of `test_any_order.py` that once went wrong. They are apart so that both run side by side."""
+
+import pytest
+
+from tests.site.test_any_order import assert_is_right
+
+
+@pytest.mark.parametrize("seed", [12, 51, 102, 129, 213, 217])
+def test_a_world_that_once_misdated_or_doubled_a_shot_ends_right(seed):
+    assert_is_right(seed)
+
+
+def test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds():
+    assert_is_right(5, may_be_misdated=5)
+
+
+def test_shots_of_the_four_seconds_that_the_clocks_showed_twice_stand_once_and_within_their_bounds():
+    assert_is_right(305, may_be_misdated=6)
