@@ -116,3 +116,15 @@ def test_a_long_slow_spell_does_not_make_the_short_ones_after_it_pass_for_steps(
     for start_s, end_s in (400, 1500), (2000, 2240), (2700, 2940):
         troubles._reports["received_s"] += 2.0 * ((troubles.made_s > start_s) & (troubles.made_s < end_s))
     assert troubles.share_right(Drive(world, troubles.reports).until(3590).last, 2000, 3590, 0.5) > 0.95
+
+
+def test_stated_ages_keep_a_long_lag_from_moving_any_time():
+    troubles = behind_a_slow_link(WORLD, 6.0, heartbeats=False)
+    troubles._reports["age_s"] = 6.0 * (troubles.made_s > 300)
+    assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 60, 1490, 0.5) > 0.99
+
+
+def test_ages_in_milliseconds_move_no_time_even_in_a_cold_start():
+    troubles = Troubles(WORLD).hush(240, but_every_s=10)
+    troubles._reports["age_s"] = np.random.default_rng(0).uniform(20, 200, len(troubles.made_s))
+    assert troubles.share_right(Drive(WORLD, troubles.reports).until(900).last, 60, 900, 0.3) > 0.99

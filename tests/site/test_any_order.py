@@ -161,8 +161,8 @@ def faults_of(world):
     return Played(world).faults_at_the_end()
 
 
-def assert_is_right(seed, may_be_misdated=0):
-    """So many shots may end at a wrong time, if that is within their bounds."""
+def assert_is_right(seed, may_be_misdated=0, may_be_blends=0):
+    """So many shots may end at a wrong time, if that is within their bounds. Return their true times."""
     played = Played(troubles.draw(seed))
     story, on_the_way, at_the_end = (
         "\n".join(played.world.story),
@@ -170,9 +170,13 @@ def assert_is_right(seed, may_be_misdated=0):
         played.faults_at_the_end(),
     )
     assert len(on_the_way.pop(CHANCE, ())) <= MOST_CHANCE_SHARE * len(played.feed), story
-    assert len(at_the_end.pop("misdated", ())) <= may_be_misdated, story
+    # Only a blend of shots on top of each other is invented at the end and not on the way.
+    assert len(at_the_end.pop("invented", ())) <= may_be_blends, story
+    misdated_s = at_the_end.pop("misdated", ())
+    assert len(misdated_s) <= may_be_misdated, story
     assert not on_the_way and not at_the_end, story
     assert np.quantile(widths_s(played.standing), 0.8) < CLOSE_S, story
+    return misdated_s
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 6, 7])

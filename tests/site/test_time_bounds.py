@@ -1,14 +1,24 @@
 """Every line's bounds hold its sound's true time, and are close where the clocks and the link are well."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.locate.forest import START_S
+from tests.site import stage as scripted
 from tests.site import troubles
-from tests.site.stage import Stage, heartbeats, held_until, shots
+from tests.site.stage import GROVE, Stage, held_until, shots
 from tests.site.test_any_order import CHANCE, Played, widths_s
 
 CLOSE_S = 2.5  # the radio's spread is not yet known on a scripted stage
+
+
+def heartbeats(times_s):
+    """They are stamped by the same clocks as the shots' reports."""
+    reports = scripted.heartbeats(times_s)
+    reports["array_time_s"] += GROVE.clocks["offset_s"][reports["array"]]
+    return reports
 
 
 def bounds_s(line):
@@ -99,3 +109,35 @@ def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(st
     )
     assert played.faults_on_the_way().keys() <= {CHANCE}
     assert abs(first.location.time - START_S - 1000) < 1 or not states_ages
+
+
+def widths_after_a_lag_s(arrays, proven_lag=None, restart=False):
+    """Some clocks step back by 3 s at 100 s, and the calibration follows. Return later shots' widths."""
+    beats, later = heartbeats(np.arange(0, 400, 20)), shots(*range(200, 390, 15), count=20)
+    for reports in beats, later:
+        reports["array_time_s"] -= 3.0 * (
+            np.isin(reports["array"], arrays) & (reports["received_s"] > START_S + 100)
+        )
+    stage, clocks = Stage(beats, later), GROVE.clocks.copy()
+    clocks["offset_s"][arrays] -= 3.0
+    stage.until(180)
+    stage.adopt(replace(GROVE, clocks=clocks, proven_lag=proven_lag))
+    stage.until(195)
+    if restart:
+        stage.restart()
+    stage.until(420)
+    return np.array([line.time_latest - line.time_earliest for line in stage.standing()])
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_lag_of_all_arrays_widens_every_later_line_also_after_a_restart(restart):
+    widths = widths_after_a_lag_s(np.arange(49), restart=restart)
+    assert len(widths) == 13 and (widths > 3).all() and (widths < 3 + CLOSE_S).all()
+
+
+def test_a_lag_that_is_proven_to_be_a_step_widens_none():
+    assert widths_after_a_lag_s(np.arange(49), (START_S + 100, 3.0)).max() < CLOSE_S
+
+
+def test_a_few_arrays_that_have_no_lag_refute_that_of_the_rest():
+    assert widths_after_a_lag_s(np.flatnonzero(np.arange(49) % 4)).max() < CLOSE_S

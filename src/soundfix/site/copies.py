@@ -122,21 +122,23 @@ def find_copies(
 def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
     """Return which of two events is a copy of the other, if either is."""
     apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
-    reports = joined(parts[0][1], parts[1][1])
+    reports, is_across_step = joined(parts[0][1], parts[1][1]), near and apart_s > _APART_S
     sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
     near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
     disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
     if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
         return None
-    if _share_heard_twice(parts, history) >= (_BOTH_SHARE if apart_s <= _APART_S else _FAR_BOTH_SHARE):
+    most_share = _FAR_BOTH_SHARE if is_across_step else _BOTH_SHARE
+    if _share_heard_twice(parts, history, is_across_step) >= most_share:
         return None
     (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
-    if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
+    if is_across_step:
+        # One may be read by the clocks that its own deliveries bear out.
+        widths_s = [_width_s(line) for line, _, _ in parts]
+        if 2 * min(widths_s) < max(widths_s):
+            return int(widths_s[0] < widths_s[1])
+    elif were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
         return None
-    # Of two copies across a step, one may be read by the clocks that its own deliveries bear out.
-    widths_s = [_width_s(line) for line, _, _ in parts]
-    if apart_s > _APART_S and 2 * min(widths_s) < max(widths_s):
-        return int(widths_s[0] < widths_s[1])
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
@@ -234,7 +236,7 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
     return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 
-def _share_heard_twice(parts: list[_Part], history: History) -> float:
+def _share_heard_twice(parts: list[_Part], history: History, is_across_step: bool) -> float:
     """Return the share of two events' reports whose array has made one like it for the other event."""
     reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
     apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
@@ -248,7 +250,7 @@ def _share_heard_twice(parts: list[_Part], history: History) -> float:
         after_s = others["array_time_s"] - own["array_time_s"]
         alike &= np.abs(after_s) < apart_s + _SLACK_S
         # Across a long step, a busy array has heard other sounds from that way between the two.
-        alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (apart_s <= _APART_S)
+        alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (not is_across_step)
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
     return float(both.mean())
