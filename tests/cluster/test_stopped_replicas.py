@@ -12,6 +12,7 @@ from bench.replicas import replicas
 from soundfix.cluster.backups import back_up
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin, load_origin, load_untried
 from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
+from soundfix.cluster.later_changes import LaterChanges
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.cluster.restoring import begin_from_archive, restore
@@ -86,7 +87,7 @@ def test_an_undo_takes_in_the_furthest_log_that_was_set_aside(killed, tmp_path):
     for node in killed[1].nodes:
         shutil.copytree(node.dir, tmp_path / node.name / "set-aside/0001-replaced")
     shutil.rmtree((replaced := tmp_path / "n1/set-aside/0001-replaced") / "etcd")
-    restore(replaced / ARCHIVE_FILE, tmp_path, "n1", replace=True)
+    restore(replaced / ARCHIVE_FILE, tmp_path, "real", LaterChanges(are_all=True), "n1", replace=True)
     assert len(history_of(tmp_path / "n1").settings) == COUNT
 
 
