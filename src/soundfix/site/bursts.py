@@ -14,9 +14,10 @@ from scipy.special import bdtrc, pdtrc
 
 from soundfix.calibrate.signs import Signs
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import ClockIndex
+from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
 from soundfix.model.tables import joined, recast, widened
+from soundfix.site.epoch import Epoch
 
 LONGEST_WAY_S = 10.0
 """A report that the radio has held for longer is left out, so a burst's time is always near its receipts."""
@@ -34,10 +35,31 @@ _FIRST_STRAY_HZ = 20 / 86_400  # taken for that rate at first
 _FIRST_WEIGHT_S = 1800.0  # as if it had been watched for this long
 _FIRST_KIND_SHARE = 1 / 3  # of strays that bear any one label, at first
 _FIRST_KIND_WEIGHT = 30.0  # as if so many had been seen
+# A shot has reached nearly all its hearers this long after the third. Thunder goes on to the whole site.
+_SPREADING_S = 2.5
+_MOST_HEARING_SHARE = 0.85  # of the neighbours; a shot that more of them hear is among dense arrays
+_MOST_LATE_SHARE = 0.2  # of that shot's hearers come later
+_MOST_HEARERS = 45  # of one shot, at the usual density of arrays
+_VOLLEY_LATE_SHARE = 0.5  # of a volley's hearers come later, since its further shots reach a few more arrays
+_STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound on the ground seem so high
+_MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that guess at elevations
+_LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
+_SHARP_CLOCK_S = 0.25  # the locator makes use of a clock that is this sure
+_SHARP_HEADING_RAD = 0.2  # and of such a heading
+_AMPLE_HEARERS = 8  # with so many such arrays the locator finds any shot, so what it leaves is something else
 _MOST_KEPT = 300  # detections, and one more for each hundred arrays; with more, the site is not quiet
 
 _DETECTION = np.dtype(
-    [("id", "i8"), ("array", "i8"), ("kind", "i8"), ("made_s", "f8"), ("looks", "i8"), ("claimed", "?")]
+    [
+        ("id", "i8"),
+        ("array", "i8"),
+        ("kind", "i8"),
+        ("made_s", "f8"),
+        ("is_sharp", "?"),
+        ("is_steep", "?"),
+        ("looks", "i8"),
+        ("claimed", "?"),
+    ]
 )
 
 
@@ -65,6 +87,8 @@ class Bursts:
         """In order of `made_s`."""
         self._since_s = self._now_s = math.nan
         """From when `_recent` has missed nothing, and up to when."""
+        self._aloft_s = -math.inf
+        """When thunder or an aircraft was last heard. What follows at once is more of it."""
         self._strays, self._kinds, self._watched_s = np.zeros(0), np.zeros(MAX_KINDS), 0.0
         """Fading counts by array and by kind, and the time in which they came."""
 
@@ -77,12 +101,12 @@ class Bursts:
         """Take the next `REPORT` rows."""
         self._unread.append(reports)
 
-    def advance(self, now_s: float, num_arrays: int, clocks: ClockIndex) -> None:
+    def advance(self, now_s: float, num_arrays: int, epoch: Epoch) -> None:
         """Read what was heard. Call it about once a second."""
         if math.isnan(self._now_s):
             self._since_s = self._now_s = now_s
         unread, self._unread, most = self._unread, [], _MOST_KEPT + num_arrays / 100
-        is_whole = not unread or self._read(joined(*unread), clocks, most)
+        is_whole = not unread or self._read(joined(*unread), epoch, most)
         count = int(self._recent["made_s"].searchsorted(now_s - _KEPT_S))
         if not is_whole or len(self._recent) - count > most:
             count, self._since_s = len(self._recent), now_s
@@ -105,22 +129,23 @@ class Bursts:
         has_flank = (made_s >= self._since_s + flank_s) | (made_s <= self._now_s - flank_s)
         return np.asarray(np.searchsorted(_LOOKS_S, self._now_s - made_s) * has_flank)
 
-    def _read(self, reports: Table, clocks: ClockIndex, most: float) -> bool:
+    def _read(self, reports: Table, epoch: Epoch, most: float) -> bool:
         """Keep the prompt detections. Return False, and keep none, if they alone are too many."""
         made_s = self._signs.read(reports)["made_s"]
         rows = np.flatnonzero(reports["kind"] != HEARTBEAT_KIND)
-        rows = (
-            rows[reports["received_s"][rows] > reports["received_s"][-1] - _KEPT_S]
-            if len(rows) > most
-            else rows
-        )
+        if len(rows) > most:
+            rows = rows[reports["received_s"][rows] > reports["received_s"][-1] - _KEPT_S]
         if len(rows) > most:
             return False
         detected = reports.take(rows)
-        earliest_s = np.fmin(clocks.read(detected)[1], detected["received_s"] - detected["age_s"])
+        clock_rows, read_s = epoch.clock_index.read(detected)
+        clock_rows[~(np.abs(read_s - made_s[rows]) < _WINDOW_S)] = NO_ROW
+        earliest_s = np.fmin(read_s, detected["received_s"] - detected["age_s"])
         prompt = detected["received_s"] - np.minimum(earliest_s, made_s[rows]) < LONGEST_WAY_S
         new = recast(detected[prompt], _DETECTION)
         new["made_s"] = made_s[rows[prompt]]
+        new["is_sharp"] = _are_sharp(detected[prompt], clock_rows[prompt], epoch.calibration)
+        new["is_steep"] = ((detected["reliability"] > 0) & (detected["doa"][:, 2] > _STEEP_SINE))[prompt]
         # The first reports of a backlog pass for prompt ones if nothing earlier is known of their arrays.
         recent = joined(self._recent, new)
         recent = recent[~np.isin(recent["array"], reports["array"][np.isnan(made_s)])]
@@ -140,13 +165,32 @@ class Bursts:
         after_s, place_m = recent["made_s"] - recent["made_s"][first], places_m[recent["array"][first]]
         near = _near(places_m[recent["array"]], place_m)
         following = near & ~recent["claimed"] & (after_s >= 0)
-        window = recent[following & (after_s <= _WINDOW_S)]
-        firsts = window[np.sort(np.unique(window["array"], return_index=True)[1])]
+        so_far = recent[following][np.sort(np.unique(recent["array"][following], return_index=True)[1])]
+        firsts = so_far[so_far["made_s"] <= recent["made_s"][first] + _WINDOW_S]
         if len(firsts) < _LEAST_HEARERS:
             return None
         flank = recent["array"][near & (np.abs(after_s) > _VOLLEY_S)]
         kind = int(np.bincount(firsts["kind"]).argmax())
-        if self._chance_hz(firsts, kind, flank, _near(places_m, place_m)) > _FALSE_BURSTS_HZ:
+        neighbours = _near(places_m, place_m)
+        if self._chance_hz(firsts, kind, flank, neighbours) > _FALSE_BURSTS_HZ:
+            return None
+        spread_s = so_far["made_s"] - firsts["made_s"][_LEAST_HEARERS - 1]
+        if (
+            self._now_s < firsts["made_s"][0] + _LOOKS_S[1]
+            and (spread_s > _SPREADING_S).sum() >= _LEAST_HEARERS
+        ):
+            return None
+        late_share = (spread_s > _SPREADING_S).mean()
+        is_wide = len(so_far) > _MOST_HEARERS and late_share > _VOLLEY_LATE_SHARE
+        is_wide |= len(so_far) > _MOST_HEARING_SHARE * neighbours.sum() and late_share > _MOST_LATE_SHARE
+        if is_wide or firsts["is_steep"].mean() > _MOST_STEEP_SHARE:
+            self._aloft_s = firsts["made_s"][0]
+        is_other = (
+            firsts["made_s"][0] < self._aloft_s + _VOLLEY_S
+            or (firsts["kind"] == kind).mean() < _LEAST_ALIKE_SHARE
+        )
+        if is_other or firsts["is_sharp"].sum() >= max(_AMPLE_HEARERS, len(firsts) / 2):
+            recent["claimed"] |= following
             return None
         # The first may be a stray, which leaves part of the sound outside the window.
         heard_s = float(np.median(firsts["made_s"]))
@@ -175,6 +219,17 @@ class Bursts:
         as_many = pdtrc(len(firsts) - 2, expected)
         as_alike = bdtrc(np.count_nonzero(firsts["kind"] == kind) - 1, len(firsts), share)
         return float(expected / _WINDOW_S * len(near) / near.sum() * as_many * as_alike)
+
+
+def _are_sharp(reports: Table, clock_rows: Ints, calibration: Calibration) -> Mask:
+    """Return which reports have a time and a direction that the locator can use."""
+    sharp = (clock_rows != NO_ROW) & (reports["reliability"] > 0)
+    clocks = calibration.clocks[clock_rows[sharp]]
+    aimed = calibration.placements["heading_sigma_rad"][clocks["placement"]] < _SHARP_HEADING_RAD
+    sharp[sharp] = (
+        aimed & ~clocks["rough"] & (clock_sigma_s(clocks, reports["array_time_s"][sharp]) < _SHARP_CLOCK_S)
+    )
+    return np.asarray(sharp)
 
 
 def _near(places_m: Floats, place_m: Floats) -> Mask:

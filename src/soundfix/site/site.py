@@ -297,7 +297,7 @@ class Site:
         self._chores_s = now_s
         self._labels.trim(self._heard_s)
         self._speaker.forget(self._heard_s)
-        self._bursts.advance(self._heard_s, len(self._roster.arrays), self._epoch.clock_index)
+        self._bursts.advance(self._heard_s, len(self._roster.arrays), self._epoch)
         while self._replaced and self._replaced[0][0] < self._heard_s - MEMORY_S:
             del self._epochs[self._replaced.popleft()[1]]
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), self._epoch)
