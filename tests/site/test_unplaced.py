@@ -199,3 +199,21 @@ def test_a_live_site_lists_an_unplaced_shot_by_its_area(site):  # noqa: F811
         assert listed(what, "bbox=-2.51,54.29,-2.49,54.31") == []
         for form in ("csv", "geojson"):
             assert incident["incident"].encode() in site.call(node, f"/v1/{what}?format={form}", "viewer")
+
+
+def thunder(time_s, from_m):
+    """Every array hears a clap, and calls it a shot."""
+    reports, toward_m = np.repeat(shots(0.0)[:1], 49), np.array(from_m) - GROVE.placements["position_m"]
+    range_m = np.linalg.norm(toward_m, axis=1)
+    reports["array"], reports["array_time_s"] = np.arange(49), START_S + time_s + range_m / 340
+    reports["doa"] = np.matvec(GROVE.placements["frame_from_array"].mT, toward_m / range_m[:, None])
+    reports["received_s"] = reports["array_time_s"] + 0.3
+    return reports
+
+
+@pytest.mark.parametrize("calibration", [NO_MAP, GROVE], ids=["no map", "calibrated"])
+@pytest.mark.parametrize("from_m", [(300.0, 0.0, 3000.0), (7000.0, 6000.0, 1500.0)], ids=["overhead", "far"])
+def test_thunder_is_not_taken_for_a_shot(calibration, from_m):
+    stage = stage_of(thunder(60.0, from_m), calibration=calibration)
+    stage.until(150)
+    assert not stage.standing("delayed")

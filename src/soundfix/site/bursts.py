@@ -58,6 +58,7 @@ _DETECTION = np.dtype(
         ("is_sharp", "?"),
         ("is_steep", "?"),
         ("looks", "i8"),
+        ("waits_until_s", "f8"),  # it is of a burst that was still spreading
         ("claimed", "?"),
     ]
 )
@@ -120,7 +121,8 @@ class Bursts:
         due, recent["looks"] = np.flatnonzero(looks > recent["looks"]), looks
         recent["claimed"] |= [report_id in held for report_id in recent["id"].tolist()]
         for first in due.tolist():
-            if not recent["claimed"][first] and (burst := self._burst_from(first, places_m)):
+            is_free = not recent["claimed"][first] and self._now_s > recent["waits_until_s"][first]
+            if is_free and (burst := self._burst_from(first, places_m)):
                 yield burst
 
     def _looks(self) -> Ints:
@@ -175,21 +177,13 @@ class Bursts:
         if self._chance_hz(firsts, kind, flank, neighbours) > _FALSE_BURSTS_HZ:
             return None
         spread_s = so_far["made_s"] - firsts["made_s"][_LEAST_HEARERS - 1]
-        if (
-            self._now_s < firsts["made_s"][0] + _LOOKS_S[1]
-            and (spread_s > _SPREADING_S).sum() >= _LEAST_HEARERS
-        ):
+        second_look_s = firsts["made_s"][0] + _LOOKS_S[1]
+        if self._now_s <= second_look_s and (spread_s > _SPREADING_S).sum() >= _LEAST_HEARERS:
+            recent["waits_until_s"][following] = second_look_s
             return None
-        late_share = (spread_s > _SPREADING_S).mean()
-        is_wide = len(so_far) > _MOST_HEARERS and late_share > _VOLLEY_LATE_SHARE
-        is_wide |= len(so_far) > _MOST_HEARING_SHARE * neighbours.sum() and late_share > _MOST_LATE_SHARE
-        if is_wide or firsts["is_steep"].mean() > _MOST_STEEP_SHARE:
+        if _is_aloft(so_far, spread_s, int(neighbours.sum())):
             self._aloft_s = firsts["made_s"][0]
-        is_other = (
-            firsts["made_s"][0] < self._aloft_s + _VOLLEY_S
-            or (firsts["kind"] == kind).mean() < _LEAST_ALIKE_SHARE
-        )
-        if is_other or firsts["is_sharp"].sum() >= max(_AMPLE_HEARERS, len(firsts) / 2):
+        if firsts["made_s"][0] < self._aloft_s + _VOLLEY_S or _is_no_shot(firsts, kind):
             recent["claimed"] |= following
             return None
         # The first may be a stray, which leaves part of the sound outside the window.
@@ -219,6 +213,20 @@ class Bursts:
         as_many = pdtrc(len(firsts) - 2, expected)
         as_alike = bdtrc(np.count_nonzero(firsts["kind"] == kind) - 1, len(firsts), share)
         return float(expected / _WINDOW_S * len(near) / near.sum() * as_many * as_alike)
+
+
+def _is_aloft(hearers: Table, spread_s: Floats, num_neighbours: int) -> bool:
+    """Return whether a sound came from above, or went on further than a shot does. Each array has one row."""
+    late_share = (spread_s > _SPREADING_S).mean()
+    is_wide = len(hearers) > _MOST_HEARERS and late_share > _VOLLEY_LATE_SHARE
+    fills_site = len(hearers) > _MOST_HEARING_SHARE * num_neighbours and late_share > _MOST_LATE_SHARE
+    return bool(is_wide or fills_site or hearers["is_steep"].mean() > _MOST_STEEP_SHARE)
+
+
+def _is_no_shot(hearers: Table, kind: int) -> bool:
+    """Return whether the detectors disagree about a sound, or the locator could have placed it."""
+    could_locate = hearers["is_sharp"].sum() >= max(_AMPLE_HEARERS, len(hearers) / 2)
+    return bool(could_locate or (hearers["kind"] == kind).mean() < _LEAST_ALIKE_SHARE)
 
 
 def _are_sharp(reports: Table, clock_rows: Ints, calibration: Calibration) -> Mask:
