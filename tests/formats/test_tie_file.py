@@ -108,6 +108,7 @@ def test_too_many_ties_are_refused(monkeypatch):
 @pytest.mark.parametrize(
     "cells",
     [
+        "-2.1505E+00,3.468E+01",
         "2.1505 S,34.68 E",
         "s2.1505,e34.68",
         "2.1505°S,+34.68°",

@@ -1,5 +1,7 @@
 """Latitudes and longitudes as people write them: 2.15 S, S2°09.020', 2°09'1.2"S or -2.150345."""
 
+import contextlib
+import math
 import re
 
 from soundfix.model.errors import InputError
@@ -52,6 +54,9 @@ def _match(text: str) -> re.Match[str] | None:
 
 
 def _parse_angle(name: str, text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if math.isfinite(degrees := float(text.translate(_PLAIN_MARKS))):
+            return degrees
     quoted = f"`{name}` is {text[:40]!r}"
     if (found := _match(text)) is None:
         raise InputError(
