@@ -23,7 +23,7 @@ from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
 from soundfix.formats.ties import parse_ties
-from soundfix.model.calibration import Refusal
+from soundfix.model.calibration import Refusal, are_mirrored
 from soundfix.model.errors import InputError
 from soundfix.model.tie import MIRRORED
 from soundfix.site import replay as core
@@ -124,7 +124,7 @@ def replay(
         click.echo(warning, err=True)
     for array, cause in folder.calibration.rejected_ties:
         click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
-    if any(frame.mirrored for frame in folder.calibration.frames):
+    if are_mirrored(folder.calibration.placements).any():
         click.echo(f"Check the ties: {MIRRORED}.", err=True)
     if unknown := sorted({fix.array for fix in fixes}.difference(recording.roster.arrays.names)):
         click.echo(f"These ties name no array in the recording: {', '.join(unknown)}", err=True)

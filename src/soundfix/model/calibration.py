@@ -17,7 +17,7 @@ from typing import Any
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
@@ -330,6 +330,11 @@ def last_numbers(calibration: Calibration) -> dict[str, int]:
 def has_heading(placements: Any) -> Any:
     """Return whether it is known which way a `PLACEMENT` row faces, or each of a table of them."""
     return placements["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
+
+
+def are_mirrored(placements: Table) -> Mask:
+    """Return which `PLACEMENT` rows are reflections, because the ties are the mirror image of their map."""
+    return np.asarray(np.linalg.det(placements["frame_from_array"]) < 0)
 
 
 def position_covariance_m2(calibration: Calibration, placements: Table) -> Floats:

@@ -12,8 +12,8 @@ from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 
 SWAPPED = "latitude and longitude look swapped"
 MIRRORED = (
-    "they are the map's mirror image, so either the arrays' axes are left-handed, "
-    "or the minus signs of a southern latitude or a western longitude were dropped"
+    "they are the map's mirror image, so either the arrays' axes are left-handed, or the minus signs of "
+    "a southern latitude or a western longitude were dropped, or latitude and longitude are swapped"
 )
 """What an operator is told of the ties of a mirrored frame. No fit can tell those causes apart."""
 

@@ -15,6 +15,7 @@ from soundfix.model.calibration import (
     Reason,
     Refusal,
     State,
+    are_mirrored,
     has_heading,
     position_covariance_m2,
 )
@@ -157,8 +158,10 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch, widened: bool) -> None
         return
     placements = epoch.calibration.placements[epoch.calibration.arrays["placement"][epoch.placed]]
     covariance_m2 = vouched_covariance_m2 if widened else position_covariance_m2
-    axes = placements["frame_from_array"]
-    rotations = Rotation.from_matrix(axes * np.where(np.linalg.det(axes)[:, None, None] < 0, MIRROR, 1.0))
+    axes, mirrored = placements["frame_from_array"], are_mirrored(placements)
+    rotations = Rotation.from_matrix(axes * np.where(mirrored[:, None, None], MIRROR, 1.0))
+    for array in placements["array"][mirrored].tolist():
+        lines[array].mirrored = True
     for array in placements["array"][placements["provisional"]].tolist():
         lines[array].provisional = True
     for array, region, position_m, ((xx, xy), (_, yy)), orientation in zip(
@@ -174,7 +177,7 @@ def _add_placements(lines: list[ArrayLine], epoch: Epoch, widened: bool) -> None
         (line.x, line.y, line.z), line.z_unsure = position_m, frame.z_unsure or None
         line.lat, line.lon, north_deg = geolocate(frame, position_m[0], position_m[1])
         line.ellipse = Ellipse.from_covariance(xx, xy, yy, north_deg)
-        line.orientation, line.mirrored = orientation, frame.mirrored or None
+        line.orientation = orientation
     for array in epoch.placed[~has_heading(placements)].tolist():
         lines[array].orientation = None
 

@@ -14,7 +14,14 @@ from soundfix.calibrate.tied.layout import SHARED_SHARE, Stay, agree
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS
 from soundfix.model import earth
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import LAPSED_LOAN, NO_ROW, Calibration, has_heading, position_covariance_m2
+from soundfix.model.calibration import (
+    LAPSED_LOAN,
+    NO_ROW,
+    Calibration,
+    are_mirrored,
+    has_heading,
+    position_covariance_m2,
+)
 from soundfix.model.fix_error import SIGMAS_68
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -96,6 +103,9 @@ def _stay_of(lender: Calibration, row: int, roster: Roster) -> Stay | None:
     sigma_m = math.sqrt(max(own_m2, shared_m2 / SHARED_SHARE**2))
     east, north, _ = placement["frame_from_array"][:, 0]
     heading_deg = (math.degrees(math.atan2(east, north)) - earth.true_north_deg(origin, lat, lon)) % 360
-    name, aimed = roster.arrays.names[placement["array"]], has_heading(placement) and not frame.mirrored
+    name, aimed = (
+        roster.arrays.names[placement["array"]],
+        has_heading(placement) and not are_mirrored(placement),
+    )
     tie = Tie(name, lat, lon, SIGMAS_68 * sigma_m, heading_deg=heading_deg if aimed else None)
     return Stay(tie, float(placement["from_s"]), float(placement["until_s"]))

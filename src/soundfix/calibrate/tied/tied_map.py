@@ -18,12 +18,13 @@ from soundfix.calibrate.tied.checks import check_ties
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
+from soundfix.calibrate.tied.handedness import looks_mirrored, reflected, with_other_hand
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.calibration import NO_ROW, Calibration, are_mirrored
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
@@ -47,6 +48,9 @@ class TiedMap:
         self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int] = ()
     ) -> None:
         """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`."""
+        self._is_mirrored = is_from_ties(previous) and bool(are_mirrored(previous.placements).any())
+        """Whether it works with mirrored directions. Only what it publishes is reflected."""
+        previous = reflected(previous) if self._is_mirrored else previous
         self._roster, self._plan = roster, Plan(roster, previous, options, refuted)
         self._last = previous = previous if is_from_ties(previous) else Calibration()
         self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
@@ -78,7 +82,7 @@ class TiedMap:
         """Take `REPORT` rows, without repeats and in order of id."""
         if len(reports):
             self._waiting.update(self._receipts.observe(reports))
-            self._learner.observe(reports)
+            self._learner.observe(with_other_hand(reports) if self._is_mirrored else reports)
             self._unread.append(reports)
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
@@ -91,13 +95,19 @@ class TiedMap:
             self._has_learned |= self._learner.learn(self._calibration(now_s), now_s, effort)
         if (is_due or has_lesson) and self._test_sounds and self._evidence.stations["placed"].any():
             self._has_learned |= self._learner.use_test_sounds(self._calibration(now_s), now_s, effort)
+        if self._has_learned and looks_mirrored(self._evidence):
+            self._change_hand(effort)
         if self._has_learned and (is_due or now_s - self._published_s >= _LEARNED_GAP_S):
             self._refresh(now_s, effort)
         elif not is_due:
             return None
         self._has_learned, self._published_s, self._waiting = False, now_s, set()
         self._last = self._straying.noted(self._calibration(now_s))
-        return self._last
+        return reflected(self._last) if self._is_mirrored else self._last
+
+    def _change_hand(self, effort: Effort) -> None:
+        self._is_mirrored = not self._is_mirrored
+        self._learner.change_hand(effort)
 
     def _is_due(self, now_s: float) -> bool:
         """Return whether new ties, a new boot or the age of the clocks' lines call for an epoch."""
@@ -118,7 +128,10 @@ class TiedMap:
         if self._unread:
             habits.observe(joined(*self._unread))
         self._receipts.fit(now_s)
-        is_unfitted = self._plan.lay_out(evidence, self._receipts.heard)
+        frames, is_unfitted = self._plan.frames, self._plan.lay_out(evidence, self._receipts.heard)
+        # Ties that put the map somewhere else may have been given their signs.
+        if self._is_mirrored and self._plan.frames != frames:
+            self._change_hand(effort)
         if self._is_told and (origin := self._plan.frames[0].origin_lat_lon):
             self._learner.tests = known_sounds.noted(self._test_sounds, origin)
         self._unread, self._is_told = [], False

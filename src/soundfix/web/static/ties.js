@@ -14,7 +14,8 @@ const MOST_NAMES = 5;
 const UPLOAD_TIMEOUT_MS = 300000;
 const MIRRORED =
   "Check the ties. They are the map's mirror image, so either the arrays' axes are left-handed, " +
-  "or the minus signs of a southern latitude or a western longitude were dropped.";
+  "or the minus signs of a southern latitude or a western longitude were dropped, " +
+  "or latitude and longitude are swapped.";
 
 export class Ties {
   #set = { version: 0, ties: [], num_ties: 0, unheard: [] };
