@@ -12,11 +12,11 @@ from soundfix.calibrate.signs import SIGN, Sign, Signs
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.simulator.truth import make_world
-from soundfix.site import replay
+from soundfix.site import backfill, replay
 from soundfix.site.site import Site
 from tests.locate.forest import START_S, numbered
 from tests.simulator.trial import replay_and_score, run_trial
-from tests.site.stage import DAY_S, heartbeats, held_until, shots
+from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
 
 BEATS_S = np.arange(0.0, 6000.0, 300.0)
 
@@ -136,3 +136,14 @@ def test_weeks_of_reboots_and_battery_rounds_make_few_epochs_and_little_work(tmp
     assert len(steps) < 12 * 2000
     assert (figures["no_line"], figures["unplaced_ghosts"], trial.figures["order.breaches"]) == (0, 0, 0)
     assert figures["located.ever"] > 0.9
+
+
+def test_a_first_map_locates_an_old_shot_without_looking_at_each_old_stray(monkeypatch):
+    looks, look = [], backfill.look_again
+    monkeypatch.setattr(backfill, "look_again", lambda *arguments: looks.append(1) or look(*arguments))
+    stage = Stage(*(shots(600.0 * k)[:1] for k in range(100)), shots(30_300.0), calibration=Calibration())
+    stage.until(3 * DAY_S, step_s=DAY_S / 2)
+    stage.adopt(GROVE)
+    stage.until(3 * DAY_S + 60)
+    assert stage.times_s() == [30_300]
+    assert len(looks) <= 3

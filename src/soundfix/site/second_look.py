@@ -94,7 +94,8 @@ def gather_debts(
     ids, times_s = list[Ints](), list[Floats]()
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
-        reports = reports.compress(in_spans(reports, spans) & (reports["kind"] != HEARTBEAT_KIND))
+        reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
+        reports = reports.compress(in_spans(reports, spans) & ~_old_strays(reports, epoch, now_s))
         time_s = read_past(reports, history, calibration)
         forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
         doubts += find_doubts(reports.compress(~forgotten), epoch, now_s)
@@ -104,6 +105,21 @@ def gather_debts(
     site_time_s = np.concatenate(times_s)
     order = np.argsort(site_time_s, kind="stable")
     return Gathered(np.concatenate(ids)[order], site_time_s[order], doubts, first_id)
+
+
+def _old_strays(detections: Table, epoch: Epoch, now_s: float) -> Mask:
+    """Return which of some consecutive detections are over a day old, came promptly, and came alone.
+
+    A quiet site's past is mostly these. None can be part of a sound, and each would cost a look.
+    """
+    received_s = detections["received_s"]
+    strays = received_s < now_s - _UNNOTICED_S
+    if strays.any():
+        # One at either end may have company beyond it.
+        apart = np.diff(received_s, prepend=received_s[0], append=received_s[-1]) > SETTLE_S
+        strays &= apart[:-1] & apart[1:]
+        strays &= ~(received_s - epoch.clock_index.read(detections)[1] > Locator.HORIZON_S)
+    return np.asarray(strays)
 
 
 def look_again(
