@@ -16,6 +16,7 @@
 
 - **Cost:** With directions, the map from sounds takes over untied, so sounds have no latitude until the survey is put right. Right surveys, also in rain, birdsong and among saws, lost no array, and
   their recall stayed within 1.5 points. Trials grow rarer while they find nothing, but in the first 150 s of rain or birdsong a replay took up to a third more CPU.
-- **Open:** The slip shows only after some tens of sounds. With no directions, those that were put wrongly meanwhile are not retracted. If the rows are in no order of place,
-  such a site locates almost nothing, before as after, and the slip was not found.
-- **Test:** `tests/calibrate/test_slips.py`, where the last two are expected to fail.
+- **Second fix:** `tied/neighbours.py` finds a slip by which arrays report together, in any order of rows, and the events that rest on its rows are revised or retracted.
+  On three groves with no directions and half the rows slipped, 28 to 30 of the 30 rows are set aside, where 0 to 2 were, and final misses fell from 9-12% to 2-3%. See [trusting-ties.md](../trusting-ties.md).
+- **Open:** The slip shows only after some tens of sounds. Until then a few may be put wrongly, and are corrected afterwards.
+- **Tests:** `tests/calibrate/test_slips.py`, where that of the first sounds is expected to fail, and `tests/site/test_wrong_ties.py`.

@@ -17,5 +17,5 @@ On a live node of 20 arrays, the new ties took the history since the move from 1
 - **Cost:** Every sound is still located. [Four ties](few-new-ties-outvote-many.md) in a row that are all wrong by the same shift look like a move.
   If each day's fixes share an error of 3 m on each axis, the ties' part of an ellipse grows from 4.3 to 5.8 m on average, at worst 16 m. On 30 arrays, dated ties take 10 to 50 ms more an epoch.
 - **Wrong guess:** Comparing every two ties, which took 4 s for 4,000. A sample finds the date as well.
-- **Open:** Until the new ties are given, nothing can show the move. A [restart](restart-undoes-eras.md) widens the ellipses for a while.
+- **Since then:** Ellipses [allow for such a move](rehung-on-nearby-trees.md) until new ties come, those must be [marked as moved](few-new-ties-outvote-many.md), and a [restart](restart-undoes-eras.md) keeps the eras.
 - **Test:** `tests/calibrate/test_eras.py`.

@@ -16,5 +16,5 @@
 
 - **Cost.** Until the next solve, a site that went back on the same trees has ellipses of 13 m, where 7 m would do. One on other trees keeps 16 to 22 m until it is tied again.
 - **Wrong guess.** That the mean move was all of it. Before the solve the new placements are copies of the old, so their scatter was zero.
-- **Open.** Moves that are all one way leave no scatter, and no sound can show them. New ties do (`old-and-new-ties-averaged.md`).
+- **Moves that are all one way** leave no scatter, so they have [an allowance of their own](rehung-on-nearby-trees.md), which raises both costs to about 55 m.
 - **Tests.** `tests/calibrate/test_carrying.py`.

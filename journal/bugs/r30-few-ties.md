@@ -1,4 +1,4 @@
-# Among few ties, a wrong one drew the map aside unseen (fixed in part)
+# Among few ties, a wrong one drew the map aside unseen (covered up to 60 m)
 
 - **Found by** our own benchmarks, and known before.
 - **How it showed.** With three ties, one of them 150 m out, one site in seven was tied and missed over 5%.
@@ -6,10 +6,11 @@
   that is left widened the ellipse by much less than the map had moved.
 - **Fix.** With three to five ties, the fit is repeated without each. How far that tie then misses gives the odds that it is wrong,
   from a prior of one in twenty and 40 m. The ellipse covers the other fit in proportion to those odds, and in full from one in five.
-- **Tests.** `test_ellipses_cover_a_wrong_tie_that_is_not_set_aside`, two of whose cases are expected to fail, and
-  `test_three_ties_cover_a_scale_that_is_three_per_cent_out`, in `tests/calibrate/test_georeference.py`.
+- **Second fix.** With fewer than four ties, the ellipse holds whichever one is 60 m out. Of 200 fresh sites with such a tie, those that miss went from 152 to 0 with
+  two ties, and from 19 to 3 with three. Honest sites pay 104 m for 28 m, and 43 m for 22 m. [trusting-ties.md](../trusting-ties.md) has the table, and what is done for islands.
+- **Tests.** `test_ellipses_cover_a_wrong_tie_that_is_not_set_aside` and `test_three_ties_cover_a_scale_that_is_three_per_cent_out`, in `tests/calibrate/test_georeference.py`.
 
-Cells are the sites of 200 fresh ones (seeds from 26000) that miss over 5%, and the median semi-major of the ties' part. Phones claim 8 m.
+The rest of this file is of the first fix. Cells are the sites of 200 fresh ones (seeds from 26000) that miss over 5%, and the median semi-major of the ties' part. Phones claim 8 m.
 
 | Fault | Three ties: before | now | Four: before | now |
 |---|---|---|---|---|
@@ -33,5 +34,5 @@ On six tied `islands` worlds, whose frames share eight ties, the median semi-maj
 
 Two ties give four numbers, and a shift, a turn and a scale take them up. Move one across their line, and they are the honest ties of a site
 that is turned. Two ties of a mirrored site are likewise those of a plain one. The same holds of three ties for an error that the turn
-and the scale happen to absorb. The ties' file is then the same as an honest one, so only widening every such site would cover it.
+and the scale happen to absorb. The ties' file is then the same as an honest one, so only widening every such site covers it. One of two ties that is 150 m out still fails 88 sites of 200.
 Two or three ties on flat arrays were not measured again.

@@ -1,11 +1,11 @@
-# Without ties, a wrong scale made ellipses miss (fixed up to 6 °C; no fix beyond)
+# Without ties, a wrong scale made ellipses miss (covered up to 15 °C)
 
 - **Found by** our own benchmarks, on the third generator.
 - **Cause.** Multiply every position and the speed of sound by one factor, and no time or direction changes. Only thermometers and ties know
   that factor, so thermometers that all read high look exactly like a larger site on a warmer day: [unseen-scale.md](../unseen-scale.md).
-- **Fix.** The ellipse allows for 6 °C, or 1% of scale, which also covers long paths. Any allowance has an error that exceeds it, and
-  each degree more widens every untied site. Ties measure the scale.
-- **Test.** `test_untied_ellipses_hold_though_every_thermometer_reads_high` in `tests/calibrate/test_limits.py`. Its case of 12 °C is expected to fail.
+- **Fix.** The ellipse allows for 15 °C, which is a closed box in the sun, and so also for long paths. It first allowed for 6 °C, as in the table. Any allowance has an
+  error that exceeds it, and each degree widens every untied site: `saws` went from 20 to 45 m, at the same misses and recall. Ties measure the scale. See [trusting-ties.md](../trusting-ties.md).
+- **Test.** `test_untied_ellipses_hold_though_every_thermometer_reads_high` in `tests/calibrate/test_limits.py`. It has 8 and 14 °C.
 
 | `python -m bench.other_physics` | Misses | Worst kind | Semi-major | Recall |
 |---|---|---|---|---|

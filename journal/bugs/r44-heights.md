@@ -1,4 +1,4 @@
-# Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (no fix is possible)
+# Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (now stated)
 
 - **Found by** our own benchmarks: a median error of 8.4 m against 0.3.0's 4.9 m, on uneven `fernmoor` 7205.
 - **Cause.** A dome. Arrays hang above their sounds, so a solve that holds the two level bends the site: [tied-ellipses.md](../tied-ellipses.md#the-dome).
@@ -16,4 +16,5 @@
 
 - **Upside down.** Turning the ground over changes no report of a flat array, so no sound can tell hills from hollows. Thermometers can, unless there are none or the air
   is inverted. Latitude and longitude do not depend on it.
-- **Test.** `test_ground_that_was_fitted_upside_down_is_turned_back` in `tests/calibrate/solve/test_relief.py` is expected to fail.
+- **Stated.** Where about six arrays in seven are flat, lines, incidents and exports have `z_unsure`. Leaving `z` out would have broken every program that reads it.
+- **Test.** `test_heights_are_marked_as_unsure_where_all_arrays_are_flat` in `tests/calibrate/test_hard_ground.py`.

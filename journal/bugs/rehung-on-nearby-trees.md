@@ -1,4 +1,4 @@
-# A site that was rehung on nearby trees swung off its ties (mostly fixed)
+# A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)
 
 - **Found by** an independent test of the answers (by a model).
 - **How it showed.** All 30 arrays were rebooted and rehung facing any way, about 18 m from where they were. The tied map ended up to 82 m out, with ellipses of 23 m.
@@ -18,7 +18,7 @@
 - **Other seeds.** On 6 to 8, which guided nothing, the misses went from 0, 172 and 71 to 15, 4 and 1.
 - **Option that lost.** Ending the map when the linker's differs by more than its own sigmas. Here it differs by 15 m, at sigmas of 3 m. But in `mountains`, where nothing had moved, it differed by 18 m at 5 m,
   and once even won by its sounds' odds.
-- **Open.** Moves that are all one way, which only new ties can show.
-  Seed 2, and the ellipses before the first solve, are in `old-ties-hold-rehung-site-too-tightly.md`.
+- **Moves that are all one way** can be shown only by new ties. Until one is taken, the frame is `unconfirmed` and its ellipses are about 55 m, where they were 7 to 22 m.
+  An untied frame is not widened, since its axes are those of its present arrays. Seed 2 is in `old-ties-hold-rehung-site-too-tightly.md`.
 - **Tests.** `tests/calibrate/test_map_evidence.py`: `test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing`.
-  `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` is expected to fail.
+  `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` moves a tied site by 30 m.
