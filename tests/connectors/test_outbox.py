@@ -38,7 +38,7 @@ class Run(Author):
 
     def take_over(self):
         place = msgspec.msgpack.decode(self._place, type=Place)
-        self.outbox = Outbox(place, Records(self._pages.values()), self.traits, self.now_s)
+        self.outbox = Outbox(place, Records(self._pages.values()), self.traits)
         if place.epoch != self.epoch:
             self.outbox.correct(self.epoch)
 

@@ -112,7 +112,7 @@ class Courier:
 
     async def _carry(self) -> NoReturn:
         service, destination = self._service, self._destination
-        outbox = Outbox(*await self._shelf.load(), destination.tool.traits, service.now_s())
+        outbox = Outbox(*await self._shelf.load(), destination.tool.traits)
         self._failure = shared_failure = await service.get_value(self._failing_key)
         flood = Flood(outbox.records, service.now_s())
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch

@@ -39,7 +39,7 @@ class _User(msgspec.Struct):
 class _Update(msgspec.Struct):
     time: datetime
     type: str | None = None
-    message: str = ""
+    message: str | None = None
     user: _User | None = None
 
 

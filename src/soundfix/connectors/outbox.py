@@ -29,7 +29,7 @@ _UPDATE_GAPS_S = (3.0, 15.0, 60.0, 120.0)
 # A retraction does not wait its turn, but merges retract a saw's events all the time.
 _RETRACTION_GAP_S = 1.0
 _RETRY_GAPS_S = (1.0, 2.0, 5.0, 10.0, 30.0)
-_SCHEDULED_AT_ONCE = 1000  # A correction takes about a millisecond of the event loop for so many.
+_SCHEDULED_AT_ONCE = 1000  # So many take about 10 ms of the event loop, and a long stall costs the seat.
 _REFUSALS = 10  # After so many, while the tool took other alerts, an incident is tried only now and then.
 _REFUSED_GAP_S = 600.0
 # From the delivery that follows a write in doubt to each of the first repeats.
@@ -58,10 +58,10 @@ class _Failures:
 class Outbox:
     """One tool's, during one leader's term. Store `records` and then `place()` before any alert is sent."""
 
-    def __init__(self, place: Place, records: Records, traits: Traits, now_s: float) -> None:
+    def __init__(self, place: Place, records: Records, traits: Traits) -> None:
         self.records, self._place, self._traits = records, place, traits
         self._agenda = Agenda()
-        self._owed: set[str] = set()
+        self._owed = {name for name, told in records.items() if told.owed}
         self._correcting: set[str] = set()
         """The incidents that a correction has still to compare."""
         self._unscheduled: list[str] = []
@@ -70,16 +70,13 @@ class Outbox:
         self._drafts: dict[str, tuple[Summary, bool]] = {}
         """For each alert on its way: what it says, and whether an earlier write may still land."""
         self._num_delivered = 0
-        for name, told in records.items():
-            if told.owed:
-                self._owe(name, now_s, Rank.UPDATE)
-            elif told.check_s:
-                self._agenda.add(name, told.check_s, Rank.OLD)
+        self._inherited = [name for name, told in records.items() if told.owed or told.check_s]
+        """What a predecessor left to do, and is not on the agenda yet, oldest first."""
         if place.correcting:
             self.correct(place.epoch)
 
     def __len__(self) -> int:
-        return len(self._owed) + len(self._correcting) - len(self._owed & self._correcting)
+        return len(self._owed) + len(self._correcting)
 
     @property
     def place(self) -> Place:
@@ -143,6 +140,11 @@ class Outbox:
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now. Each must then go to `draft`, `pass_over` or `put_back`."""
+        for _ in range(min(len(self._inherited), _SCHEDULED_AT_ONCE)):
+            if (told := self.records[name := self._inherited.pop()]).owed:
+                self._schedule(name, now_s, Rank.UPDATE)
+            elif told.check_s:
+                self._schedule(name, told.check_s, Rank.OLD)
         for _ in range(min(len(self._unscheduled), _SCHEDULED_AT_ONCE)):
             is_recent = self.records[name := self._unscheduled.pop()].heard_s > now_s - RECENT_S
             self._schedule(name, now_s, Rank.CORRECTION if is_recent else Rank.OLD)

@@ -90,25 +90,26 @@ def parse_reports(
     """Return the good reports, their line numbers, and the refused lines. Blank lines are skipped."""
     reports, numbers, rejected = [], [], []
     for number, line in enumerate(lines, first_line):
-        if not (text := line.removeprefix(codecs.BOM_UTF8).rstrip(PADDING).strip()):
-            continue
         try:
-            if len(text) > MAX_LINE_BYTES:
-                raise InputError(f"line is longer than {MAX_LINE_BYTES} bytes")
             try:
-                reports.append(_decode(text))
+                report = _decode(line if len(line) <= MAX_LINE_BYTES else b"")
             except _UNREADABLE:
-                reports.append(_decode_loosely(text, on_fault))
+                if not (text := line.removeprefix(codecs.BOM_UTF8).rstrip(PADDING).strip()):
+                    continue
+                report = _decode_loosely(text, on_fault)
+            reports.append(report)
             numbers.append(number)
         except InputError as error:
             rejected.append(Rejection(number, str(error)))
-            named = _ARRAY_NAME.search(text, 0, MAX_LINE_BYTES)
+            named = _ARRAY_NAME.search(line, 0, MAX_LINE_BYTES)
             on_fault(named[1].decode(errors="replace") if named else None, str(error), True)
     return reports, numbers, rejected
 
 
 def _decode_loosely(text: bytes, on_fault: OnFault) -> Report:
     """Read a line as firmware may have printed it, leaving out any faulty hint. Raises `InputError`."""
+    if len(text) > MAX_LINE_BYTES:
+        raise InputError(f"line is longer than {MAX_LINE_BYTES} bytes")
     fields: dict[str, Any] = {}
     faulty_hints = {}
     try:
