@@ -30,8 +30,11 @@ back. A title, time or location cannot be, so a note asks rangers to check it. A
 **A wrong guess.** A retraction used to resolve an event that a ranger had taken up, and a test demanded that. It is an overwrite like
 any other, and a patrol may have found a carcass there. Such an event now stays active, titled `RETRACTED:`.
 
+**Another.** At the upgrade, records were made only for the incidents that history lists, which leaves out retracted ones. One whose retraction the
+old release had not yet read would have stayed in the tools, and a webhook would have dropped one's return as a repeated opening. Such an incident now gets its record with its next line.
+
 **Cost.** One commit before each round of alerts, and one before each write to EarthRanger. An update there takes five calls in place of four.
-Records are never deleted, and every node holds them in memory.
+Records are never deleted, and every node holds them in memory: about 210 bytes each in the log, over a mix of the three tools.
 
 **Left.** The gap between a look and an edit is one commit and one round trip, and details that a ranger saves within it are replaced. With a
 shared account there is no history to put a state back from. After a restore, what soundfix wrote since the backup passes for rangers' work, and is left alone.

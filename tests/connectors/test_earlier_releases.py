@@ -9,13 +9,18 @@ import msgspec
 import pytest
 
 from soundfix.connectors.alert import Memo
-from tests.connectors.test_alerts import site, until_corrected, until_served  # noqa: F401
+from tests.connectors.test_alerts import site, stored, until_corrected, until_served  # noqa: F401
 from tests.connectors.test_outbox import DAY_S
 from tests.connectors.test_tools_end_right import alert_of, send
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Node
 
 RELEASES = ["0.3.0", "0.4.0", "0.5.0"]
+
+
+def store_place(node, name, place):
+    storing = node.service.put_value(f"alerts/{name}", msgspec.msgpack.encode(place))
+    asyncio.run_coroutine_threadsafe(storing, node._loop).result()
 
 
 @contextlib.contextmanager
@@ -33,8 +38,7 @@ def upgraded(site, release, axes, age_s=3 * DAY_S, num_shots=3, **more):  # noqa
             place |= {"version": 2, "kinds_since": dict.fromkeys(("gunshot", "chainsaw"), start)}
         place |= {key: value(lines) for key, value in more.items()}
         for name in ("first", "second", "er", "tak"):
-            storing = node.service.put_value(f"alerts/{name}", msgspec.msgpack.encode(place))
-            asyncio.run_coroutine_threadsafe(storing, node._loop).result()
+            store_place(node, name, place)
         epoch = node.epoch
     yield lines, lambda: _started(site, epoch)
 
@@ -105,6 +109,24 @@ def test_what_an_earlier_release_owed_or_had_not_read_is_sent(site):  # noqa: F8
             line.incident for line in lines[1:]
         }
     assert site.counts()[2:] == (2, 4)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_ghost_of_an_earlier_release_is_retracted_if_it_was_not_and_can_return(site, is_read):  # noqa: F811
+    with upgraded(site, "0.5.0", Axes("f1"), age_s=0, num_shots=1) as ((line,), start):
+        event = sent_with_no_record(site, line)
+        send(site, "first", alert_of("opened", line))
+        with Node(site.folder) as node:
+            node.epoch = line.epoch
+            (gone,) = node.publish(node.line(revises=line, status="retracted"))
+            place = msgspec.msgpack.decode(stored(node, "alerts/first")["value/alerts/first"])
+            store_place(node, "first", place | {"cursor": node.cursor} if is_read else place)
+        with start() as node:
+            assert event["state"] == "resolved"
+            assert site.first.news[-1][0] == ("incident.opened" if is_read else "incident.retracted")
+            node.publish(node.line(revises=gone))
+            until_served(node)
+    assert (event["state"], site.first.news[-1][0]) == ("new", "incident.updated")
 
 
 def test_an_event_that_an_earlier_release_retracted_after_rangers_had_read_it_is_new_when_it_returns(site):  # noqa: F811

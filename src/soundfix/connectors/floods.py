@@ -5,15 +5,19 @@ from collections import Counter, deque
 from collections.abc import Sequence
 
 from soundfix.connectors.alert import Area, Notice, box_round
-from soundfix.connectors.told import Records
+from soundfix.connectors.told import Records, Told
 from soundfix.model.ids import number_of
 from soundfix.site.incidents import Incident
 
 PERIOD_S = 600.0
 """A table's `limit` is for so long, and so long passes between two messages about a flood."""
 _GATHER_S = 60.0  # From the first incident that is left out to the first such message.
-_RETRY_S = 30.0
+_RETRY_S = 120.0
 _MARGIN_DEG = 0.001  # About 100 m round the incidents, so that a single one has an area too.
+
+
+def _waits(told: Told) -> bool:
+    return told.owed and not told.opened
 
 
 class Flood:
@@ -24,6 +28,7 @@ class Flood:
         self._openings_s = deque(
             sorted(t.opened_s for t in records.values() if t.opened_s > now_s - PERIOD_S)
         )
+        self._waiting = [name for name, told in records.items() if told.sent and _waits(told)]
         self.folded = [name for name, told in records.items() if told.folded]
         """The incidents that were left out since the last message, oldest first."""
         self._due_s = now_s if self.folded else -math.inf
@@ -32,8 +37,13 @@ class Flood:
         """Return whether an incident may be opened. If not, it is counted in the next message."""
         while self._openings_s and self._openings_s[0] <= now_s - PERIOD_S:
             self._openings_s.popleft()
-        if limit is None or len(self._openings_s) < limit:
+        if limit is None:
+            return True
+        # Those that wait count too, or all that an outage has held up would arrive together.
+        self._waiting = [each for each in self._waiting if _waits(self._records[each])]
+        if max(len(self._openings_s), len(self._waiting)) < limit:
             self._openings_s.append(now_s)
+            self._waiting.append(name)
             return True
         if not self.folded:
             self._due_s = max(self._due_s, now_s + _GATHER_S)

@@ -62,6 +62,7 @@ async def inherit(
     _, has_moved = await service.restated_since(old.epoch)
     is_right = old.version > 1 and not (has_moved or old.sweep_cursor)
     place.cursor = min(place.cursor, old.cursor)
+    place.inherited_cursor = place.inherited_cursor if old.blank else service.cursor
     for kind in map(kind_key, kinds):
         since = old.kinds_since.get(kind, old.cursor if old.kinds_since else old.first_cursor)
         place.since[kind] = min(place.since.get(kind, since), since)

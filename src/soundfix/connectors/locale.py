@@ -6,7 +6,7 @@ from datetime import UTC, datetime, tzinfo
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from soundfix.cluster.files.settings import SiteSettings
-from soundfix.connectors.sections import Section, read_sections
+from soundfix.connectors.sections import Section, read_sections, tidy_name
 from soundfix.model.errors import InputError
 
 
@@ -34,7 +34,7 @@ class Locale:
 
     def named(self, names: Iterable[str]) -> tuple[Section, ...]:
         """Return these sections, in the file's order. Case does not matter. Raises `InputError`."""
-        wanted = {name.strip().casefold(): name for name in names}
+        wanted = {tidy_name(name).casefold(): name for name in names}
         if unknown := wanted.keys() - map(str.casefold, self.sections):
             known = f"only {', '.join(self.sections)}" if self.sections else "as `site.sections` is not set"
             raise InputError(f"the site has no section {wanted[min(unknown)]!r}, {known}")

@@ -19,7 +19,7 @@ from soundfix.connectors.tables import Destination, Table
 
 _PREFIX = "notices/"
 _GROWTH = 1.5
-_RETRY_S = 30.0
+_RETRY_S = 120.0
 _SEND_S = 3 * TIMEOUT_S
 
 _logger = logging.getLogger(__name__)

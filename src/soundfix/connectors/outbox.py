@@ -89,6 +89,8 @@ class Outbox:
         place = self._place
         for line in lines:
             new, place.cursor = line.location, line.cursor
+            for at in (*line.earlier[-1:], new):
+                self._inherit(at)
             if new.published < place.resumed_s:
                 place.since = dict.fromkeys(place.since, line.cursor)
             elif new.incident and new.kind and self._is_news(line):
@@ -98,6 +100,14 @@ class Outbox:
             for at in (new, *line.earlier[-1:]):
                 if told := self.records.get(at.incident or ""):
                     self._owe_line(at.incident or "", told, self._is_same_sound(at, new), now_s)
+
+    def _inherit(self, at: Location) -> None:
+        """The upgrade made no record of an incident that was retracted then, or that had not been read."""
+        name, since = at.incident, self._place.since.get(kind_key(at.kind))
+        if not name or name in self.records or since is None or not at.kind:
+            return
+        if since < number_of(name) <= self._place.inherited_cursor and at.published >= self._place.resumed_s:
+            self.records[name] = Told(at.kind, at.published, sent=True, unanswered=True, opening=-1)
 
     def _is_news(self, line: Line) -> bool:
         """A sound that stood in its incident before the tool took its kind is old, however it is revised."""
@@ -240,7 +250,9 @@ class Outbox:
             self._num_delivered,
             now_s,
         )
-        rest_s = _REFUSED_GAP_S if failures.num_refusals >= _REFUSALS else 0.0
+        # A gateway that fails to answer may yet deliver, and then each try rings a phone.
+        num_refusals = failures.count if self._traits.wakes_people else failures.num_refusals
+        rest_s = _REFUSED_GAP_S if num_refusals >= _REFUSALS else 0.0
         self._schedule(name, now_s + rest_s, Rank.RETRACTION if alert.news == "retracted" else Rank.UPDATE)
 
     def _settle(self, name: str) -> None:

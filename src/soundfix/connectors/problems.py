@@ -133,9 +133,11 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
         for key, value in service.known_values(node_checks.PREFIX).items()
     }
     for node in service.health():
-        if not node.alive:
+        # A node knows more of itself than its last beat says.
+        is_own = node.name == service.name
+        if not (node.alive or is_own):
             yield Sign(f"node/{node.name}", f"The node {node.name} is down")
-        elif node.faults or not node.ready:
+        elif node.faults or not (service.ready if is_own else node.ready):
             yield Sign(
                 f"node/{node.name}",
                 f"The node {node.name} is not ready: {'; '.join(node.faults) or 'it is catching up'}",

@@ -1,6 +1,7 @@
 """Sections: the named parts of a site, such as rangers' beats, from the polygons of a GeoJSON or KML file."""
 
 import math
+import unicodedata
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -46,11 +47,16 @@ def is_in_any(sections: Sequence[Section], sound: Location | Incident) -> bool:
     return not sections or any(section.may_hold(sound) for section in sections)
 
 
+def tidy_name(name: str) -> str:
+    """Return a name with one form of each accent, and with none of the padding that exports leave."""
+    return " ".join(unicodedata.normalize("NFC", name).replace("\0", " ").split())
+
+
 def read_sections(data: bytes) -> dict[str, Section]:
     """Return a file's sections by name. Polygons with one name make one section. Raises `InputError`."""
     parts = defaultdict(list)
     for number, (name, outline) in enumerate(read_polygons(data), 1):
-        if not name:
+        if not (name := tidy_name(name)):
             raise InputError(f"its polygon {number} has no `name`")
         if outline.is_empty:
             raise InputError(f"a polygon of {name!r} has no area")

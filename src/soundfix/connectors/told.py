@@ -44,6 +44,8 @@ class Place(msgspec.Struct, kw_only=True):
     """Whether a leader has run with no table for the tool."""
     resumed_s: float = 0.0
     """If its table has been put back since: the lines that were published before this time are no news."""
+    inherited_cursor: int = 0
+    """Releases that kept no records may have sent the tool any incident that began by then."""
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
