@@ -15,13 +15,13 @@ from soundfix.model.arrays import Floats, Ints
 
 # The first guess, for a radio whose middle half of delays spans one second: a skewed hump and a late tail.
 _FIRST_SHARES = (0.25, 0.35, 0.25, 0.1, 0.05)
-_FIRST_MEANS_S = (-0.55, -0.07, 0.6, 2.0, 20.0)
-_FIRST_SIGMAS_S = (0.35, 0.45, 0.7, 3.0, 40.0)
+_FIRST_MEANS_S = (-0.55, -0.07, 0.6, 3.0, 30.0)
+_FIRST_SIGMAS_S = (0.35, 0.45, 0.7, 1.7, 15.0)
 _LEAST_SIGMA_S = 0.002  # Receipts are stamped to about a millisecond.
 _LEAST_SHARE = 0.005  # No part of the law dies out, since the radio may change.
 _WILD_SIGMA_S = 600.0  # A backlog may be late by any time, and must not widen the law's own parts.
 _WILD_SHARE = 0.003
-_FITTING_STEPS = 4  # Each fit goes on from the last, so a few steps of expectation-maximisation will do.
+_FITTING_STEPS = 3  # Each fit goes on from the last, so a few steps of expectation-maximisation will do.
 _SCATTER_LOG_SIGMA = 0.4  # One array's delays may well be spread half as much again as another's.
 _MOST_SCORE = 10.0  # No one receipt says more than this of its array's scatter.
 _GRID_SIGMAS = np.linspace(-4.0, 4.0, 33)
@@ -77,6 +77,11 @@ class DelayLaw:
     def quantile_s(self, share: float) -> float:
         """Return the delay within which this share of the reports come."""
         return float(np.interp(share, *self._quantiles))
+
+    @property
+    def fastest_s(self) -> float:
+        """The delay of about the fastest fiftieth. It is extrapolated, as wide Gaussians blur that edge."""
+        return 1.5 * self.quantile_s(0.1) - 0.5 * self.quantile_s(0.5)
 
     @property
     def spread_s(self) -> float:

@@ -14,7 +14,6 @@ from soundfix.calibrate.tied.chance import without_chance_bangs
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.habits import Habits
 from soundfix.calibrate.tied.handedness import with_other_hand
-from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.misses import Misses
 from soundfix.calibrate.tied.plan import Plan
 from soundfix.calibrate.tied.receipts import Receipts
@@ -62,9 +61,7 @@ class Learner:
             return False
         if not (settled := reports["received_s"] < now_s - self._settling_s()).any():
             return False
-        # The arrays that hear one sound deliver within some seconds of each other.
-        apart_s = reports["received_s"][FEWEST_ARRAYS - 1 :] - reports["received_s"][: 1 - FEWEST_ARRAYS]
-        if (apart_s < _LATE_S).any() and self._evidence.stations["placed"].any():
+        if self._may_hold_sound(reports) and self._evidence.stations["placed"].any():
             return True
         self._habits.count(now_s, int(settled.sum()), 0)
         self._pass_over(reports[settled])
@@ -129,6 +126,15 @@ class Learner:
         evidence.seen, evidence.stations["frame_from_array"] = with_other_hand(evidence.seen), np.eye(3)
         evidence.stations["heading_sigma_rad"] = UNKNOWN_HEADING_RAD
         self.fit_all(effort)
+
+    def _may_hold_sound(self, reports: Table) -> bool:
+        """Return whether enough arrays for a sound have delivered within the time that one takes."""
+        stops = np.searchsorted(reports["received_s"], reports["received_s"] + self._settling_s())
+        starts = np.flatnonzero(stops - np.arange(len(reports)) >= lessons.LEAST_SUPPORT)
+        return any(
+            len(set(reports["array"][start : stops[start]].tolist())) >= lessons.LEAST_SUPPORT
+            for start in starts
+        )
 
     def _chart_of(self, calibration: Calibration, now_s: float) -> Chart:
         chart = Chart.resume(calibration)

@@ -11,7 +11,9 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, ClockIndex, clock_sigma_s
 from soundfix.model.tables import recast, renumbering
 
-_LEAST_SUPPORT = 4  # Fewer reports cannot check each other.
+LEAST_SUPPORT = 4
+"""Fewer reports of a sound cannot check each other."""
+
 _SAME_VISIT_S = 600.0  # A second sound from one spot says nothing new within this time, as in a volley.
 _VOLLEY_S = 30.0  # Within this time, two sounds are of one spot unless they are `_SAME_SIGMAS` apart.
 _SAME_SIGMAS = 2.0
@@ -24,7 +26,7 @@ _SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
     """Return the trusted sounds that have enough reports, and are the first of a visit to their spots."""
-    kept = trusted & (sounds["support"] >= _LEAST_SUPPORT)
+    kept = trusted & (sounds["support"] >= LEAST_SUPPORT)
     kept &= KDTree(_points(evidence.sounds)).query(_points(sounds), distance_upper_bound=1.0)[0] == np.inf
     known = evidence.sounds[evidence.sounds["time_s"] > sounds["time_s"].min(initial=np.inf) - _SAME_VISIT_S]
     spots = np.append(known["position_m"], sounds["position_m"], axis=0)[:, :2] @ [1, 1j]

@@ -13,7 +13,8 @@ import numpy as np
 from soundfix.calibrate.state.chart import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
-from soundfix.calibrate.tied.steps import find_steps
+from soundfix.calibrate.tied.envelope import envelope_s
+from soundfix.calibrate.tied.steps import find_steps, made_s
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, Calibration
 from soundfix.model.report import HEARTBEAT_KIND
@@ -23,6 +24,7 @@ RUN = extended(
     CLOCK,
     ("first_s", "f8"),  # the array's time at its first report; -inf if that was before a restart
     ("last_s", "f8"),  # and at its newest
+    ("heard_s", "f8"),  # the service's time at its newest receipt
     ("fitted", "?"),  # its row comes from receipts in hand, and not from an earlier epoch
 )
 """A `CLOCK` row without its placement. Its offset is the lead at the median delay."""
@@ -31,7 +33,7 @@ RECEIPT = np.dtype(
     [
         ("run", "i8"),
         ("id", "i8"),
-        ("array_time_s", "f8"),
+        ("received_s", "f8"),
         ("lead_s", "f8"),
         ("fitted_s", "f8"),  # the run's lead at that time, by the last fit
         ("pooled", "f8"),  # the precision of a row that stands for many receipts, or 0 for a single one
@@ -54,18 +56,20 @@ _FIRST_PAIRS = 5  # That first guess counts as so many pairs of receipts.
 _DIFFERENCE_PER_SPREAD = 0.8  # Two delays typically differ by this share of the span of the middle half.
 _LAW_RECEIPTS = 200  # The law's shape is learned once there are so many, in runs of at least `_LAW_RUN`.
 _LAW_RUN = 8
-_MOST_LAW_RECEIPTS = 4000  # More would add cost and no precision.
+_MOST_LAW_RECEIPTS = 3000  # More would add cost and no precision.
 _DETECTION_SIGMA_S = 0.3  # A detection is decided on and sent this much later or sooner than a heartbeat.
-_LEAST_EFFICIENCY = 0.3  # A step that made up for a lower one would overshoot.
-_FIRST_STEPS = 6  # A run's first fit is reweighted so many times, and each later one twice.
+_LEAST_EFFICIENCY = 0.4  # A step that made up for a lower one would overshoot.
+_FIRST_STEPS = 8  # While many runs are young, a fit is reweighted so many times. Otherwise once or twice.
+_YOUNG_SHARE = 0.3
+_FIT_GAP_S = 900.0  # Heartbeats bring too little news to fit them more often than this.
+_FARTHEST_PULL_S = 30.0
 _SWING_GAP_S = 3 * 3600.0  # The crystals' swing is learned again after this long.
 _SWING_RUNS = 60  # So many runs are enough to learn it from.
 _FIRST_DRIFTS = 3.0  # The first guess of the drifts' sigma counts as so many clocks.
-_LEAST_DRIFT_SIGMA = 2e-6
+_DRIFT_SIGMAS = (2e-6, 200e-6)  # from a compensated crystal's to a ceramic resonator's
 _LAG_SIGMA_S = 0.1  # Arrays' steady delays differ by about this, as by their rates of sending,
 _LAG_SPREADS = 0.3  # and by this share of the radio's spread, since an uneven radio is a slow one.
-_FASTEST_SHARE = 0.02
-_FASTEST_DELAY_S = 0.1  # Site time takes this share of the reports to have come within this time.
+_FASTEST_DELAY_S = 0.1  # Site time takes the fastest reports to have come within this time.
 _TRUE_SIGMA_S = 5e-4  # A receiver's pulse is far better, but a time may be rounded to a millisecond.
 _DAY_S = 86_400.0  # A true clock's last report is dated to this, so that its row seldom changes.
 
@@ -86,17 +90,23 @@ class Receipts:
         self._base_s = np.zeros(0)
         self.log_scatters = np.zeros(0)
         """By array: the logarithm of how much more than the site's law its delays are spread."""
-        self._swing_s, self._law_learned = -np.inf, False
+        self._swing_s = self._fitted_s = -np.inf
+        self._law_learned, self._num_fitted = False, 0
 
     @property
     def usual_delay_s(self) -> float:
         """What to add to a lead to have the clock's offset from site time."""
-        return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.quantile_s(_FASTEST_SHARE)
+        return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.fastest_s
 
     @property
     def first_lag_sigma_s(self) -> float:
         """How much the arrays' steady delays are taken to differ, until sounds show it."""
         return 0.0 if self.true_clocks else math.hypot(_LAG_SIGMA_S, _LAG_SPREADS * self.law.spread_s)
+
+    @property
+    def has_beats(self) -> bool:
+        """Whether most receipts are of heartbeats, so that the clocks are sharp before a sound comes."""
+        return bool(2 * self._receipts["beat"].sum() > len(self._receipts))
 
     def observe(self, reports: Table) -> list[int]:
         """Return the arrays for which one of these reports is the first of its boot."""
@@ -106,7 +116,7 @@ class Receipts:
             rebooted = self._begin(reports[sorted(firsts.values())])
         arrivals = np.zeros(len(reports), RECEIPT)
         arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
-        arrivals["array_time_s"] = reports["array_time_s"]
+        arrivals["received_s"] = reports["received_s"]
         arrivals["lead_s"] = reports["array_time_s"] - reports["received_s"]
         arrivals["beat"] = reports["kind"] == HEARTBEAT_KIND
         self._arrivals.append(arrivals)
@@ -122,20 +132,24 @@ class Receipts:
         return rows
 
     def fit(self, now_s: float) -> None:
-        """Take in the new receipts, and fit every run that has any."""
+        """Take in the new receipts and fit every run that has any, unless the last fit is still good."""
+        if self.has_beats and now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs):
+            return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
         arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
-        np.maximum.at(self.runs["last_s"], arrivals["run"], arrivals["array_time_s"])
+        np.maximum.at(self.runs["last_s"], arrivals["run"], made_s(arrivals))
+        np.maximum.at(self.runs["heard_s"], arrivals["run"], arrivals["received_s"])
         if self.true_clocks:
             self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
             self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
-        elif len(arrivals) or len(self._receipts):
-            arrivals["fitted_s"] = leads_s(self.runs[arrivals["run"]], arrivals["array_time_s"])
+        elif len(arrivals):
+            arrivals["fitted_s"] = leads_s(self.runs[arrivals["run"]], made_s(arrivals))
             self._receipts = joined(self._receipts, arrivals)
             self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
             self._split_at_steps()
             self._refit(now_s)
         self._forget(now_s)
+        self._fitted_s, self._num_fitted = now_s, len(self.runs)
 
     def posterior(self, rows: Ints, array_times_s: Floats) -> tuple[Floats, Floats, Mask]:
         """Return n runs' leads at (n, k) times, their (n, k, k) covariances, and where receipts bear on them.
@@ -149,7 +163,7 @@ class Receipts:
             :, None, None
         ] * (since_s[:, :, None] * since_s[:, None, :])
         fitted = fits != NO_ROW
-        ages_s = array_times_s - runs["last_s"][:, None]
+        ages_s = array_times_s - (runs["offset_s"] + runs["heard_s"])[:, None]
         if self._fit is not None and fitted.any():
             means_s[fitted], covariances_s2[fitted] = self._fit.at(fits[fitted], ages_s[fitted])
             means_s[fitted] += self._base_s[fits[fitted], None]
@@ -177,14 +191,14 @@ class Receipts:
         receipts = self._receipts
         single = receipts[(receipts["pooled"] == 0) & self.runs["fitted"][receipts["run"]]]
         for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters)):
-            row, time_s = int(first["run"]), float(first["array_time_s"])
+            row, time_s = int(first["run"]), float(made_s(first))
             later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-            before_s = receipts["array_time_s"][(receipts["run"] == row) & ~later].max()
+            before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max()
             run = self.runs[[row]]
             run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
             run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
             run["from_array_time_s"] = min(time_s, before_s + step_s)
-            run["last_s"] = receipts["array_time_s"][later].max()
+            run["last_s"] = made_s(receipts[later]).max()
             self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
             self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
             self._add(run)
@@ -192,20 +206,25 @@ class Receipts:
     def _refit(self, now_s: float) -> None:
         receipts, runs = self._receipts, self.runs
         rows, run = np.unique(receipts["run"], return_inverse=True)
-        counts, ages_s = np.bincount(run), receipts["array_time_s"] - runs["last_s"][receipts["run"]]
+        counts, ages_s = np.bincount(run), receipts["received_s"] - runs["heard_s"][receipts["run"]]
         single = receipts["pooled"] == 0
         if not self._law_learned:
             self.law = DelayLaw.guess(_spread_s(receipts[single]))
         # A young run's line may rest on late receipts alone, so it begins again from the fastest.
-        if (rough := (~runs["fitted"][rows] | (counts < _LAW_RUN))[run]).any():
-            lowest_s = self.law.quantile_s(1 / (1 + counts.mean()))
-            receipts["fitted_s"][rough] = _envelope_s(run, ages_s, receipts["lead_s"])[rough] + lowest_s
+        if (rough := (young := ~runs["fitted"][rows] | (counts < _LAW_RUN))[run]).any():
+            line = ages_s[rough], receipts["lead_s"][rough], self.law.spread_s, self.crystals.drift_sigma
+            # The more receipts a run has, the nearer its fastest is to the fastest of all.
+            fastest_s = self.law.fastest_s * (1 - 1 / counts[run[rough]]) ** 2
+            receipts["fitted_s"][rough] = envelope_s(run[rough], *line) + fastest_s
         self._base_s = np.zeros(len(rows))
         self._base_s[run] = receipts["fitted_s"]
         pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
-        typical = single & (receipts["beat"] | ~self._has_beats())
-        teaching, arrays = np.flatnonzero(typical & (counts[run] >= _LAW_RUN)), runs["array"][receipts["run"]]
-        for _ in range(2 if runs["fitted"][rows].all() else _FIRST_STEPS):
+        typical = single & (receipts["beat"] | (not self.has_beats))
+        teaching, arrays = (
+            np.flatnonzero(typical & (counts[run] >= (_LAW_RUN if self.has_beats else _LEAST_RECEIPTS))),
+            runs["array"][receipts["run"]],
+        )
+        for _ in range(_FIRST_STEPS if young.mean() > _YOUNG_SHARE else 1 + young.any()):
             held_out_s = self._reweigh(pool, run, ages_s)[teaching]
             if len(teaching) >= _LAW_RECEIPTS:
                 held_out_s /= np.exp(self.log_scatters[arrays[teaching]])
@@ -216,8 +235,9 @@ class Receipts:
         self._write_lines(rows, now_s)
         self._learn_crystals(rows, now_s)
 
-    def _has_beats(self) -> bool:
-        return bool(self._receipts["beat"].mean() > 0.5)
+    def _gains(self, receipts: Table) -> Floats:
+        steady = self._law_learned & (np.bincount(self._receipts["run"])[receipts["run"]] >= _LEAST_RECEIPTS)
+        return np.where(steady, 1 / max(self.law.efficiency, _LEAST_EFFICIENCY), 1.0)
 
     def _weigh(self, receipts: Table) -> tuple[Floats, Floats]:
         """Return each receipt's precision, and the delay that it is taken to have had.
@@ -228,10 +248,11 @@ class Receipts:
         scatters = np.exp(self.log_scatters[self.runs["array"][receipts["run"]]])
         delays_s = receipts["fitted_s"] - receipts["lead_s"]
         precisions, usual_s = self.law.weigh(delays_s / scatters)
-        steady = np.bincount(self._receipts["run"])[receipts["run"]] >= _LEAST_RECEIPTS
-        gains = np.where(steady, 1 / max(self.law.efficiency, _LEAST_EFFICIENCY), 1.0)
+        gains = self._gains(receipts)
         precisions, usual_s = precisions / scatters**2, delays_s + gains * (usual_s * scatters - delays_s)
-        if self._has_beats():
+        # However late a receipt is, it draws the fit no farther than this.
+        usual_s = delays_s + (usual_s - delays_s).clip(-_FARTHEST_PULL_S, _FARTHEST_PULL_S)
+        if self.has_beats:
             precisions /= 1 + precisions * _DETECTION_SIGMA_S**2 * ~receipts["beat"]
         pooled = receipts["pooled"] > 0
         precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
@@ -251,7 +272,9 @@ class Receipts:
         fitted_s, covariances_s2 = self._fit.at(slice(None), np.hstack([times_s, ends_s]))
         drifts = (fitted_s[:, -1] - fitted_s[:, -2]) / AHEAD_S
         within_s = drifts[run] * (ages_s - times_s.ravel()[pool])
-        receipts["fitted_s"] = self._base_s[run] + fitted_s[:, :-2].ravel()[pool] + within_s
+        moves_s = self._base_s[run] + fitted_s[:, :-2].ravel()[pool] + within_s - receipts["fitted_s"]
+        # The next weights are taken at a point part of the way there, since a whole step can overshoot.
+        receipts["fitted_s"] += moves_s / self._gains(receipts)
         variances_s2 = np.diagonal(covariances_s2, axis1=1, axis2=2)[:, :-2].ravel()[pool]
         leverages, delays_s = (
             (precisions * variances_s2).clip(0, 0.5),
@@ -263,8 +286,8 @@ class Receipts:
         """Write each fitted run's row: for the present if it is its array's newest, or else for its end."""
         runs = self.runs[rows]
         newest = self.present(int(self.runs["array"].max()) + 1)[runs["array"]] == rows
-        now_shown_s = np.maximum(now_s + self._base_s, runs["last_s"])
-        times_s = np.where(newest, now_shown_s, runs["last_s"])[:, None] + [0.0, AHEAD_S]
+        self.runs["offset_s"][rows] = self._base_s
+        times_s = (self._base_s + np.where(newest, now_s, runs["heard_s"]))[:, None] + [0.0, AHEAD_S]
         write_lines(runs, times_s[:, 0], *self.posterior(rows, times_s)[:2])
         runs["wander"], runs["fitted"] = self.crystals.wander, True
         self.runs[rows] = runs
@@ -273,7 +296,7 @@ class Receipts:
         runs, prior = self.runs[rows], self.crystals.drift_sigma
         known = (1 - (runs["drift_sigma"] / prior) ** 2).clip(0)
         squares = np.square(runs["drift"]).sum() + _FIRST_DRIFTS * Crystals().drift_sigma ** 2
-        sigma = max(float(np.sqrt(squares / (known.sum() + _FIRST_DRIFTS))), _LEAST_DRIFT_SIGMA)
+        sigma = float(np.sqrt(squares / (known.sum() + _FIRST_DRIFTS)).clip(*_DRIFT_SIGMAS))
         self.crystals = replace(self.crystals, drift_sigma=sigma)
         if self._fit is not None and self._law_learned and now_s >= self._swing_s + _SWING_GAP_S:
             longest = np.argsort(runs["first_s"] - runs["last_s"], kind="stable")[:_SWING_RUNS]
@@ -285,7 +308,7 @@ class Receipts:
         runs, receipts = self.runs, self._receipts
         newest = self.present(int(runs["array"].max(initial=0)) + 1)[runs["array"]] == np.arange(len(runs))
         idle_s = now_s - (runs["last_s"] - runs["offset_s"])
-        age_s = runs["last_s"][receipts["run"]] - receipts["array_time_s"]
+        age_s = runs["heard_s"][receipts["run"]] - receipts["received_s"]
         later = ranks(receipts["run"][::-1])[::-1]
         kept = (newest | (idle_s < AHEAD_S))[receipts["run"]] & (
             (age_s < MEMORY_S) | (later < _LEAST_RECEIPTS)
@@ -335,6 +358,7 @@ def _runs_of(previous: Calibration) -> Table:
         ends_s = runs[f"{end}_array_time_s"]
         ends_s[np.isclose(ends_s, bound + clocks["offset_s"], rtol=0, atol=60.0)] = beyond
     runs["first_s"], runs["last_s"] = -np.inf, runs["reference_array_time_s"]
+    runs["heard_s"] = -np.inf
     runs = runs[np.lexsort((runs["first_id"], present))]
     last_rows = {key: row for row, key in enumerate(runs[["array", "boot", "first_id"]].tolist())}
     return np.asarray(runs[sorted(last_rows.values())])
@@ -343,34 +367,18 @@ def _runs_of(previous: Calibration) -> Table:
 def _spread_s(receipts: Table) -> float:
     """Return the span of the middle half of the delays, from the differences of receipts in a row."""
     receipts = receipts[np.argsort(receipts["run"], kind="stable")]
-    differences_s = np.abs(np.diff(receipts["lead_s"]))[np.diff(receipts["run"]) == 0]
+    near = (np.diff(receipts["run"]) == 0) & (np.diff(receipts["received_s"]) < 2 * AHEAD_S)
+    differences_s = np.abs(np.diff(receipts["lead_s"]))[near]
     return float(np.median([*differences_s / _DIFFERENCE_PER_SPREAD, *[_FIRST_SPREAD_S] * _FIRST_PAIRS]))
-
-
-def _envelope_s(run: Ints, ages_s: Floats, leads_s: Floats) -> Floats:
-    """Return, for each receipt, a line that rests on the fastest deliveries of its run."""
-    count = int(run.max()) + 1
-    span_s, counts = np.zeros(count), np.bincount(run)
-    np.maximum.at(span_s, run, -ages_s)
-    half = 2 * run + (-ages_s < span_s[run] / 2)
-    best = np.zeros(2 * count, np.int64)
-    order = np.argsort(leads_s, kind="stable")
-    best[half[order]] = order
-    rise_s, apart_s = (np.diff(values[best].reshape(-1, 2))[:, 0] for values in (leads_s, ages_s))
-    telling = (np.bincount(half, minlength=2 * count).reshape(-1, 2).min(axis=1) >= 3) & (apart_s > AHEAD_S)
-    slopes = np.where(telling & (counts >= _LAW_RUN), rise_s / np.maximum(apart_s, AHEAD_S), 0.0)[run]
-    highest_s = np.full(count, -np.inf)
-    np.maximum.at(highest_s, run, leads_s - slopes * ages_s)
-    return np.asarray(highest_s[run] + slopes * ages_s)
 
 
 def _pooled(receipts: Table, precisions: Floats, usual_s: Floats) -> Table:
     """Return one row for each run and hour of these receipts."""
-    hours = receipts["run"] + 1j * (receipts["array_time_s"] // 3600.0)
+    hours = receipts["run"] + 1j * (receipts["received_s"] // 3600.0)
     _, firsts, hour = np.unique(hours, return_index=True, return_inverse=True)
     pools = receipts[firsts]
     pools["pooled"] = np.bincount(hour, precisions)
-    for name, shift_s in (("array_time_s", 0.0), ("lead_s", usual_s), ("fitted_s", 0.0)):
+    for name, shift_s in (("received_s", 0.0), ("lead_s", usual_s), ("fitted_s", 0.0)):
         beyond = receipts[name] + shift_s - pools[name][hour]
         pools[name] += np.bincount(hour, precisions * beyond) / pools["pooled"]
     return np.asarray(pools)

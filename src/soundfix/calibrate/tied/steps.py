@@ -11,12 +11,17 @@ from soundfix.model.tables import ranks
 
 _LEAST_STEP_S = 0.1  # A slighter step is followed as if the clock wandered.
 _CLOCK_SIGMAS = 4.0
-_EARLIEST_SHARE = 0.005  # With a spread to spare, no report comes sooner than this share of them do.
+_EARLIEST = 1.5  # With a spread to spare, no report beats the median by this many times what the fastest do.
 _LATE_SHARE = 0.85  # A report that is later than this share of them, by a spread, is late.
 _LATE_RECEIPTS = 4  # So many in a row that are late alike show a step back. A backlog drains instead.
 _LATE_SPAN_S = 30.0  # They must span this long, since one hold-up of the radio delays a burst alike.
 _ALIKE_SPREADS = 3.0
 _SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that those were late.
+
+
+def made_s(receipts: Table) -> Floats:
+    """Return the time that each `RECEIPT` row's report bore, on its array's clock."""
+    return np.asarray(receipts["received_s"] + receipts["lead_s"])
 
 
 def find_steps(
@@ -30,10 +35,8 @@ def find_steps(
     delays_s, own = receipts["fitted_s"] - receipts["lead_s"], runs[receipts["run"]]
     scatters = np.maximum(scatters[own["array"]], 1.0)
     spreads_s = law.spread_s * scatters
-    margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(
-        own, receipts["array_time_s"]
-    )
-    early = delays_s < scatters * law.quantile_s(_EARLIEST_SHARE) - margins_s
+    margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(own, made_s(receipts))
+    early = delays_s < scatters * _EARLIEST * law.fastest_s - margins_s
     late = (
         delays_s > np.minimum(scatters * law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spreads_s) + margins_s
     )
@@ -53,6 +56,6 @@ def find_steps(
             after = rows[np.flatnonzero(~late[rows])[-1] + 1 :]
             least_s = delays_s[after].min()
             alike = after[delays_s[after] < least_s + _ALIKE_SPREADS * spread_s + _LEAST_STEP_S]
-            received_s = receipts["array_time_s"][alike] - receipts["lead_s"][alike]
+            received_s = receipts["received_s"][alike]
             if len(alike) >= _LATE_RECEIPTS and np.ptp(received_s) >= _LATE_SPAN_S:
                 yield receipts[after[0]], -float(np.median(delays_s[alike]))
