@@ -1,4 +1,4 @@
-"""A first line for a clock: the one that rests on its fastest deliveries, and has the others just below it."""
+"""A first line for a clock, which rests on its fastest deliveries and has the others just below it."""
 
 import numpy as np
 

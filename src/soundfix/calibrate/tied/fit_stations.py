@@ -84,7 +84,7 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     errors_s = -np.matvec(shared_s2, pulls)
     errors_s2 = clock_s2[:, width:, width:] - shared_s2 @ time_precision @ shared_s2.mT
     table["offsets_s"], table["offset_covariance_s2"] = leads_s + errors_s[:, :2], errors_s2[:, :2, :2]
-    table["lag_s"], table["lag_variance_s2"] = errors_s[:, 2], errors_s2[:, 2, 2]
+    table["lag_s"], table["lag_variance_s2"] = errors_s[:, 2], errors_s2[:, 2, 2].clip(0)
     _move(table, steps, covariances)
     _count(
         table,
@@ -127,7 +127,10 @@ def _clock_prior(
     )
     rows = grid[filled]
     times_s[filled], boots[filled] = seen["array_time_s"][rows], seen["boot"][rows]
-    own = (boots == runs["boot"][:, None]) & (times_s >= runs["from_array_time_s"][:, None])
+    own = boots == runs["boot"][:, None]
+    # A clock that has stepped back shows some times twice, so the run is told by the sound's own time.
+    begun_s = np.broadcast_to((runs["from_array_time_s"] - runs["offset_s"])[:, None], grid.shape)
+    own[filled] &= evidence.sounds["time_s"][seen["sound"][rows]] >= begun_s[filled]
     wanted_s = np.hstack([np.where(own, times_s, now_s), now_s + np.array([0.0, AHEAD_S])])
     leads_s, exact_s2, exact = receipts.posterior(run_rows, wanted_s)
     exact[:, :width] &= own

@@ -9,7 +9,7 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.tied.evidence import TIME, Evidence
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, has_heading
 
 COMPASS_SIGMA_RAD = 0.12
@@ -27,6 +27,8 @@ _FEWEST_COMPASSES = 5  # Fewer say nothing of the survey as a whole.
 _SLIGHT_RAD = 0.08  # A shared error is taken out if it passes this plus what chance would give,
 _CHANCE_RAD = 0.4  # which is this over the root of the number of compasses.
 _WORST_SURVEY_RAD = 0.3  # A compass and a sighting differ by a median of about 0.11, and by chance by 1.6.
+_MOST_TURNED_SHARE = 0.2  # of the headings in use, those that may be expected to be wrong
+_CHECKS_LAST_S = 3 * 86_400.0  # What reboots did before this says little of what the newest have done.
 
 
 def wrapped(angles_rad: Floats) -> Floats:
@@ -124,3 +126,23 @@ def _winners(headings_rad: Floats, votes: Floats) -> tuple[Floats, Floats, Float
     backing = backing[np.arange(len(votes)), (backing.sum(axis=2) + votes / 2).argmax(axis=1)]
     won = backing.sum(axis=1)
     return np.angle((backing * np.exp(1j * headings_rad)).sum(axis=1)), won, won / (votes.sum(axis=1) + 1e-9)
+
+
+def doubted_headings(evidence: Evidence, boots: Ints, now_s: float) -> Mask:
+    """Return the stations whose headings should not be used until a sound has borne them out.
+
+    `boots` has each array's present one. An array that has rebooted may have been rehung. A fit outvotes a
+    few such, but not a whole round of batteries, unless the arrays heard since then have mostly not turned.
+    """
+    stations, seen = evidence.stations, evidence.seen[evidence.seen["reliability"] > 0]
+    times_s = evidence.sounds["time_s"][seen["sound"]]
+    order = np.lexsort((times_s, seen["array"]))
+    seen, times_s, last_boots = seen[order], times_s[order], boots[stations["array"]]
+    last_boots[seen["station"]] = seen["boot"]
+    aimed = has_heading(stations) & (stations["until_s"] == np.inf)
+    rebooted = aimed & (last_boots != boots[stations["array"]])
+    checked = (
+        (np.diff(seen["array"]) == 0) & (np.diff(seen["boot"]) != 0) & (times_s[1:] > now_s - _CHECKS_LAST_S)
+    )
+    turned_share = ((checked & (np.diff(seen["station"]) != 0)).sum() + 1) / (checked.sum() + 2)
+    return np.asarray(rebooted & (turned_share * rebooted.sum() > _MOST_TURNED_SHARE * aimed.sum()))

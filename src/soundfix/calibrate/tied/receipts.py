@@ -14,7 +14,7 @@ from soundfix.calibrate.state.chart import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
-from soundfix.calibrate.tied.steps import find_steps, made_s
+from soundfix.calibrate.tied.steps import find_steps
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, Calibration
 from soundfix.model.report import HEARTBEAT_KIND
@@ -137,13 +137,14 @@ class Receipts:
             return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
         arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
-        np.maximum.at(self.runs["last_s"], arrivals["run"], made_s(arrivals))
+        np.maximum.at(self.runs["last_s"], arrivals["run"], _made_s(arrivals))
         np.maximum.at(self.runs["heard_s"], arrivals["run"], arrivals["received_s"])
         if self.true_clocks:
             self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
             self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
         elif len(arrivals):
-            arrivals["fitted_s"] = leads_s(self.runs[arrivals["run"]], made_s(arrivals))
+            own = self.runs[arrivals["run"]]
+            arrivals["fitted_s"] = leads_s(own, arrivals["received_s"] + own["offset_s"])
             self._receipts = joined(self._receipts, arrivals)
             self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
             self._split_at_steps()
@@ -191,15 +192,16 @@ class Receipts:
         receipts = self._receipts
         single = receipts[(receipts["pooled"] == 0) & self.runs["fitted"][receipts["run"]]]
         for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters)):
-            row, time_s = int(first["run"]), float(made_s(first))
+            row, time_s = int(first["run"]), float(_made_s(first))
             later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-            before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max()
+            before_s = _made_s(receipts[(receipts["run"] == row) & ~later]).max()
             run = self.runs[[row]]
             run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
             run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
             run["from_array_time_s"] = min(time_s, before_s + step_s)
-            run["last_s"] = made_s(receipts[later]).max()
+            run["last_s"] = _made_s(receipts[later]).max()
             self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
+            self.runs["heard_s"][row] = first["received_s"]
             self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
             self._add(run)
 
@@ -327,6 +329,11 @@ class Receipts:
             )
             self._fit_rows = self._fit_rows[remembered]
             self._newest = {key: row for row, key in enumerate(self.runs[["array", "boot"]].tolist())}
+
+
+def _made_s(receipts: Table) -> Floats:
+    """Return the time that each `RECEIPT` row's report bore, on its array's clock."""
+    return np.asarray(receipts["received_s"] + receipts["lead_s"])
 
 
 def leads_s(runs: Table, array_times_s: Floats) -> Floats:

@@ -19,11 +19,6 @@ _ALIKE_SPREADS = 3.0
 _SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that those were late.
 
 
-def made_s(receipts: Table) -> Floats:
-    """Return the time that each `RECEIPT` row's report bore, on its array's clock."""
-    return np.asarray(receipts["received_s"] + receipts["lead_s"])
-
-
 def find_steps(
     receipts: Table, runs: Table, law: DelayLaw, scatters: Floats
 ) -> Iterator[tuple[Table, float]]:
@@ -35,7 +30,9 @@ def find_steps(
     delays_s, own = receipts["fitted_s"] - receipts["lead_s"], runs[receipts["run"]]
     scatters = np.maximum(scatters[own["array"]], 1.0)
     spreads_s = law.spread_s * scatters
-    margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(own, made_s(receipts))
+    margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(
+        own, receipts["received_s"] + own["offset_s"]
+    )
     early = delays_s < scatters * _EARLIEST * law.fastest_s - margins_s
     late = (
         delays_s > np.minimum(scatters * law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spreads_s) + margins_s

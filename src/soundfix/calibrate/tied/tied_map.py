@@ -19,12 +19,13 @@ from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
 from soundfix.calibrate.tied.handedness import looks_mirrored, reflected, with_other_hand
+from soundfix.calibrate.tied.headings import doubted_headings
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, Calibration, are_mirrored
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, are_mirrored
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
@@ -155,11 +156,15 @@ class TiedMap:
         )
         checks = check_ties(evidence, receipts.true_clocks)
         num_regions = int(plan.tied["region"].max(initial=0)) + 1
+        arrays = tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks)
+        placements = tables.placements_of(evidence.stations, checks)
+        doubted = doubted_headings(evidence, arrays["boot"], now_s)[evidence.stations["placed"]]
+        placements["heading_sigma_rad"][doubted] = UNKNOWN_HEADING_RAD
         return Calibration(
             plan.frames,
             tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
-            tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks),
-            tables.placements_of(evidence.stations, checks),
+            arrays,
+            placements,
             clocks,
             evidence.noise,
             rejected,
