@@ -1,10 +1,13 @@
 """The page wakes a ranger, and gets him to the place."""
 
+import json
 import re
 
 from playwright.sync_api import expect
 
-from tests.web.scripted import degrees, region, wait_for
+from soundfix.cluster.files.settings import SiteSettings
+from tests.connectors.test_waking_the_right_ranger import ring
+from tests.web.scripted import Node, degrees, region, wait_for
 from tests.web.test_map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401
 from tests.web.test_map_page_edges import RED
 
@@ -136,3 +139,24 @@ def test_a_shot_with_no_place_yet_rings_and_gives_its_area_and_then_its_place(no
     )
     expect(page.locator("#facts")).to_contain_text("Not sure: between")
     expect(page.locator("#degraded")).to_contain_text("r1")
+
+
+def test_a_ranger_can_keep_to_one_section(tmp_path, visit):
+    rings = {"<b>North": ring(0, 1000, 1000, 2000), "South": ring(0, 0, 1000, 1000)}
+    features = [
+        {"properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [corners]}}
+        for name, corners in rings.items()
+    ]
+    (tmp_path / "sections.json").write_text(json.dumps({"features": features}))
+    with Node(tmp_path, site=SiteSettings(sections=tmp_path / "sections.json")) as node:
+        node.publish(node.line(500, 500), node.line(500, 1500), regions=[region(box_m=(0, 0, 1000, 2000))])
+        page = visit(node.url)
+        expect(page.locator("#map .section")).to_have_text(list(rings))
+        expect(rows(page)).to_have_count(2)
+        page.select_option("#section", "South")
+        expect(rows(page)).to_have_count(1)
+        page.reload()
+        expect(page.locator("#link")).to_have_text("Live")
+        node.publish(node.line(100, 1900), node.line(100, 100, kind="chainsaw"))
+        expect(rows(page)).to_contain_text(["Chainsaw", "Gunshot"])
+        expect(rows(page)).to_have_count(2)

@@ -111,9 +111,9 @@ export class Feed {
   #connection = null;
 
   /** The listener has connected(), location(line), region(state), marks(), and gone() for an expired cursor. */
-  constructor(after, kind, listener) {
+  constructor(after, filter, listener) {
     this.after = after;
-    this.#run(kind, listener);
+    this.#run(filter, listener);
   }
 
   get live() {
@@ -125,7 +125,7 @@ export class Feed {
     this.#connection.abort();
   }
 
-  async #run(kind, listener) {
+  async #run(filter, listener) {
     let failures = 0;
     while (!this.#stopped) {
       const base = bases[0];
@@ -133,7 +133,7 @@ export class Feed {
       let heardMs = performance.now();
       const watchdog = setInterval(() => performance.now() - heardMs > SILENCE_MS && connection.abort(), 250);
       try {
-        const query = { after: this.after, kind, marks: true, keepalive: KEEPALIVE_S };
+        const query = { after: this.after, ...filter, marks: true, keepalive: KEEPALIVE_S };
         const response = await call("feed", query, {}, connection);
         failures = 0;
         listener.connected();

@@ -27,6 +27,7 @@ class Page {
   #operator = new Operator(this);
   #regions = new Map();
   #status = null;
+  #sections = null;
   #feed = null;
   #openedS = Date.now() / 1000;
   #loads = 0;
@@ -142,6 +143,7 @@ class Page {
           throw error;
         });
         if (first) this.#welcome(firstTab);
+        this.#sections ??= await this.#loadSections();
         if (this.#feed) {
           this.#feed.end = Number(this.#status.cursor);
           this.#loadDue ||= this.#feed.isConnected && api.nowS() - this.#feed.heardS > RELOAD_BEHIND_S;
@@ -150,7 +152,8 @@ class Page {
         await this.#ranger.refresh();
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
-        if (error.status === 403) signOut("That is a device token, which may only send reports.");
+        if (error.status === 403)
+          signOut(this.#status ? `${capital(error.message)}.` : "That is a device token, which may only send reports.");
         this.#showKept();
         // Any other failure is tried again, and the banner tells whether the feed is live meanwhile.
       }
@@ -174,6 +177,14 @@ class Page {
     this.report(api.get("basemap").then((features) => this.#map.setBasemap(features)));
   }
 
+  async #loadSections() {
+    const sections = await api.get("sections");
+    this.#map.setSections(sections);
+    const own = sections.features.filter(({ properties }) => properties.own);
+    this.#ranger.offerSections(own.map(({ properties }) => properties.name));
+    return sections;
+  }
+
   async #load() {
     const load = ++this.#loads;
     this.#loadDue = true;
@@ -183,7 +194,7 @@ class Page {
     show();
     [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
     this.#feed?.stop();
-    this.#feed = new api.Feed(cursor, this.#ranger.kinds.kind, {
+    this.#feed = new api.Feed(cursor, { kind: this.#ranger.kinds.kind, section: this.#ranger.section }, {
       connected: () => (this.#regions.clear(), this.#marksDue()),
       marks: () => this.#marksDue(),
       location: (line) => this.#ranger.take(line),

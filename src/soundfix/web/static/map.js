@@ -92,6 +92,14 @@ export class SiteMap {
     this.#basemap.addLayer(L.geoJSON(features, { style, pointToLayer, interactive: false }));
   }
 
+  /** Outline and name the sections, which are GeoJSON features. */
+  setSections(features) {
+    const style = ({ properties }) => ({ color: "#93a89d", weight: 1, dashArray: "3 5", fill: false, opacity: properties.own ? 1 : 0.4 });
+    const onEachFeature = ({ properties }, layer) =>
+      layer.bindTooltip(element("span", "", properties.name), { permanent: true, direction: "center", className: "section" });
+    this.#basemap.addLayer(L.geoJSON(features, { style, onEachFeature, interactive: false }));
+  }
+
   setSpace(space) {
     if (space === this.space) return;
     [this.space, this.moved] = [space, false];

@@ -13,7 +13,7 @@ const MAX_CHANGE_ROWS = 100;
 const STALE_S = 8;
 // A calibration is some 350 bytes an array. This keeps a large site from costing more than 1 Mbit/s.
 const ARRAYS_PER_S = 400;
-// New arrays, ties and test sounds change what the calibration needs, also with no new epoch.
+// The site's problems, and what the calibration needs, also change with no new epoch.
 const NEEDS_EVERY_S = 10;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
 
@@ -34,6 +34,7 @@ export class Operator {
   #condition = null;
   #ties;
   #list;
+  #problems = [];
   #needsS = -Infinity;
   #fetched = { version: "", atS: -Infinity };
   #page;
@@ -56,9 +57,11 @@ export class Operator {
     const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
     const version = `${status.epoch} ${Object.values(status.arrays)} ${this.#ties.version} ${silent(condition)}`;
     const isDue = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
-    const [lines, needs] = await Promise.all([
+    const isSlowDue = isDue || nowS() > this.#needsS + NEEDS_EVERY_S;
+    const [lines, needs, found] = await Promise.all([
       isDue ? calibration() : this.#lines,
-      isDue || nowS() > this.#needsS + NEEDS_EVERY_S ? get("calibration/needs") : null,
+      isSlowDue ? get("calibration/needs") : null,
+      isSlowDue ? get("problems") : null,
     ]);
     if (isDue) [this.#fetched, this.#changes] = [{ version, atS: nowS() }, groupChanges(lines)];
     if (isDue || silent(condition) !== silent(this.#condition)) {
@@ -72,7 +75,7 @@ export class Operator {
     }
     [this.#status, this.#lines, this.#condition, this.failure] = [status, lines, condition, null];
     this.overlay = placeOverlay(overlay);
-    if (needs) [this.needs, this.#needsS] = [needs, nowS()];
+    if (isSlowDue) [this.needs, this.#problems, this.#needsS] = [needs, found.problems, nowS()];
   }
 
   /** Open an array that was tapped on the map, and start a tie for it. */
@@ -94,6 +97,7 @@ export class Operator {
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
     // An array that has just reported has no line until they are next fetched.
     this.#list.render(this.#arrays, Math.max(0, total - this.#arrays.length), this.#condition);
+    fill(byId("problems"), this.#problems.map(({ title }) => item({ tone: "warn", title })));
     fill(byId("needs"), (this.needs?.summary ?? []).map((text) => element("li", "", text)));
     this.#renderChanges();
     this.#ties.render(this.#lines);

@@ -58,7 +58,7 @@ export class Ranger {
     for (const [id, state] of Object.entries(recall("filters") ?? {})) Object.assign(byId(id), state);
     this.#span = chosenSpan() ?? this.#span;
     byId("custom").hidden = byId("span").value !== "custom";
-    for (const id of ["span", "since", "until", "filters"]) byId(id).onchange = () => this.#filter();
+    for (const id of ["span", "since", "until", "filters", "section"]) byId(id).onchange = () => this.#filter();
     addEventListener("popstate", ({ state }) => this.#show(state?.incident ?? null));
     byId("export").onchange = () => page.report(this.#export());
     byId("more").onclick = () => page.report(this.#more());
@@ -66,7 +66,19 @@ export class Ranger {
     byId("copy").onclick = copyCoordinates;
   }
 
+  /** Offer the sections that this token may see, and choose the one that this tab last had. */
+  offerSections(names) {
+    byId("section").append(...names.map((name) => new Option(name)));
+    const kept = recall("section");
+    Object.assign(byId("section"), { hidden: names.length < 2, value: names.includes(kept) ? kept : "" });
+  }
+
+  get section() {
+    return byId("section").value || undefined;
+  }
+
   #filter() {
+    remember("section", byId("section").value);
     const stateOf = ({ id, value, checked }) => [id, { value, checked }];
     remember("filters", Object.fromEntries(FILTERS.map(byId).map(stateOf)));
     byId("custom").hidden = byId("span").value !== "custom";
@@ -97,7 +109,7 @@ export class Ranger {
   /** Fetch the history that the filters ask for. Call the result to put it on show. */
   async load() {
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
-    const query = { ...timesOf(span), ...this.kinds, order: "newest", limit: PAGE };
+    const query = { ...timesOf(span), ...this.kinds, section: this.section, order: "newest", limit: PAGE };
     const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
     for (const summary of page.incidents) store.addSummary(summary);
     for (const line of events) if (line.status === "delayed") store.addLine(line);
@@ -270,7 +282,7 @@ export class Ranger {
     const format = byId("export").value;
     byId("export").value = "";
     const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
-    await save("incidents", { ...timesOf(this.#span), ...this.kinds, verdict, format });
+    await save("incidents", { ...timesOf(this.#span), ...this.kinds, section: this.section, verdict, format });
   }
 }
 
