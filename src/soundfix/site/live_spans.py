@@ -15,6 +15,7 @@ import numpy as np
 
 from soundfix.calibrate.state.chart import site_time_s
 from soundfix.calibrate.state.leads import MOST_DRIFT, steady_s
+from soundfix.calibrate.state.links import LONGEST_LAG_S
 from soundfix.calibrate.state.radio import Radio
 from soundfix.locate.kernel import Record, kernel
 from soundfix.model.arrays import Table
@@ -32,6 +33,7 @@ _LEAST_GAIN = 1 / 8  # a lead is the mean of about so many deliveries
 _DRAINING_DELIVERIES = 2
 _DRAINING_GAP_S = 10.0
 _RETURN_TOLERANCES = 4.0
+_HELD_UP_DELIVERIES = 3  # a sound and its echoes
 
 _SPAN = np.dtype(
     [
@@ -145,6 +147,10 @@ def made_between(
         if is_within and abs(made_s - heard_s) < tolerance_s + slack_s:
             drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
             return min(made_s, heard_s) - slack_s - drifted_s - lag_s, heard_s
+        # A report that a detector or one resend has held up is no backlog, unless many others are off too.
+        is_alone = index == count - 1 and row["num_off"] <= _HELD_UP_DELIVERIES
+        if is_alone and heard_s > span["last_s"] and 0 < heard_s - made_s < LONGEST_LAG_S:
+            return made_s - tolerance_s - MOST_DRIFT * (heard_s - span["last_s"]) - lag_s, heard_s
         made_s = shown_s - _lead_at_s(span, made_s)
         slack_s = tolerance_s + _bend_s(span, made_s)
         if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:

@@ -20,7 +20,8 @@ from soundfix.site.epoch import Epoch
 from soundfix.site.link_lags import heed_sound
 from soundfix.site.live_spans import LiveSpans, has_open_break, made_between
 
-# Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much.
+# Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much,
+# and by the usual delay, since a radio that varies more is slower too.
 _HIDDEN_DELAY_S = 0.4
 _WAY_ERROR_S = 0.05  # what the air's error adds to that of a sound's time
 _ERROR_S_PER_M = 2 / 340  # of the semi-major: sound takes this to travel two, and hardly any is further out
@@ -67,7 +68,7 @@ class Onsets(NamedTuple):
         before_s, after_s, is_open = _errors_s(
             self.reports, self.onsets_s, self.time_s, spans.rows, usual_s, tolerance_s
         )
-        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S
+        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S - usual_s
         latest_s = self.time_s + after_s + self.error_s
         return Bounds(math.floor(earliest_s * 100) / 100, math.ceil(latest_s * 100) / 100, is_open)
 

@@ -7,7 +7,7 @@ from soundfix.calibrate.state.links import Links
 from soundfix.calibrate.state.shared_lags import SharedLags
 from soundfix.model.arrays import Floats, Ints, Table
 
-_QUANTILES = (0.02, 0.25, 0.5, 0.75, 0.9)  # for a prompt delay, the spread, the usual one and a slow one
+QUANTILES = (0.02, 0.25, 0.5, 0.75, 0.9)  # for a prompt delay, the spread, the usual one and a slow one
 _FIRST_DELAYS_S = (0.2, 0.3, 0.5, 0.7, 1.0)  # at those, until some are seen
 LONGEST_DELAY_S = 20.0  # a longer one is a backlog's
 _MEMORY_REPORTS, _MOST_WEIGHT = 2000.0, 0.1  # however many reports one look has, it may be at an odd moment
@@ -47,7 +47,7 @@ class Radio:
 
     def excess_of_s(self, share: float) -> float:
         """Return `excess_s` for the reports of the fastest links, which are this share of all."""
-        return float(np.interp(share / 2, _QUANTILES, self._delays_s) - self._delays_s[0])
+        return float(np.interp(share / 2, QUANTILES, self._delays_s) - self._delays_s[0])
 
     @property
     def slow_s(self) -> float:
@@ -73,7 +73,7 @@ class Radio:
             self._gathered_s = np.zeros(0)
             weight = min(len(usual_s) / _MEMORY_REPORTS, _MOST_WEIGHT)
             self._weight += weight * (1 - self._weight)
-            errors_s = np.quantile(usual_s, _QUANTILES) - self._delays_s
+            errors_s = np.quantile(usual_s, QUANTILES) - self._delays_s
             # Once it is known it changes gradually, so that clocks which step together are still seen to.
             most_s = self.sigma_s if self._weight > _SETTLED_WEIGHT else np.inf
             self._delays_s += errors_s.clip(-most_s, most_s) * weight / self._weight

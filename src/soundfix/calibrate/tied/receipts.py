@@ -11,6 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.state.chart import CLOCK_MEMORY_S
+from soundfix.calibrate.state.radio import QUANTILES
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
@@ -97,6 +98,12 @@ class Receipts:
     def usual_delay_s(self) -> float:
         """What to add to a lead to have the clock's offset from site time."""
         return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.fastest_s
+
+    @property
+    def known_delays_s(self) -> tuple[float, ...]:
+        """`Calibration.radio_delays_s`."""
+        quantiles = QUANTILES if self._law_learned else ()
+        return tuple(round(self.usual_delay_s + self.law.quantile_s(each), 2) for each in quantiles)
 
     @property
     def first_lag_sigma_s(self) -> float:

@@ -170,6 +170,7 @@ class TiedMap:
             rejected,
             last_numbers=dict(plan.numbers),
             ties=ties,
+            radio_delays_s=receipts.known_delays_s,
             lapsed_loans=plan.lapsed_loans,
             kept_sounds=recast(evidence.sounds, KEPT_SOUND),
             sightings=recast(evidence.seen, SIGHTING),
