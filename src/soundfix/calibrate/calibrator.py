@@ -102,7 +102,7 @@ class Calibrator:
         chart, evidence, workers = Chart.resume(previous), Evidence(), workers or InProcess()
         intake = self._intake = Intake(chart)
         self._chart, self._coarse = chart, CoarseTimes()
-        self._ages, self._boot_habits = Ages(chart), BootHabits(chart)
+        self._ages, self._boot_habits = Ages(chart), BootHabits(chart.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(chart), set[str]()
         self._tracker = Tracker(chart, intake, evidence, workers)
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
@@ -123,7 +123,8 @@ class Calibrator:
         """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used."""
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
-        reports = self._boot_habits.steadied(self._ages.deducted(self._aliases.sift(reports, tied)))
+        reports = self._ages.deducted(self._aliases.sift(reports, tied))
+        reports = self._boot_habits.steadied(reports, self._chart.radio.tolerance_s)
         self._intake.observe(reports := self._coarse.muted(reports, self._chart.arrays))
         return reports
 
@@ -181,7 +182,7 @@ class Calibrator:
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
         """Return `Round.unfit`, which needs no round."""
         arrays, names = self._chart.arrays, self._roster.arrays.names
-        unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain())
+        unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain(arrays))
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _listen(self, now_s: float, effort: Effort) -> None:

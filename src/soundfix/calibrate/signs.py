@@ -8,6 +8,7 @@ from enum import IntEnum
 
 import numpy as np
 
+from soundfix.calibrate.state.boot_habits import BootHabits
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
@@ -63,7 +64,7 @@ class Signs:
     """Reads one site's reports in order of id."""
 
     def __init__(self) -> None:
-        self._arrays = np.zeros(0, _ARRAY)
+        self._arrays, self._boot_habits = np.zeros(0, _ARRAY), BootHabits(np.zeros(0, np.int64))
         self._hearers, self._heard_s = np.full(2, -1), np.full(2, -np.inf)
         """The last two arrays to have detected anything, newest first, and when."""
 
@@ -76,7 +77,7 @@ class Signs:
         """Return a `SIGN` for every one of the next `REPORT` rows."""
         if (size := int(reports["array"].max(initial=-1)) + 1) > len(self._arrays):
             self._arrays = widened(self._arrays, 2 * size)
-        signs = np.zeros(len(reports), SIGN)
+        signs, reports = np.zeros(len(reports), SIGN), self._boot_habits.steadied(reports, _STEP_S)
         _find(np.ascontiguousarray(reports), self._arrays, self._hearers, self._heard_s, signs)
         return signs
 

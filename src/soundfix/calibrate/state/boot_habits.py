@@ -9,7 +9,6 @@ A clock that starts again at every wake is of use only in a long wake, and its a
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.leads import MOST_DRIFT
 from soundfix.locate.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
@@ -40,27 +39,26 @@ _HABIT = np.dtype(
 
 
 class BootHabits:
-    """Follows each array of a chart. The chart's own boots carry its verdicts through a restart."""
+    """Follows each array. The boots of the last epoch carry its verdicts through a restart."""
 
-    def __init__(self, chart: Chart) -> None:
-        self._chart, self._habits = chart, np.zeros(len(chart.arrays), _HABIT)
-        self._habits["num_wakes"] = _TELLING_WAKES * (chart.arrays["boot"] == EVERY_BOOT)
+    def __init__(self, boots: Ints) -> None:
+        self._habits = np.zeros(len(boots), _HABIT)
+        self._habits["num_wakes"] = _TELLING_WAKES * (boots == EVERY_BOOT)
 
-    def steadied(self, reports: Table) -> Table:
+    def steadied(self, reports: Table, tolerance_s: float) -> Table:
         """Return `REPORT` rows, in order of id, with `EVERY_BOOT` where the counter means nothing.
 
         Their `seq` is then 0, since it may start again at each wake, and would put reports out of order.
         """
         if (count := int(reports["array"].max(initial=-1)) + 1) > len(self._habits):
             self._habits = widened(self._habits, count)
-        if (waking := _follow(reports, self._habits, self._chart.radio.tolerance_s)).any():
+        if (waking := _follow(reports, self._habits, tolerance_s)).any():
             reports = reports.copy()
             reports["boot"][waking], reports["seq"][waking] = EVERY_BOOT, 0
         return reports
 
-    def explain(self) -> Ints:
-        """Give the chart's arrays whose clocks keep starting again their `refusal`, and return them."""
-        arrays = self._chart.arrays
+    def explain(self, arrays: Table) -> Ints:
+        """Give a chart's arrays whose clocks keep starting again their `refusal`, and return them."""
         counts = widened(self._habits["num_restarts"][: len(arrays)], len(arrays))
         restless = counts >= _TELLING_RESTARTS
         arrays["refusal"][arrays["refusal"] == Refusal.CLOCK_RESTARTS] = Refusal.NONE
