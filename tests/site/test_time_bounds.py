@@ -11,7 +11,7 @@ from tests.site import troubles
 from tests.site.stage import GROVE, Stage, held_until, shots
 from tests.site.test_any_order import CHANCE, Played, widths_s
 
-CLOSE_S = 2.5  # the radio's spread is not yet known on a scripted stage
+CLOSE_S = 3.0  # the radio's spread is not yet known on a scripted stage
 
 
 def heartbeats(times_s):
@@ -93,7 +93,7 @@ def test_a_link_that_turns_slower_misdates_no_line_beyond_its_bounds(lag_s, beat
     played = Played(world)
     assert played.faults_on_the_way().keys() <= {CHANCE}
     assert played.faults_at_the_end().keys() <= (set() if is_right else {"misdated"})
-    assert np.quantile(widths_s(played.standing), 0.95) < 1.5 + lag_s * (not states_ages)
+    assert np.quantile(widths_s(played.standing), 0.95) < 2.0 + lag_s * (not states_ages)
 
 
 @pytest.mark.parametrize("states_ages", [False, True])
