@@ -1,5 +1,10 @@
 # A queued shot from rebooted arrays was dated by its receipt
 
+- **Now.** Such a shot's [bounds](../time-as-an-interval.md) reach back to the last delivery before the reboot, until its arrays have shown a steady lead. With stated ages its `time` is right from the first line.
+- **Test.** `test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds` in `tests/site/test_time_bounds.py`.
+
+## Up to release 0.5.0
+
 - **Found by** an independent test of the calibration's changes (by a model).
 - **How it showed.** A quiet site's uplink was down for 5 to 35 minutes, eight times. Arrays rebooted in each outage, and one shot was fired. Most of those
   shots were dated minutes late for good, and some stood twice.

@@ -1,4 +1,11 @@
-# A backhaul that turns slower moved the site's time (partly open)
+# A backhaul that turns slower moved the site's time
+
+- **Now.** The time is right if gateways state ages, if the slow link is between the radio server and the service, or if regular heartbeats show a lag of under 4 s to be the link's. A step of the
+  service's own clock is seen against uptime and followed at once. With no witness, `time` follows the lag and [the line's bounds](../time-as-an-interval.md) hold the truth. The hour's wait is gone.
+- **What cannot be seen.** A link that slows while most of its arrays have no steady lead, as just after a reboot, leaves no trace, and those sounds are dated late beyond their bounds.
+- **Tests.** `tests/site/test_time_bounds.py`, `tests/calibrate/test_site_time.py` and `tests/connectors/test_server_clock.py`. Those that ask for a right `time` with no witness are still expected to fail.
+
+## Up to release 0.5.0
 
 - **Found by** an independent test of new fixes (by a model).
 - **How it showed.** Every link was 2 s slower for 33 minutes. All 353 shots of that time were dated 2 s late. At 40e3c2e

@@ -1,4 +1,10 @@
-# Clock steps in a quiet forest misdated shots (partly open)
+# Clock steps in a quiet forest misdated shots
+
+- **Now.** Worlds 12, 51, 129, 5030 and 5037 end right, by [three repairs](../time-as-an-interval.md#solving-a-troubled-stretch-again). In 5, 131, 165, 305 and 432, one to five shots end misdated, within their bounds.
+- **Open.** World 426 loses two shots of the 13 s between a reboot to a lower boot and a step. Two shots that reach the arrays together may still swap reports or be taken for one (5, 317, 326, 5009, 5078).
+- **Tests.** `tests/site/test_any_order.py`, `tests/site/test_any_order_hard_worlds.py` and `tests/site/test_time_bounds.py`.
+
+## Up to release 0.5.0
 
 - **Found by** the project's test of troubles in any order, `tests/site/test_any_order.py`.
 - **How it showed.** 12 of seeds 0 to 39 failed, and 15 of seeds 100 to 139. Each had a step, or a restart with the same boot
