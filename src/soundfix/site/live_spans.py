@@ -132,53 +132,90 @@ def made_between(
 
     It shows one time and was heard at another. `read_s` is the same moment by the calibration.
     """
-    spans, count = row["spans"], row["count"]
-    earliest_s, latest_s, newest, most_lag_s = math.inf, -math.inf, -1, 0.0
-    for index in range(count):
-        span = spans[index]
-        if span["first_s"] > heard_s:
-            break
-        lag_s = span["lag_s"] if index < count - 1 else row["link"]["lag_s"]
-        newest, most_lag_s = index, max(most_lag_s, lag_s)
-        made_s = shown_s - _lead_at_s(span, heard_s)
-        slack_s = _bend_s(span, heard_s)
-        # What came before this core began is not known to have been a break.
-        is_within = heard_s <= span["last_s"] or not 0 < row["first_received_s"] <= heard_s
-        if is_within and abs(made_s - heard_s) < tolerance_s + slack_s:
-            drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
-            return min(made_s, heard_s) - slack_s - drifted_s - lag_s, heard_s
-        # A report that a detector or one resend has held up is no backlog, unless many others are off too.
-        is_alone = index == count - 1 and row["num_off"] <= _HELD_UP_DELIVERIES
-        if is_alone and heard_s > span["last_s"] and 0 < heard_s - made_s < LONGEST_LAG_S:
-            return made_s - tolerance_s - MOST_DRIFT * (heard_s - span["last_s"]) - lag_s, heard_s
-        made_s = shown_s - _lead_at_s(span, made_s)
+    spans, newest = row["spans"], _last_begun(row, heard_s)
+    live_s = _earliest_if_live_s(row, newest, shown_s, heard_s, tolerance_s)
+    if live_s < math.inf:
+        return live_s, heard_s
+    earliest_s, latest_s = _within_spans(row, newest, shown_s, heard_s, tolerance_s)
+    if row["count"] == 0 or read_s < spans[0]["first_s"]:
+        # Nothing is known of that time, so the calibration is believed unless a later clock gainsays it.
+        slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
+        if row["count"] and abs(shown_s - spans[0]["first_lead_s"] - read_s) < slack_s:
+            earliest_s = min(earliest_s, read_s - tolerance_s - _lag_s(row, 0))
+            latest_s = max(latest_s, read_s + tolerance_s)
+        elif newest < 0:
+            return min(read_s, heard_s - _lag_s(row, 0)), heard_s
+    if earliest_s == math.inf:
+        earliest_s = _break_began_s(row, newest, min(read_s, heard_s), tolerance_s)
+    # A break between that time and the receipt may have made the clock show the same time again.
+    if newest >= 0 and spans[newest]["last_s"] < heard_s:
+        latest_s = heard_s
+    elif newest > 0:
+        latest_s = max(latest_s, spans[newest]["first_s"])
+    return earliest_s, heard_s if latest_s < earliest_s else min(latest_s, heard_s)
+
+
+@kernel
+def _last_begun(row: Record, time_s: float) -> int:
+    """Return the last span that began by this time, or -1."""
+    for index in range(row["count"] - 1, -1, -1):
+        if row["spans"][index]["first_s"] <= time_s:
+            return index
+    return -1
+
+
+@kernel
+def _earliest_if_live_s(
+    row: Record, newest: int, shown_s: float, heard_s: float, tolerance_s: float
+) -> float:
+    """Return a report's earliest time if it came with about the lead of its span, and else infinity."""
+    if newest < 0:
+        return math.inf
+    span, lag_s = row["spans"][newest], _lag_s(row, newest)
+    made_s, slack_s = shown_s - _lead_at_s(span, heard_s), _bend_s(span, heard_s)
+    # What came before this core began is not known to have been a break.
+    is_within = heard_s <= span["last_s"] or not 0 < row["first_received_s"] <= heard_s
+    if is_within and abs(made_s - heard_s) < tolerance_s + slack_s:
+        drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
+        return float(min(made_s, heard_s) - slack_s - drifted_s - lag_s)
+    # A report that a detector or one resend has held up is no backlog, unless many others are off too.
+    is_alone = newest == row["count"] - 1 and row["num_off"] <= _HELD_UP_DELIVERIES
+    if is_alone and heard_s > span["last_s"] and 0 < heard_s - made_s < LONGEST_LAG_S:
+        return float(made_s - tolerance_s - MOST_DRIFT * (heard_s - span["last_s"]) - lag_s)
+    return math.inf
+
+
+@kernel
+def _within_spans(
+    row: Record, newest: int, shown_s: float, heard_s: float, tolerance_s: float
+) -> tuple[float, float]:
+    """Return bounds on when, in any span, the clock showed this time; infinity first if it never did."""
+    earliest_s, latest_s = math.inf, -math.inf
+    for index in range(newest + 1):
+        span = row["spans"][index]
+        made_s = shown_s - _lead_at_s(span, shown_s - _lead_at_s(span, heard_s))
         slack_s = tolerance_s + _bend_s(span, made_s)
         if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:
-            earliest_s, latest_s = min(earliest_s, made_s - slack_s - lag_s), max(latest_s, made_s + slack_s)
-    if count == 0 or read_s < spans[0]["first_s"]:
-        # Nothing is known of that time, so the calibration is believed unless a later clock gainsays it.
-        made_s = shown_s - spans[0]["first_lead_s"]
-        lag_s = spans[0]["lag_s"] if count > 1 else row["link"]["lag_s"]
-        slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
-        if count and abs(made_s - read_s) < slack_s:
-            earliest_s, latest_s = (
-                min(earliest_s, read_s - tolerance_s - lag_s),
-                max(latest_s, read_s + tolerance_s),
-            )
-        elif newest < 0:
-            return min(read_s, heard_s - lag_s), heard_s
-    if earliest_s == math.inf:
-        earliest_s = min(read_s, heard_s)
-        for index in range(newest, -1, -1):
-            if spans[index]["last_s"] <= min(read_s, heard_s):
-                earliest_s = spans[index]["last_s"] - tolerance_s - most_lag_s
-                break
-    # A break between that time and the receipt may have made the clock show the same time again.
-    if newest >= 0:
-        until_s = heard_s if spans[newest]["last_s"] < heard_s else spans[newest]["first_s"]
-        if newest > 0 or until_s == heard_s:
-            latest_s = max(latest_s, until_s)
-    return earliest_s, heard_s if latest_s < earliest_s else min(latest_s, heard_s)
+            earliest_s = min(earliest_s, made_s - slack_s - _lag_s(row, index))
+            latest_s = max(latest_s, made_s + slack_s)
+    return earliest_s, latest_s
+
+
+@kernel
+def _break_began_s(row: Record, newest: int, time_s: float, tolerance_s: float) -> float:
+    """Return the start of the last break that began by this time; that time itself if none did."""
+    lag_s = 0.0
+    for index in range(newest, -1, -1):
+        lag_s = max(lag_s, _lag_s(row, index))
+        if row["spans"][index]["last_s"] <= time_s:
+            return float(row["spans"][index]["last_s"] - tolerance_s - lag_s)
+    return time_s
+
+
+@kernel
+def _lag_s(row: Record, index: int) -> float:
+    """Return the link's possible lag in one of the spans."""
+    return float(row["spans"][index]["lag_s"] if index < row["count"] - 1 else row["link"]["lag_s"])
 
 
 @kernel
@@ -231,7 +268,7 @@ def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> N
 def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
     for i in range(len(reports)):
         report, row = reports[i], rows[reports[i]["array"]]
-        count, trial, link, shown_s = row["count"], row["trial"], row["link"], report["array_time_s"]
+        count, shown_s = row["count"], report["array_time_s"]
         span, heard_s = row["spans"][max(count - 1, 0)], report["received_s"] - report["age_s"]
         # An age by which a report came before its sound is taken to be faulty.
         same_clock = count > 0 and (report["boot"] == row["boot"] or row["ignores_boots"])
@@ -244,35 +281,44 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
         # A clock that is set at each boot often has about its old lead by chance.
         returned &= same_clock or row["num_off"] == 0
         if not returned or (row["num_off"] >= _DRAINING_DELIVERIES and gap_s < _DRAINING_GAP_S):
-            held_s = _try(trial, lead_s, heard_s, tolerance_s, row["num_off"] > 0)
-            is_new = row["num_off"] == 0 or (report["boot"] != row["peak_boot"] and not row["ignores_boots"])
-            if is_new or lead_s > row["peak_lead_s"]:
-                row["peak_lead_s"], row["peak_s"], row["peak_boot"] = lead_s, heard_s, report["boot"]
-            row["num_off"] += 1
+            held_s = _try(row["trial"], lead_s, heard_s, tolerance_s, row["num_off"] > 0)
+            _note_off(row, report["boot"], lead_s, heard_s)
             if held_s <= (_RETURN_TOLERANCES * tolerance_s if returned else steady_s(tolerance_s)):
                 continue
         if returned:
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
-            span["lag_s"] = link["lag_s"]
-            if count == _KEPT_SPANS:
-                for index in range(1, count):
-                    row["spans"][index - 1] = row["spans"][index]
-            row["count"] = min(count + 1, _KEPT_SPANS)
-            row["spans"][row["count"] - 1] = trial
-        steady_lead_s = row["spans"][row["count"] - 1]["lead_s"]
-        if not returned:
-            # No delay is negative, so even one delivery with a higher lead shows that the lead has fallen.
-            has_fallen = row["peak_lead_s"] > steady_lead_s + tolerance_s
-            # Between the old lead and the new, the peak is only a backlog's.
-            has_fallen &= not same_clock or row["peak_lead_s"] > link["lead_s"] + tolerance_s
-            first_lead_s = row["peak_lead_s"] if has_fallen else steady_lead_s
-            if not same_clock:
-                link["lead_s"], link["watched_since_s"] = first_lead_s, heard_s
-            follow_lead(link, first_lead_s, row["peak_s"] if has_fallen else heard_s, tolerance_s)
-        follow_lead(link, steady_lead_s, heard_s, tolerance_s)
-        heed_proof(link, proven_lag, tolerance_s)
+            _begin_span(row, same_clock, heard_s, tolerance_s)
+        follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
+        heed_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
+
+
+@kernel
+def _note_off(row: Record, boot: int, lead_s: float, heard_s: float) -> None:
+    is_first = row["num_off"] == 0 or (boot != row["peak_boot"] and not row["ignores_boots"])
+    if is_first or lead_s > row["peak_lead_s"]:
+        row["peak_lead_s"], row["peak_s"], row["peak_boot"] = lead_s, heard_s, boot
+    row["num_off"] += 1
+
+
+@kernel
+def _begin_span(row: Record, same_clock: bool, heard_s: float, tolerance_s: float) -> None:
+    """Make the trial the newest span, and tell the link of the lead that its clock began with."""
+    spans, link, lead_s = row["spans"], row["link"], row["trial"]["lead_s"]
+    spans[max(row["count"] - 1, 0)]["lag_s"] = link["lag_s"]
+    if row["count"] == _KEPT_SPANS:
+        for index in range(1, _KEPT_SPANS):
+            spans[index - 1] = spans[index]
+    row["count"] = min(row["count"] + 1, _KEPT_SPANS)
+    spans[row["count"] - 1] = row["trial"]
+    # No delay is negative, so even one delivery with a higher lead shows that the lead has fallen since. But
+    # one between the old lead and the new is only a backlog's.
+    has_fallen = row["peak_lead_s"] > (max(lead_s, link["lead_s"]) if same_clock else lead_s) + tolerance_s
+    first_lead_s, first_s = (row["peak_lead_s"], row["peak_s"]) if has_fallen else (lead_s, heard_s)
+    if not same_clock:
+        link["lead_s"], link["watched_since_s"] = first_lead_s, heard_s
+    follow_lead(link, first_lead_s, first_s, tolerance_s)
 
 
 @kernel
