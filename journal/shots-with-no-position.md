@@ -1,0 +1,46 @@
+# Telling of a shot that nothing can locate
+
+## The problem
+
+Until a site had a map, a shot got no line, no incident and no alert: 0 of 72 in twelve days of one trial. `delayed` lines existed
+only for pairs of reports in a degraded region, and the locator made those, so they needed places and clocks.
+
+## The design
+
+The leader looks for bursts in the receipts alone (`site/bursts.py`), and writes a `delayed` line that holds the burst's reports
+(`site/unplaced.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
+new mechanism, and a new leader does not tell of it twice.
+
+| Choice | Why |
+|---|---|
+| A test of significance, not a count of hearers | 1,200 strays a day put three arrays within 4 s about twice a day, and on 800 arrays four do so a thousand times a day. No fixed count suits both. The same test silences rain and a busy cold start. |
+| Each report's time is its receipt less its lag behind its array's quickest | A slow radio spreads one shot's receipts over 6 s, and a backlog bunches unrelated strays. |
+| Reports held over 10 s are left out | The arbiter looks for a report's owner within 20 s of its receipt and of its time. A line dated by a backlog's clocks could be at neither if they had stepped, and the report would be in two events. |
+| The line stands for a week | A retraction reads as "false alarm", and the shot was real. It goes sooner on a busy feed, since each new leader reads back to the oldest open line. |
+
+## Trials
+
+These are with the calibrator switched off, so that every shot needs such a line. Shots count if four arrays heard them.
+
+| Rule | Shots with no line | False lines |
+|---|---|---|
+| Strays may make a burst once in 200 days | 0 of 952, both generators | 1 in 168 days, from trees that creak together in wind |
+| Once in 1,000 days (kept) | 1 of 1,722 | 0 in 308 days |
+| The same under a thunderstorm, 6 seeds of 2,000 s from each generator | | 52 and 51 lines of thunder or aircraft |
+| No line for a steep burst, or one of 45 hearers of which a fifth come late | 0 of 814 on 60 arrays, but 26 of 271 on 800 | 5 and 0 |
+| The same, asking for half to come late unless the whole site hears (kept) | 0 of 494 on 800 arrays | 5 on the first generator |
+
+The rough area held the shot in all of 893 lines on 60 arrays, and in 343 of 354 on 400 and 800.
+
+## Wrong guesses
+
+- That receipts were enough. Six late reports of a shot that was already located, from arrays never heard before, made a second
+  line 90 s late. A report that the calibration reads as late is now left out too.
+- That a burst needed no knowledge of the map. On a calibrated site the locator rightly withholds thunder, and a burst then
+  announced it. Where eight hearers are well calibrated, the locator's silence now stands.
+- That thunder could be told by the number of hearers. A volley of six shots reaches as many, a few more with each shot.
+
+## What is left
+
+With no map, a low helicopter that detectors call a saw brings about two alerts in half an hour. A shot is missed while thunder or an
+engine fills the same arrays, and in a backlog until it is located.
