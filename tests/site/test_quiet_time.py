@@ -17,6 +17,7 @@ from soundfix.site.site import Site
 from tests.locate.forest import START_S, numbered
 from tests.simulator.trial import replay_and_score, run_trial
 from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
+from tests.site.test_unplaced import strays
 
 BEATS_S = np.arange(0.0, 6000.0, 300.0)
 
@@ -31,8 +32,20 @@ def signs_after(reports, after_s):
 
 
 def test_heartbeats_and_lone_strays_are_no_sign_of_anything():
-    strays = [shots(time_s)[:2] for time_s in (1000.0, 2000.0)]
-    assert signs_after(numbered(heartbeats(BEATS_S), *strays), 1.0) == []
+    pairs = [shots(time_s)[:2] for time_s in (1000.0, 2000.0)]
+    assert signs_after(numbered(heartbeats(BEATS_S), *pairs), 1.0) == []
+
+
+def test_thick_strays_soon_cease_to_be_signs_but_a_shot_among_them_is_one_and_so_is_busy_traffic():
+    def sounds_s(*reports):
+        return np.array(
+            [time_s for time_s, sign in signs_after(numbered(*reports), 3000.0) if sign == Sign.SOUND]
+        )
+
+    signs_s = sounds_s(strays(0.35, 0, 20_000), shots(10_000.0))
+    assert (np.abs(signs_s - 10_001) < 2).any()
+    assert len(np.unique(signs_s // 20)) < 17_000 / 20 / 10
+    assert np.diff(sounds_s(strays(4.0, 0, 5000))).max() < 10
 
 
 def test_a_sounds_third_hearer_is_a_sign():

@@ -138,7 +138,7 @@ def test_withdrawn_reports_make_no_line_and_keep_none():
     assert [line.location.status for line in stage.feed] == ["delayed", "retracted"]
 
 
-@pytest.mark.parametrize("per_s", [0.02, 0.3, 3.0, 30.0])
+@pytest.mark.parametrize("per_s", [0.02, 0.3, 1.0, 3.0, 30.0])
 def test_strays_make_no_line_however_thick_they_come(per_s):
     stage = stage_of(strays(per_s, 0, 1500))
     stage.until(1500, step_s=1.0)

@@ -9,12 +9,16 @@ from enum import IntEnum
 import numpy as np
 
 from soundfix.calibrate.state.boot_habits import BootHabits
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import widened
 
 _TOGETHER_S = 8.0  # three arrays' reports of one sound are received within this, even over a slow radio
+_SIGMAS = 4.0  # by which the detections of that time must exceed the usual strays
+_MOST_USUAL = 8.0  # strays in that time; more are taken for traffic, so that a busy site never rests
+_USUAL_GAIN = 0.02  # the weight of the newest span of that length
+_MOST_SPANS = 500.0  # after so many empty spans, no strays are usual
 _STEP_S = 0.5  # receipts cannot show a smaller step of a clock
 _LATE_S = 5.0  # a report that the radio held for longer may complete a sound of the past
 _USUAL_LEADS = 8  # the range of so many leads covers the radio's usual scatter
@@ -32,7 +36,7 @@ class Sign(IntEnum):
     CLOCK = 2
     """Its array is new or has rebooted, or its clock has stepped."""
     SOUND = 3
-    """It is at least the third array's detection within a few seconds."""
+    """It is at least the third array's detection within a few seconds, and strays are seldom so thick."""
 
 
 SIGN = np.dtype(
@@ -57,6 +61,17 @@ _ARRAY = np.dtype(
         ("late_since_s", "f8"),
     ]
 )
+_SITE = np.dtype(
+    [
+        ("hearers", "i8", 2),  # the last two arrays to have detected anything, newest first
+        ("heard_s", "f8", 2),
+        ("times_s", "f8", 32),  # a ring of the last detections' receipts
+        ("newest", "i8"),
+        ("span", "f8"),  # the number of the present span of _TOGETHER_S, and its detections so far
+        ("count", "i8"),
+        ("usual", "f8"),  # the strays of such a span
+    ]
+)
 _LATE, _CLOCK, _SOUND = int(Sign.LATE), int(Sign.CLOCK), int(Sign.SOUND)
 
 
@@ -65,8 +80,8 @@ class Signs:
 
     def __init__(self) -> None:
         self._arrays, self._boot_habits = np.zeros(0, _ARRAY), BootHabits(np.zeros(0, np.int64))
-        self._hearers, self._heard_s = np.full(2, -1), np.full(2, -np.inf)
-        """The last two arrays to have detected anything, newest first, and when."""
+        self._site = np.zeros(1, _SITE)
+        self._site["hearers"], self._site["heard_s"], self._site["times_s"] = -1, -np.inf, -np.inf
 
     def find(self, reports: Table) -> Table:
         """Return a `SIGN` for each of the next `REPORT` rows that shows anything."""
@@ -78,26 +93,39 @@ class Signs:
         if (size := int(reports["array"].max(initial=-1)) + 1) > len(self._arrays):
             self._arrays = widened(self._arrays, 2 * size)
         signs, reports = np.zeros(len(reports), SIGN), self._boot_habits.steadied(reports, _STEP_S)
-        _find(np.ascontiguousarray(reports), self._arrays, self._hearers, self._heard_s, signs)
+        _find(np.ascontiguousarray(reports), self._arrays, self._site, signs)
         return signs
 
 
 @compiled
-def _find(reports: Table, arrays: Table, hearers: Ints, heard_s: Floats, signs: Table) -> None:
+def _find(reports: Table, arrays: Table, site: Table, signs: Table) -> None:
     for row in range(len(reports)):
         report, received_s = reports[row], reports[row]["received_s"]
         sign, held_s = _take_lead(report, arrays[report["array"]])
-        if report["kind"] != HEARTBEAT_KIND:
-            if report["array"] != hearers[0]:
-                if report["array"] != hearers[1] and received_s - heard_s[1] <= _TOGETHER_S:
-                    sign = _SOUND
-                hearers[1], heard_s[1] = hearers[0], heard_s[0]
-            hearers[0], heard_s[0] = report["array"], received_s
-        signs[row]["received_s"], signs[row]["sign"], signs[row]["made_s"] = (
-            received_s,
-            sign,
-            received_s - held_s,
-        )
+        if report["kind"] != HEARTBEAT_KIND and _take_detection(report["array"], received_s, site[0]):
+            sign = _SOUND
+        signs[row]["received_s"], signs[row]["sign"] = received_s, sign
+        signs[row]["made_s"] = received_s - held_s
+
+
+@compiled
+def _take_detection(array: int, received_s: float, site: np.void) -> bool:
+    """Return whether it is a third array's within a few seconds, and they are more than the usual strays."""
+    hearers, heard_s, times_s = site["hearers"], site["heard_s"], site["times_s"]
+    is_third = array != hearers[0] and array != hearers[1] and received_s - heard_s[1] <= _TOGETHER_S
+    if array != hearers[0]:
+        hearers[1], heard_s[1] = hearers[0], heard_s[0]
+    hearers[0], heard_s[0] = array, received_s
+    for _ in range(int(min(received_s // _TOGETHER_S - site["span"], _MOST_SPANS))):
+        # It rises slowly and falls fast, so sounds in some of the spans do not pass for strays.
+        most = np.sqrt(site["usual"]) + 1
+        change = min(max(site["count"] - site["usual"], -most), most / 3)
+        site["usual"], site["count"] = min(site["usual"] + _USUAL_GAIN * change, _MOST_USUAL), 0
+    site["span"], site["count"] = received_s // _TOGETHER_S, site["count"] + 1
+    newest = site["newest"] = (site["newest"] + 1) % len(times_s)
+    times_s[newest] = received_s
+    many = int(site["usual"] + _SIGMAS * np.sqrt(site["usual"]))
+    return bool(is_third and received_s - times_s[newest - many] <= _TOGETHER_S)
 
 
 @compiled

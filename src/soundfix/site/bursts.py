@@ -31,8 +31,7 @@ _VOLLEY_S = 12.0  # detections this near a burst may be of the same volley, and 
 _LEAST_FLANK_S = 5.0  # of listening, further off than that, before a burst can be told from steady traffic
 _CHANCE_STRAYS = 2  # so many in the last half minute show no rise of the background
 _HABIT_S = 6 * 3600.0  # the memory of each array's rate of strays
-_FIRST_STRAY_HZ = 20 / 86_400  # taken for that rate at first
-_FIRST_WEIGHT_S = 1800.0  # as if it had been watched for this long
+_FIRST_WEIGHT_S = 1800.0  # the site's mean rate counts for as much as watching the array for this long
 _FIRST_KIND_SHARE = 1 / 3  # of strays that bear any one label, at first
 _FIRST_KIND_WEIGHT = 30.0  # as if so many had been seen
 # A shot has reached nearly all its hearers this long after the third. Thunder goes on to the whole site.
@@ -90,8 +89,8 @@ class Bursts:
         """From when `_recent` has missed nothing, and up to when."""
         self._aloft_s = -math.inf
         """When thunder or an aircraft was last heard. What follows at once is more of it."""
-        self._strays, self._kinds, self._watched_s = np.zeros(0), np.zeros(MAX_KINDS), 0.0
-        """Fading counts by array and by kind, and the time in which they came."""
+        self._strays, self._kinds, self._watched_s = np.zeros(0), np.zeros(MAX_KINDS), np.zeros(0)
+        """Fading counts by array and by kind, and the time for which each array has been known."""
 
     @property
     def is_due(self) -> bool:
@@ -155,12 +154,16 @@ class Bursts:
         return True
 
     def _learn(self, strays: Table, span_s: float, num_arrays: int) -> None:
-        kept = math.exp(-span_s / _HABIT_S)
-        self._strays = kept * widened(self._strays, num_arrays) + np.bincount(
-            strays["array"], minlength=num_arrays
-        )
+        kept, counts = math.exp(-span_s / _HABIT_S), np.bincount(strays["array"], minlength=num_arrays)
+        self._strays = kept * widened(self._strays, num_arrays) + counts
+        self._watched_s = widened(kept * self._watched_s + span_s, num_arrays)
         self._kinds = kept * self._kinds + np.bincount(strays["kind"], minlength=MAX_KINDS)
-        self._watched_s = kept * self._watched_s + span_s
+
+    def _usual_hz(self) -> Floats:
+        """Return each array's rate of strays. Until it has shown its own, it has the site's, taken high."""
+        total, counted_s = self._strays.sum(), (self._watched_s - _KEPT_S).clip(_LEAST_FLANK_S)
+        mean_hz = (total + math.sqrt(total) + 1) / counted_s.sum()
+        return np.asarray((self._strays + mean_hz * _FIRST_WEIGHT_S) / (counted_s + _FIRST_WEIGHT_S))
 
     def _burst_from(self, first: int, places_m: Floats) -> Burst | None:
         recent = self._recent
@@ -201,12 +204,11 @@ class Bursts:
 
     def _chance_hz(self, firsts: Table, kind: int, flank: Ints, near: Mask) -> float:
         """Return how often strays would give as many neighbours at once, with as many of one kind."""
-        usual_hz = (self._strays + _FIRST_STRAY_HZ * _FIRST_WEIGHT_S) / (self._watched_s + _FIRST_WEIGHT_S)
         made_s, from_s = firsts["made_s"][0], max(self._since_s, self._now_s - _KEPT_S)
         flank_s = max(made_s - _VOLLEY_S - from_s, 0.0) + max(self._now_s - made_s - _VOLLEY_S, 0.0)
         recent_hz = np.bincount(flank[_CHANCE_STRAYS:], minlength=len(near)) / max(flank_s, _LEAST_FLANK_S)
         # An array counts once in a window, however often it reports.
-        expected = float(-np.expm1(-np.maximum(usual_hz, recent_hz)[near] * _WINDOW_S).sum())
+        expected = float(-np.expm1(-np.maximum(self._usual_hz(), recent_hz)[near] * _WINDOW_S).sum())
         share = (self._kinds[kind] + _FIRST_KIND_SHARE * _FIRST_KIND_WEIGHT) / (
             self._kinds.sum() + _FIRST_KIND_WEIGHT
         )
