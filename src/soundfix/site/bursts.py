@@ -159,9 +159,10 @@ class Bursts:
         self._watched_s = widened(kept * self._watched_s + span_s, num_arrays)
         self._kinds = kept * self._kinds + np.bincount(strays["kind"], minlength=MAX_KINDS)
 
-    def _usual_hz(self) -> Floats:
+    def _usual_hz(self, num_flanking: int) -> Floats:
         """Return each array's rate of strays. Until it has shown its own, it has the site's, taken high."""
-        total, counted_s = self._strays.sum(), (self._watched_s - _KEPT_S).clip(_LEAST_FLANK_S)
+        counted_s = (self._watched_s - _KEPT_S).clip(_LEAST_FLANK_S)
+        total = self._strays.sum() + num_flanking
         mean_hz = (total + math.sqrt(total) + 1) / counted_s.sum()
         return np.asarray((self._strays + mean_hz * _FIRST_WEIGHT_S) / (counted_s + _FIRST_WEIGHT_S))
 
@@ -208,7 +209,9 @@ class Bursts:
         flank_s = max(made_s - _VOLLEY_S - from_s, 0.0) + max(self._now_s - made_s - _VOLLEY_S, 0.0)
         recent_hz = np.bincount(flank[_CHANCE_STRAYS:], minlength=len(near)) / max(flank_s, _LEAST_FLANK_S)
         # An array counts once in a window, however often it reports.
-        expected = float(-np.expm1(-np.maximum(self._usual_hz(), recent_hz)[near] * _WINDOW_S).sum())
+        expected = float(
+            -np.expm1(-np.maximum(self._usual_hz(len(flank)), recent_hz)[near] * _WINDOW_S).sum()
+        )
         share = (self._kinds[kind] + _FIRST_KIND_SHARE * _FIRST_KIND_WEIGHT) / (
             self._kinds.sum() + _FIRST_KIND_WEIGHT
         )
