@@ -20,9 +20,10 @@ import numpy as np
 from bench.scenarios import SOUNDFIX, call
 from soundfix.model.arrays import Floats
 from soundfix.simulator.folder import write_world
+from soundfix.simulator.phones import TIE
 from soundfix.simulator.scenario import SCENARIOS, Scenario
 from soundfix.simulator.sounds import draw_sounds
-from soundfix.simulator.stage import TIE, Stage, draw_stage
+from soundfix.simulator.stage import Stage, draw_stage
 from soundfix.simulator.truth import load_world
 
 SPACING_AREA_M2 = 9e6

@@ -185,3 +185,15 @@ def test_neither_an_upload_nor_an_undo_loses_a_tie_that_another_page_added(node,
     page.tap("#tie-undo")
     expect(page.locator("#tie-done")).to_have_text("Undone: added a2, a3.")
     assert tied(node) == ["b1", "b4"]
+
+
+@in_a_browser
+def test_the_page_says_that_the_arrays_were_moved(node, visit):  # noqa: F811
+    page = visit(node.url, OPERATOR, **PHONE)
+    expect(page.locator("#tie-moved")).to_have_css("opacity", "1")
+    page.check("#tie-moved")
+    page.set_input_files(
+        "#tie-file", {"name": "t.csv", "mimeType": "text/csv", "buffer": ties_file("a1").encode()}
+    )
+    expect(page.locator("#tie-done")).to_have_text("Saved: added a1.")
+    assert node.ask("GET", "/v1/ties").json["ties"][0]["moved"]

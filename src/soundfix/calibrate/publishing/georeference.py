@@ -119,7 +119,8 @@ class Georeference:
         moves = np.concatenate([np.pad(self.other_slope, ((0, 0), (0, 1)))[None], self.if_wrong])
         moved_m = np.einsum("kij,nj->nik", moves, np.column_stack([arm_m, np.ones(len(arm_m))]))
         covariance += moved_m @ moved_m.mT
-        covariance = _holding_both(covariance, self.bias_variance_m2 * np.eye(2))
+        if self.bias_variance_m2:
+            covariance = _holding_both(covariance, self.bias_variance_m2 * np.eye(2))
         for other in self.doubting:
             apart_m = (other.apply(positions_m) - self.apply(positions_m))[:, :2, None] / _COVERED_SIGMAS
             covariance = _holding_both(covariance, other.covariance_m2(positions_m) + apart_m @ apart_m.mT)
@@ -304,13 +305,13 @@ class _Fits:
         lean = abs(fit.tilt) / self.tilt_sigma_rad
         return float((self.weights * used) @ self.misses_m(fit) ** 2 + stretch**2 + lean**2)
 
-    def grown(self, pair: tuple[int, int], jury: Ints) -> Mask:
-        """From two ties, take in the rest of the jury from the best-fitting on, for as long as they agree."""
+    def grown(self, pair: tuple[int, int]) -> Mask:
+        """From two ties, take in the rest from the best-fitting on, for as long as they agree."""
         used = np.isin(np.arange(len(self.weights)), pair)
         misfit = self.misfit(used)
         if misfit > _DISAGREES:
             return np.zeros_like(used)
-        for tie in jury[np.argsort(self.surprises(self.fit(used))[jury])]:
+        for tie in np.argsort(self.surprises(self.fit(used))):
             if not used[tie]:
                 used[tie] = True
                 if (with_it := self.misfit(used)) - misfit > _DISAGREES:
@@ -331,19 +332,28 @@ class _Fits:
     def majority(self) -> Mask | None:
         """Return the largest group of ties that agree, if it holds most of them and has no equal rival."""
         jury = np.unique(np.linspace(0, len(self.weights) - 1, _MAX_JURY).astype(np.int64))
-        groups = []
-        for pair in combinations(jury.tolist(), 2):
-            groups.append(self.grown(pair, jury))
+        groups, jurors = [], self._of(jury)
+        for pair in combinations(range(len(jury)), 2):
+            groups.append(jurors.grown(pair))
             if groups[-1].sum() == len(jury):
                 break
-        best = min(groups, key=lambda group: (-group.sum(), self.misfit(group) if group.any() else 0))
+        best = min(groups, key=lambda group: (-group.sum(), jurors.misfit(group) if group.any() else 0))
         # Two ties agree whenever their distance does, so a rival pair may be the true one.
         rivalled = best.sum() == 2 and sum(group.any() for group in groups) > 1
         if 2 * best.sum() <= len(jury) or rivalled:
             return None
-        agrees = self.surprises(self.fit(best)) < _DISAGREES
-        agrees[jury] = best[jury]
+        agrees = self.surprises(jurors.fit(best)) < _DISAGREES
+        agrees[jury] = best
         return agrees
+
+    def _of(self, ties: Ints) -> "_Fits":
+        return replace(
+            self,
+            positions_m=self.positions_m[ties],
+            fixes_m=self.fixes_m[ties],
+            weights=self.weights[ties],
+            map_sigma_m=self.map_sigma_m[ties],
+        )
 
     def overrule_scale(self, num_agreed: int) -> Georeference | None:
         """Return a fit with the scale left loose, if as many ties agree on one that the frame's excludes."""
