@@ -28,6 +28,9 @@ Three nodes on one busy machine, with 40 reports a second:
 
 The leader kept its seat throughout. The backup was 8.6 MB. Adding one tie and removing another stores under 200 kB. Only 40 of those arrays reported, so this does not measure the calibrator at that size.
 
+Tying a map of that size took over five minutes, because each of some 8,000 trial fits of a jury of 12 went through every tie. They now go through the jury alone.
+The first tying takes 1.8 s of CPU for 20,000 ties, where 0.5.0 took 15 s, and 17 s for 260,000. Each later one takes 0.7 s and 13 s.
+
 ## Edits
 
 An edit is a function of the set in force, and is worked out again if another change comes first. An undo is the inverse of one change, applied to the present set.

@@ -4,7 +4,7 @@
 - **How it showed.** In each of ten worlds, one to three arrays with gross ties were `calibrated`, over 50 m out and outside their ellipses, for an hour to a week.
 - **Cause.** A map from ties believed each tie until sounds refuted it, and a quiet forest has few sounds.
 - **Fix.** `tied/checks.py` keeps such an array `unconfirmed` until sounds from four spots fit it, and its ellipse at over 120 m until seven do. It is used meanwhile.
-  One of 12 fresh worlds still had an array wrong, for 3.5 hours, which was not traced. See [trusting-ties.md](../trusting-ties.md).
+  One of 12 fresh worlds still had an array wrong, for 3.5 hours: it was provisional, and 185 m out with an ellipse of 125 m. See [trusting-ties.md](../trusting-ties.md).
 - **Sounds beside such a tie.** Of the lines that used a survey's edge array whose tie was 60 or 150 m out, 6 of 217 missed, against 10 of 207 in 0.5.0.
   Four of the six were among the 28 with no directions and 150 m.
 - **Test.** `test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check` in `tests/site/test_wrong_ties.py`.
