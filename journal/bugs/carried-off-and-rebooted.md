@@ -1,4 +1,4 @@
-# Arrays that were carried off and rebooted put shots at their old site (mostly fixed)
+# Arrays that were carried off and rebooted put shots at their old site
 
 - **Found by** an independent test of the answers (by a model), with true clocks and a survey. It needs neither.
 - **How it showed.** 30 arrays of a quiet, tied site were switched off, carried 3 km and switched on. Of 16 shots, 12 to 14 were published at the old site
@@ -40,6 +40,11 @@ The rest were worse than they seemed: a quiet site needs about a hundred shots t
 - **Second wrong guess.** That any sound which the calibrator trusts may count against its arrays. By rough times alone, false reports meet at odds of up to 8.4 every few hours, and
   point anywhere. An existing test lost all its stand-ins so. A sound now counts against them only by what its odds exceed 8; real ones have a median of 10 to 14.
 - **Cost.** One more matching of the lone reports, while stand-ins last. Arrays that are hung back facing any way locate nothing until their clocks are found.
-- **Open.** A shot that comes before the calibrator has judged any, usually the first, still has its chance, of 1 in 20 to 50. So have shots with under six hearers, which times alone seldom place.
+- **Left open then.** A shot that comes before the calibrator has judged any, usually the first, still has its chance, of 1 in 20 to 50. So have shots with under six hearers, which times alone seldom place.
   Saws and engines are stopped only once a shot has been judged. One line that began with three reports grew to 14 and was not retracted; why was not found.
-- **Tests.** `tests/calibrate/test_reboots.py`. Without the first fix 40 of 60 shots get a line. `test_not_one_shot_in_a_thousand_is_put_at_the_old_site` asks it of the locator alone, and is expected to fail.
+- **Tests.** `tests/calibrate/test_reboots.py`. Without the first fix 40 of 60 shots get a line. `test_not_one_shot_in_a_thousand_is_put_at_the_old_site` asks it of the locator alone.
+
+## Closed
+
+[what-a-reboot-did.md](../what-a-reboot-did.md) replaces the second mechanism. Arrays that face any way now locate every shot, after two to six have shown the layout. A first line must
+prove itself by its bearings, and none of 7,000 shots is put at the old site. `test_not_one_shot_in_a_thousand_is_put_at_the_old_site` passes; see also `tests/site/test_after_a_reboot.py`.

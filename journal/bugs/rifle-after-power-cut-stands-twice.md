@@ -1,4 +1,4 @@
-# After a power cut a rifle shot can stand twice (open)
+# After a power cut a rifle shot can stand twice (mostly fixed)
 
 - **Found by** an independent test of field conditions (by a model).
 - **How it showed.** A quiet site's arrays all reboot. Rifle shots with cracks, and an echo at one array in four, follow 6 to 10 minutes later.
@@ -21,5 +21,7 @@
 - **Wrong guesses.** With one density for all stray reports, and no account of the near arrays that missed the second shot, real shots and remnants scored alike.
   Asking that three arrays, and two thirds of the event's, heard the second shot removed over half of the extra events, but lost 3 real shots of 4,835, all with deaf detectors.
   The one that was traced had been heard by two arrays, and its event held three reports of the other shot.
+- **Fix.** Nothing is merged. A sound whose reports lie beside a larger one's needs bearings that fit closely, and arrays that prove untouched lose most of their doubt
+  ([what-a-reboot-did.md](../what-a-reboot-did.md)). In six worlds 22 of 288 shots stood twice, and now 4 do. In three of those the two fixes are nearer than the second one's semi-major.
 - **What is left.** Two cracks agree on a place much as a faint shot's blasts do, so an event with two of them often stands. Fitting the bullet, as the locator does, might tell them apart.
-- **Test.** `tests/site/test_rifles_after_a_power_cut.py`. Its case with reboots is expected to fail.
+- **Test.** `tests/site/test_rifles_after_a_power_cut.py`.

@@ -11,7 +11,8 @@ from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.calibration_lines import calibration_lines
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.driving import Drive, after, central, grove, true_xy
+from tests.calibrate.driving import Drive, after, calibrated, central, grove, present, true_xy
+from tests.calibrate.plain import Plain
 from tests.calibrate.test_clock_steps import in_order_of_receipt
 from tests.calibrate.test_mend import CHANGE_S, spoiled
 
@@ -130,3 +131,20 @@ def test_a_name_is_free_again_once_one_device_has_it_alone():
     shared = reports["received_s"] < reports["received_s"][0] + 120
     reports["array"][shared] = 0
     assert shared_names(reports[shared]) == [0] and shared_names(reports) == []
+
+
+def test_a_new_placement_that_faces_far_from_right_is_corrected_and_no_turn_is_recorded():
+    plain = Plain(1)
+    plain.put(range(25), plain.grid())
+    plain.sounds(0, 200, 1.5)
+    drive = Drive(plain)
+    while not drive.epochs or len(calibrated(drive.last)) < 20:
+        drive.until(drive.now_s + 1)
+    chart, arrays = drive.calibrator._chart, calibrated(drive.last)
+    array = arrays[present(drive.last, arrays)["num_observations"].argmin()]
+    axes = chart.placements["frame_from_array"][chart.arrays["placement"][array]]
+    right = axes.copy()
+    axes[:] = Rotation.from_euler("x", 53, degrees=True).as_matrix() @ right
+    found = drive.until(200).last
+    assert not len(found.changes)
+    assert np.abs(present(found, [array])["frame_from_array"][0] - right).max() < 0.1

@@ -2,9 +2,14 @@
 
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
+from soundfix.calibrate.checking.bearings import SIGHTING, measure_axes
+from soundfix.calibrate.state.rehanging import turn_rad
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
+from soundfix.model.calibration import MIRROR, PLACEMENT, UNKNOWN_HEADING_RAD, Handling
+from soundfix.model.handling import separate_doubts, with_doubts
 from tests.calibrate.driving import Drive, calibrated
 from tests.calibrate.plain import START_S, Plain
 
@@ -44,7 +49,6 @@ def test_shots_are_not_put_at_the_old_site_of_arrays_that_were_carried_off_and_r
     assert np.sum(counts, axis=0).max() <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/carried-off-and-rebooted.md")
 def test_not_one_shot_in_a_thousand_is_put_at_the_old_site():
     plain = mapped_plain(1)
     plain.put(ARRAYS, in_rows(plain))
@@ -112,3 +116,30 @@ def test_shots_from_one_spot_calibrate_the_arrays_round_it_after_a_power_cut():
         plain.sound(time_s, 300 + 200j)
     found = plain.drive(LATER_S + 300).last
     assert np.sum(found.arrays["boot"][calibrated(found)] == 2) > 10
+
+
+def test_the_doubts_in_an_epoch_of_release_0_5_0_become_a_handling():
+    placements = np.zeros(3, PLACEMENT)
+    placements["heading_sigma_rad"] = 0.02, np.hypot(0.02, np.radians(20)), UNKNOWN_HEADING_RAD
+    placements["tilt_sigma_rad"] = 0.03, np.hypot(0.03, np.radians(6)), 0.3
+    stored = placements.copy()
+    separate_doubts(placements)
+    assert placements["handling"].tolist() == [Handling.NONE, Handling.DOUBTED, Handling.NONE]
+    for name in ("heading_sigma_rad", "tilt_sigma_rad"):
+        assert placements[name][1] == pytest.approx(placements[name][0], rel=0.01)
+        assert with_doubts(placements)[name] == pytest.approx(stored[name])
+
+
+@pytest.mark.parametrize("hand", [np.ones(3), MIRROR])
+@pytest.mark.parametrize("roll_deg", [0, 180])
+def test_three_sightings_and_an_echo_give_the_axes_of_an_array_of_either_hand_and_way_up(hand, roll_deg):
+    old, new = (
+        Rotation.from_euler("xyz", [roll_deg + tilt, -tilt, heading], degrees=True).as_matrix() * hand
+        for tilt, heading in ((-15, 10), (10, 140))
+    )
+    seen, bearings_rad = np.zeros(4, SIGHTING), np.array([0.0, 2.0, 4.5, 1.0])
+    seen["toward"][:, 0], seen["toward"][:, 1] = np.cos(bearings_rad), np.sin(bearings_rad)
+    seen["doa"], seen["bearing_var"] = seen["toward"] @ new, 0.01
+    seen["doa"][3] *= -1
+    assert turn_rad(measure_axes(seen, old, 3), new) < np.radians(4)
+    assert measure_axes(seen[2:], old, 2) is None

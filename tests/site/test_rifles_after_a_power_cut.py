@@ -55,9 +55,6 @@ def events_by_shot(seed, reboot):
     return (np.abs(found_s - times_s.reshape(-1, 1)) < 20).sum(axis=1)
 
 
-DOUBLED = pytest.mark.xfail(strict=True, reason="by rough clocks, echoes and cracks can fit a second event")
-
-
-@pytest.mark.parametrize("reboot", [False, pytest.param(True, marks=DOUBLED)])
+@pytest.mark.parametrize("reboot", [False, True])
 def test_each_rifle_shot_stands_once(reboot):
     assert (events_by_shot(1, reboot) == 1).all()

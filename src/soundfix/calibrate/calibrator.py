@@ -15,9 +15,9 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.calibrate.checking.bearings import Bearings
 from soundfix.calibrate.checking.checker import Checker
 from soundfix.calibrate.checking.confirmation import Confirmation
+from soundfix.calibrate.checking.reboots import Reboots
 from soundfix.calibrate.growing.found import Founder
 from soundfix.calibrate.growing.refine import Refiner, Step
 from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
@@ -25,7 +25,6 @@ from soundfix.calibrate.growing.upkeep import Upkeep
 from soundfix.calibrate.joining.merge import Merger
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.handling import doubt_headings
 from soundfix.calibrate.mending.mend import Mender
 from soundfix.calibrate.mending.recruit import Recruiter
 from soundfix.calibrate.options import CalibratorOptions
@@ -108,7 +107,7 @@ class Calibrator:
         self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
         self._upkeep = Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
         self._checker = Checker(chart, intake, evidence, self._upkeep)
-        self._bearings = Bearings(chart, intake)
+        self._reboots = Reboots(chart, intake)
         self._confirmation = Confirmation(chart)
         self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
         self._founder = Founder(chart, intake, options, workers)
@@ -125,6 +124,7 @@ class Calibrator:
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
         reports = self._ages.deducted(self._aliases.sift(reports, tied))
         reports = self._boot_habits.steadied(reports, self._chart.radio.tolerance_s)
+        self._reboots.silences.observe(reports)
         self._intake.observe(reports := self._coarse.muted(reports, self._chart.arrays))
         return reports
 
@@ -171,12 +171,11 @@ class Calibrator:
         self._merge(effort)
         self._register_arrays(now_s, effort)
         self._filter(now_s, effort)
-        hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
-        doubt_headings(self._chart)
-        self._bearings.judge(now_s - self._tracker.wait_s, effort)
+        self._reboots.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()
+        hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         unfit = self.name_unfit()
-        calibration = self._publisher.publish(now_s, hidden, self._bearings.refuted())
+        calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld())
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
 
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:

@@ -10,6 +10,7 @@ from soundfix.locate.measure import compare, pull, robust_weights
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import Scene
 from soundfix.locate.songs import song_doubts
+from soundfix.locate.stand_ins import handling_factor
 from soundfix.locate.strangers import stranger_covariance
 from soundfix.locate.strokes import stroke_var
 
@@ -33,6 +34,7 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
     factor *= scene.options["margin"] * (1 + _TAIL_EXCESS / max(track["count"] - 2, 1))
     crowded = crowding(scene, memory, track)
     factor *= 1 + scene.options["crowd_excess"] * crowded
+    factor *= handling_factor(scene, memory, track)
     xx, xy, yy = factor * covariance[0, 0], factor * covariance[0, 1], factor * covariance[1, 1]
     blur_var, drawn = song_doubts(scene, memory, track)
     xx, xy, yy = xx + drawn[0], xy + drawn[1], yy + drawn[2]

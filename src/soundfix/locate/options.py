@@ -23,6 +23,8 @@ class LocatorOptions:
     """Enough on times alone, once the sound has been heard out."""
     unaimed_wait_s: float = 1.2
     """From a track's birth, the odds asked fall from the one to the other in this long."""
+    bearing_odds: float = 8.0
+    """What the bearings of rebooted arrays must say for a sound, until others have: see `stand_ins.py`."""
     revs_hz: float = 0.2
     """How often a bang is expected at the spot of a running saw: see `revs.py`."""
     chorus_odds: float = 2.0
@@ -75,6 +77,9 @@ class LocatorOptions:
     """Within this many half ranges of an array, a source at any height may be on a hill: see `hills.py`."""
     crowd_excess: float = 0.3
     """What a fit's variance gains for each unit of crowding, since other sounds' reports may be in it."""
+    handling_excess: float = 1.0
+    """What it gains where rebooted arrays may have been handled. The sounds of one spot repeat their errors,
+    so a 95% region would miss them all at one site in twenty. This makes it one in 400."""
     margin: float = 1.1
     """A factor on the variance of every fit, for what the noise laws leave out."""
 

@@ -14,6 +14,7 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import REGION, Calibration
+from soundfix.model.handling import with_doubts
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
 from soundfix.model.tables import extended, recast
@@ -120,7 +121,7 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     """`frame_numbers` gives a lasting number for each of the calibration's frames."""
     noise = calibration.noise
     regions = recast(calibration.regions, _SCALED_REGION)
-    placements = with_defaults(calibration.placements, noise)
+    placements = with_doubts(with_defaults(calibration.placements, noise))
     for region in regions:
         frame = calibration.frames[region["frame"]]
         region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m

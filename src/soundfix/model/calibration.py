@@ -55,6 +55,23 @@ MAP_FAULTS = (Reason.DETACHED, Reason.DOUBLED, Reason.UNEXPLAINED)
 """The faults of a whole district. Each is also a region's reason, by the same name."""
 
 
+class Handling(IntEnum):
+    """What is known to have been done to a rebooted array, while it has only a stand-in for a clock."""
+
+    NONE = 0
+    DOUBTED = 1
+    """Nothing is known, so each sound's own bearings must bear its arrays out."""
+    UNTOUCHED = 2
+    REHUNG = 3
+    """It stands where it stood, and faces roughly as it did."""
+    TURNED = 4
+    """It stands where it stood, but may face any way, so only its times are used."""
+    REMEASURED = 5
+    """It was turned. Its placement began with the reboot, and has a roughly measured heading."""
+    DISPLACED = 6
+    """Its bearings refute its placement, and it may have been carried off. Its stand-in is withheld."""
+
+
 class Refusal(IntEnum):
     """Why the last attempt to place an array, to find its clock or to publish it was declined."""
 
@@ -120,6 +137,7 @@ PLACEMENT = np.dtype(
         ("sensing", "i4"),  # a `measurement.Sensing`: what it measures of a direction
         ("provisional", "?"),  # too few distinct spots have borne it out yet
         ("unproven", "?"),  # its array has rebooted, and nothing has shown that it still stands here
+        ("handling", "i1"),  # a Handling, which adds to the sigmas above: see `model.handling`
         # What the calibrator needs to carry on after a restart.
         ("bending_covariance_m2", "f4", (2, 2)),  # the part of the shared error that is the map's bending
         ("num_observations", "i4"),  # the evidence behind it
@@ -239,6 +257,7 @@ MIRROR = np.array([1.0, -1.0, 1.0])
 """Factors on x, y and z that turn left-handed axes into right-handed ones."""
 UNKNOWN_HEADING_RAD = math.pi
 """A placement with this `heading_sigma_rad` has no known orientation, so its directions are not used."""
+_TURNED = int(Handling.TURNED)
 FRAME_LETTER, SURVEY_LETTER, REGION_LETTER = "f", "s", "r"
 """A name is one of these and a number."""
 # No report comes before its sound, so a reading that is early counts as this many times as far out as one
@@ -329,7 +348,7 @@ def last_numbers(calibration: Calibration) -> dict[str, int]:
 @inlined
 def has_heading(placements: Any) -> Any:
     """Return whether it is known which way a `PLACEMENT` row faces, or each of a table of them."""
-    return placements["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2
+    return (placements["heading_sigma_rad"] < UNKNOWN_HEADING_RAD / 2) & (placements["handling"] != _TURNED)
 
 
 def are_mirrored(placements: Table) -> Mask:

@@ -17,6 +17,7 @@ from scipy.spatial import KDTree
 from soundfix.locate.onsets import FEWEST_AIMED
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
+from soundfix.model.handling import with_doubts
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.noise import with_defaults
 from soundfix.model.report import HEARTBEAT_KIND
@@ -232,7 +233,7 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
     errors_rad = np.angle(paths_m[..., :2] @ [1, 1j] * aims.conj()) * np.abs(aims)
     scale = with_defaults(placements, noise)["direction_scale"]
     sigma_rad = noise.sigmas(reports["reliability"], reports["kind"], range_m, scale)[1]
-    squares = np.square(errors_rad / np.hypot(sigma_rad, placements["heading_sigma_rad"]))
+    squares = np.square(errors_rad / np.hypot(sigma_rad, with_doubts(placements)["heading_sigma_rad"]))
     return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 

@@ -162,7 +162,9 @@ class _Audit:
     def _is_correction(self, change: Change) -> bool:
         """Whether what seems a change is rather the placement's own error."""
         guess, held = change.after.guess, self._held
-        aligned = not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
+        # Sounds along one line leave an array free to roll about it, so a new one may face far from right.
+        new = (self.young or self._placement["provisional"]) and not self._placement["inherited"]
+        aligned = new or not is_turned(guess.frame_from_array, held.frame_from_array, _CORRECTION_RAD)
         if change.reason == Reason.CLOCK_STEPPED or not (self._is_near(change.after) and aligned):
             return False
         return not self._just_retimed and (

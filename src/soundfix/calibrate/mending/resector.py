@@ -15,9 +15,9 @@ from soundfix.calibrate.state.chart import WANDER, Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.evidence import spot_weights
 from soundfix.calibrate.state.intake import Intake
-from soundfix.locate.stand_ins import DOUBTED_HEADING_RAD
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW, Refusal
+from soundfix.model.calibration import NO_ROW, Handling, Refusal
+from soundfix.model.handling import with_doubts
 
 PLACEMENT_REPORTS = 20  # the fewest that a placement is sought with
 CARRY_M = 600.0  # an array that has moved is sought this far away first
@@ -234,7 +234,7 @@ def _is_premature(array: int, found: Fit, chart: Chart, recent: Table) -> bool:
     """
     rows = chart.arrays["placement"]
     sounds = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
-    if chart.placements["heading_sigma_rad"][rows[array]] < DOUBTED_HEADING_RAD or not len(sounds):
+    if chart.placements["handling"][rows[array]] == Handling.NONE or not len(sounds):
         return False
     beside = chart.placements["array"][[chart.nearest_member(sounds["frame"][0], sounds["position_m"][0])]]
     near = chart.nearest(beside, np.flatnonzero(rows != NO_ROW), _NEIGHBOURS)
@@ -287,5 +287,6 @@ def guess_of(placement: Table, clock: Table) -> Guess:
 def blur_of(placement: Table, clock: Table | None = None) -> Floats:
     """Return a placement's own error, and its clock's, as sigmas of a resection's unknowns."""
     names = ("position_sigma_m", "height_sigma_m", "tilt_sigma_rad", "heading_sigma_rad")
+    placement = with_doubts(placement) if placement["handling"] else placement
     timing = () if clock is None else (float(clock["offset_sigma_s"]), float(clock["drift_sigma"]))
     return sigmas(*(float(placement[name]) for name in names), *timing)

@@ -25,6 +25,7 @@ from soundfix.model.calibration import (
     REGION,
     REGION_LETTER,
     Calibration,
+    Handling,
     Reason,
     State,
     clock_sigma_s,
@@ -46,6 +47,7 @@ _FLOOR_M, _FLOOR_RAD, _FLOOR_S, _FLOOR_MPS = 0.1, 1e-3, 4e-4, 0.15
 _NOISE_RATIO = 0.1
 _VAGUE_S = 0.25  # the core does not trust what so unsure a clock has read
 _STATE_FIELDS = ["state", "reason", "second_name"]
+_HANDLING_FIELDS = ["handling", "unproven"]
 _FLOOR_TURN_RAD = 0.05  # a heading's sigma matters little below a report's own error
 _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
 
@@ -85,7 +87,7 @@ class Publisher:
             return None
         timed = shown[chart.clocks["placement"]] & np.logical_not(hidden_clocks)
         arrays = self._arrays(shown, timed, now_s)
-        urgent = self._states_changed(arrays, timed)
+        urgent = self._states_changed(arrays, timed) or self._handling_changed(shown)
         urgent |= bool((chart.regions["fault"][: len(self._air)] != self._air["fault"]).any())
         urgent |= now_s - self._published_s >= _WEATHER_GAP_S and self._weather_changed()
         if not urgent and now_s - self._checked_s < _ROUTINE_GAP_S:
@@ -140,9 +142,11 @@ class Publisher:
         arrays["boot"] = arrays["boot"].clip(0)
         placed = arrays["placement"] != NO_ROW
         arrays["reason"][weak & ~placed & ~np.isin(arrays["reason"], MAP_FAULTS)] = Reason.WEAK_GEOMETRY
+        refuted = np.append(self._chart.placements["handling"] == Handling.DISPLACED, False)
+        waiting = (arrays["reason"] == Reason.REBOOTED) & ~refuted[self._chart.arrays["placement"]]
         in_use = np.where(arrays["state"] == State.UNCONFIRMED, State.UNCONFIRMED, State.CALIBRATED)
         arrays["state"] = np.select(
-            [arrays["clock"] != NO_ROW, placed & (arrays["reason"] != Reason.REBOOTED)],
+            [arrays["clock"] != NO_ROW, placed & ~waiting],
             [np.where(self._intake.silent(now_s), State.SILENT, in_use), State.SUSPECT],
             State.CALIBRATING,
         )
@@ -158,6 +162,10 @@ class Publisher:
             arrays["placement"][: len(last)] != last["placement"]
         )
         return bool(changed.any())
+
+    def _handling_changed(self, shown: Mask) -> bool:
+        new, old = self._chart.placements[_HANDLING_FIELDS][shown], self._placements[_HANDLING_FIELDS]
+        return len(new) == len(old) and any((new[name] != old[name]).any() for name in _HANDLING_FIELDS)
 
     def _weather_changed(self) -> bool:
         old, new = self._air, self._chart.regions[: len(self._air)]
@@ -195,6 +203,8 @@ def _placements_differ(old: Table, new: Table) -> Mask:
         | (old["from_s"] != new["from_s"])
         | (old["provisional"] != new["provisional"])
         | (old["until_s"] != new["until_s"])
+        | (old["handling"] != new["handling"])
+        | (old["unproven"] != new["unproven"])
     )
     moved_m = np.abs(new["position_m"] - old["position_m"])
     differ |= moved_m[:, :2].max(axis=1) > _SIGMAS * new["position_sigma_m"] + _FLOOR_M

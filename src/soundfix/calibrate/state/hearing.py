@@ -29,7 +29,15 @@ _RANGE_PER_CROWD_RADIUS = 1.3
 _VAGUE_CLOCK_S = 0.015  # with sharper clocks, a lasting source's reports seldom agree on a bang
 
 # Sounds are weighed by their covariances, so these leave out the margins that only a published ellipse needs.
-_OPTIONS = replace(BATCH_OPTIONS, first_rifle_share=0.0, crowd_excess=0.0, aircraft_odds=np.inf)
+# No one sound need prove rebooted arrays either, since a clock is found from many.
+_OPTIONS = replace(
+    BATCH_OPTIONS,
+    first_rifle_share=0.0,
+    crowd_excess=0.0,
+    handling_excess=0.0,
+    aircraft_odds=np.inf,
+    bearing_odds=-np.inf,
+)
 
 
 @dataclass(frozen=True, slots=True, eq=False)

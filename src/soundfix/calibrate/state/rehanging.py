@@ -8,7 +8,7 @@ from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.intake import Intake
 from soundfix.model.arrays import Floats
-from soundfix.model.calibration import Reason
+from soundfix.model.calibration import Handling, Reason
 
 _LEAST_TURN_RAD = math.radians(6.0)  # a map's own errors and the weather can mimic a smaller one
 _TURNED_SIGMAS = 3.0
@@ -30,7 +30,10 @@ def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Cha
 
     `sigmas_rad` are those of the heading and the tilt of its `axes`.
     """
-    placed = chart.placements[[chart.arrays["placement"][array]]]
+    placed = chart.placements[[row := chart.arrays["placement"][array]]]
+    if placed["handling"] == Handling.REMEASURED:
+        _face_again(row, axes, sigmas_rad, chart)
+        return
     old_axes, confirmed = placed["frame_from_array"][0].copy(), not placed["provisional"][0]
     turned_rad = turn_rad(axes, old_axes)
     if is_turned(axes, old_axes) and turned_rad > _TURNED_SIGMAS * sigmas_rad[0]:
@@ -41,6 +44,16 @@ def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Cha
         chart.changes.measure(array, 0.0, turned_rad)
         chart.place(placed)
         confirm(chart, chart.arrays["placement"][array], PLAIN_SPOTS * confirmed)
+
+
+def _face_again(row: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Chart) -> None:
+    """Correct a placement that began with its array's turn, and the record of that turn."""
+    placements, placed = chart.placements, chart.placements[row]
+    placed["frame_from_array"], (placed["heading_sigma_rad"], placed["tilt_sigma_rad"]) = axes, sigmas_rad
+    for old in placements[
+        (placements["array"] == placed["array"]) & (placements["until_s"] == placed["from_s"])
+    ]:
+        chart.changes.measure(int(placed["array"]), 0.0, turn_rad(axes, old["frame_from_array"]))
 
 
 def note_handling(array: int, what: Reason, chart: Chart, intake: Intake) -> float:
