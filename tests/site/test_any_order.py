@@ -129,10 +129,15 @@ class Played:
         return bool((np.abs(apart[:, 0]) + np.hypot(*apart[:, 1:].T) / SPEED_MPS < ON_TOP_S).all())
 
     def faults_at_the_end(self):
-        """Each shot must stand once, at its place and time."""
+        """Each shot must stand once, at its place and time.
+
+        An even blend of shots on top of each other stands for the one of them that has no other line.
+        """
         faults, events = defaultdict(list), Counter()
-        for event in self.standing:
+        for event in sorted(self.standing, key=lambda event: not self.shot(event)[1]):
             line, (shot, is_real) = event.location, self.shot(event)
+            if not is_real and self._is_blend(event, shot):
+                shot, is_real = min(self.shot_of[event.report_ids].tolist(), key=events.__getitem__), True
             time_s, *xy_m = self.world.shots[shot]
             events[shot] += 1
             if line.status != "located" or not self.counting[event.report_ids].all():
@@ -161,7 +166,7 @@ def faults_of(world):
     return Played(world).faults_at_the_end()
 
 
-def assert_is_right(seed, may_be_misdated=0, may_be_blends=0):
+def assert_is_right(seed, may_be_misdated=0):
     """So many shots may end at a wrong time, if that is within their bounds. Return their true times."""
     played = Played(troubles.draw(seed))
     story, on_the_way, at_the_end = (
@@ -170,8 +175,6 @@ def assert_is_right(seed, may_be_misdated=0, may_be_blends=0):
         played.faults_at_the_end(),
     )
     assert len(on_the_way.pop(CHANCE, ())) <= MOST_CHANCE_SHARE * len(played.feed), story
-    # Only a blend of shots on top of each other is invented at the end and not on the way.
-    assert len(at_the_end.pop("invented", ())) <= may_be_blends, story
     misdated_s = at_the_end.pop("misdated", ())
     assert len(misdated_s) <= may_be_misdated, story
     assert not on_the_way and not at_the_end, story

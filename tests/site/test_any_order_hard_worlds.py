@@ -11,7 +11,7 @@ def test_a_world_that_once_misdated_or_doubled_a_shot_ends_right(seed):
 
 
 def test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their_bounds():
-    assert_is_right(5, may_be_misdated=5, may_be_blends=1)
+    assert_is_right(5, may_be_misdated=5)
 
 
 def test_shots_of_the_four_seconds_that_the_clocks_showed_twice_stand_once_and_within_their_bounds():
