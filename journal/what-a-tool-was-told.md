@@ -33,6 +33,10 @@ any other, and a patrol may have found a carcass there. Such an event now stays 
 **Another.** At the upgrade, records were made only for the incidents that history lists, which leaves out retracted ones. One whose retraction the
 old release had not yet read would have stayed in the tools, and a webhook would have dropped one's return as a repeated opening. Such an incident now gets its record with its next line.
 
+**Tried whole.** Release 0.5.0 served the three stand-ins from three nodes, playing `grove`, and was then replaced by this one. Six leaders were killed or paused, two
+tools were down for a while, the ties were shifted by 550 m, and a script edited events as rangers would. On seeds 7 and 8, all 342 incidents ended right in every
+tool, and none of the 52 edited events lost an entry. The script counted one ghost in each run. In the second it proved to be a resolved retraction that had then been renamed; the first was not examined.
+
 **Cost.** One commit before each round of alerts, and one before each write to EarthRanger. An update there takes five calls in place of four.
 Records are never deleted, and every node holds them in memory: about 210 bytes each in the log, over a mix of the three tools.
 

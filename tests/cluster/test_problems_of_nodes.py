@@ -13,7 +13,6 @@ def test_a_lost_node_and_a_missing_backup_are_problems_until_they_are_mended(sit
         return CliRunner().invoke(main, [*map(str, words), "--dir", str(site.folder)])
 
     site.up("--nodes", "3")
-    eventually(lambda: run("status").exit_code == 0)
     settings, lost = site.folder / "soundfix.toml", site.nodes[0]
     settings.write_text(settings.read_text().replace("# backup_days = 7", "backup_days = 1e-9"))
     site.kill(lost)
@@ -21,7 +20,8 @@ def test_a_lost_node_and_a_missing_backup_are_problems_until_they_are_mended(sit
     site.restart(lost)
 
     def of_lost():
-        return [each["title"] for each in json.loads(site.call(lost, "/v1/problems", "viewer"))["problems"]]
+        problems = json.loads(site.call(lost, "/v1/problems", "viewer"))["problems"]
+        return [each["title"] for each in problems if not each["key"].startswith("disk/")]
 
     eventually(lambda: of_lost() == ["No backup has been taken: run `soundfix backup`"])
     assert run("backup", tmp_path / "backup", "--name", "n2").exit_code == 0

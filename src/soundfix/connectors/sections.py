@@ -12,7 +12,7 @@ from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.incidents import Incident
-from soundfix.store.queries import Box, halves
+from soundfix.store.queries import Box, halves, overlap
 
 
 class Section:
@@ -20,20 +20,25 @@ class Section:
 
     def __init__(self, name: str, outline: shapely.Geometry) -> None:
         self.name, self.outline = name, outline
-        _, south, _, north = shapely.bounds(outline).tolist()
+        west, south, east, north = shapely.bounds(outline).tolist()
+        self._box: Box = west, south, east, north
+        """Most sounds are outside this, which is far quicker to ask than the outline."""
         # With longitudes shrunk by this, a degree is as long in every direction.
         self._shrink = math.cos(math.radians((south + north) / 2))
         self._shrunk = shapely.transform(outline, lambda points: points * (self._shrink, 1.0))
-        shapely.prepare(self._shrunk)
+        shapely.prepare([outline, self._shrunk])
 
     def is_within(self, distance_m: float, lat: float, lon: float) -> bool:
         """Return whether a point is in it, or no further from it than this."""
-        point = shapely.Point(lon * self._shrink, lat)
-        return bool(shapely.dwithin(self._shrunk, point, distance_m / METRES_A_DEGREE))
+        (west, south, east, north), degrees = self._box, distance_m / METRES_A_DEGREE
+        if max(south - lat, lat - north, (west - lon) * self._shrink, (lon - east) * self._shrink) > degrees:
+            return False
+        return bool(shapely.dwithin(self._shrunk, shapely.Point(lon * self._shrink, lat), degrees))
 
     def overlaps(self, box: Box) -> bool:
         """Return whether it has ground in a box of west, south, east and north."""
-        return any(shapely.intersects(self.outline, shapely.box(*half)) for half in halves(box))
+        near = (half for half in halves(box) if half[1] <= self._box[3] and half[3] >= self._box[1])
+        return any(overlap(half, self._box) and self.outline.intersects(shapely.box(*half)) for half in near)
 
     def may_hold(self, sound: Location | Incident) -> bool:
         """Return whether a sound may be in it. One whose place on the Earth is not known may be in any."""
