@@ -10,7 +10,7 @@ import soundfix
 ROOT = Path(soundfix.__file__).parent
 LAYERS = [
     "__main__", "cli", "simulator", "plan", "detect", "client", "web", "connectors",
-    "cluster", "store", "formats",
+    "cluster", "evidence", "store", "formats",
     "site", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these.

@@ -15,11 +15,12 @@ import msgspec
 import soundfile
 
 from soundfix.cli.logs import log_to_stderr
-from soundfix.cli.remote import ca_option, plain, trusting
+from soundfix.cli.remote import ca_option, trusting
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOptions
 from soundfix.detect.directions import spans
 from soundfix.formats.microphones import parse_microphones
+from soundfix.formats.text import plain
 from soundfix.formats.times import parse_time
 from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError

@@ -64,13 +64,14 @@ async def export(client: Client, what: str, out: Path, form: str | None, **query
     elif form:
         raise click.UsageError(f"--format does not apply to {what}")
     # A download that is cut short leaves no file that could pass for the whole.
-    with _whole_or_nothing(out, shows_arrays) as file:
+    with whole_or_nothing(out, shows_arrays) as file:
         async for piece in client.download(f"/v1/{what}", query):
             file.write(piece)
 
 
 @contextlib.contextmanager
-def _whole_or_nothing(out: Path, is_private: bool) -> Iterator[IO[bytes]]:
+def whole_or_nothing(out: Path, is_private: bool) -> Iterator[IO[bytes]]:
+    """Give a file whose content reaches `out` only once all of it is written."""
     if out == _STANDARD_OUTPUT or (out.exists() and not out.is_file()):
         with tempfile.TemporaryFile() as whole:
             yield whole

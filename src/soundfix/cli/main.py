@@ -29,6 +29,8 @@ COMMANDS = {
     "ties": ("ties", "Add, show or remove the phone fixes that put the map on the Earth."),
     "test-sounds": ("known_sounds", "Enter, list or remove sounds made at a known place and time."),
     "export": ("export", "Save history as GeoJSON, GPX, CSV or JSON Lines."),
+    "evidence": ("evidence", "Save one signed file that shows how an incident was located."),
+    "verify": ("verify", "Check such a file's signature, and solve its position again."),
     "test-alert": ("test_alert", "Send a test alert to the rangers' tools."),
     "token": ("token", "Issue, limit, list and revoke tokens."),
     "withdraw": ("withdraw", "Take back a token's or an array's reports, and what rested on them."),

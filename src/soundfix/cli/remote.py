@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import json
 import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -15,6 +14,7 @@ from click.core import ParameterSource
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
 from soundfix.cluster.files.tls import client_context
+from soundfix.formats.text import plain
 from soundfix.model.errors import InputError
 from soundfix.store.settings import Role
 
@@ -107,11 +107,6 @@ def filter_options(command: Callable[..., None]) -> Callable[..., None]:
         callback=lambda _context, _option, kinds: ",".join(kinds) or None,
         help="Only these kinds, separated by commas; repeat for more.",
     )(command)
-
-
-def plain(text: str) -> str:
-    """Return text from outside with its control characters escaped, so that it cannot drive a terminal."""
-    return "".join(char if char.isprintable() else json.dumps(char)[1:-1] for char in text)
 
 
 def print_table(header: list[str], rows: list[list[Any]]) -> None:

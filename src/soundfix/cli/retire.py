@@ -3,8 +3,9 @@
 import click
 import msgspec
 
-from soundfix.cli.remote import plain, with_client
+from soundfix.cli.remote import with_client
 from soundfix.client import Client
+from soundfix.formats.text import plain
 
 
 @click.command()

@@ -6,8 +6,9 @@ from typing import Any
 
 import click
 
-from soundfix.cli.remote import plain, print_table, with_client
+from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client, Refused, Unreachable
+from soundfix.formats.text import plain
 
 _HAS_PROBLEMS = 3  # Click exits with 1 for a failure, and with 2 for a wrong option.
 

@@ -5,8 +5,9 @@ from typing import Any, BinaryIO
 import click
 import msgspec
 
-from soundfix.cli.remote import plain, print_table, with_client
+from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
+from soundfix.formats.text import plain
 from soundfix.formats.times import format_time
 from soundfix.model.tie import MIRRORED
 

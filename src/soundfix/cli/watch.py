@@ -6,8 +6,9 @@ from datetime import datetime
 import click
 import msgspec
 
-from soundfix.cli.remote import filter_options, plain, with_client
+from soundfix.cli.remote import filter_options, with_client
 from soundfix.client import Client, Lost
+from soundfix.formats.text import plain
 from soundfix.model.location import Location, RegionState
 
 

@@ -15,6 +15,7 @@ from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
+from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
@@ -34,6 +35,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.evidence.record import EpochNote, Sound
 from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
@@ -282,6 +284,13 @@ class Service(SendersDesk):
             return None
         return await self._archiver.read(read_incident, number_of(incident))
 
+    async def evidence(self, incident: str) -> tuple[StoredIncident, list[Sound], list[EpochNote]] | None:
+        """Return an incident with all that its position rests on, or None if it has no events."""
+        await self.until_archived()
+        if not is_id(incident, "i"):
+            return None
+        return await self._archiver.search(gather, self._archiver.path, number_of(incident))
+
     async def incidents_of_kinds(
         self, names: list[str], kinds: Collection[str]
     ) -> tuple[int, list[Incident]]:
@@ -349,6 +358,8 @@ class Service(SendersDesk):
             if ready and not self.ready:
                 try:
                     await self._add_first_tokens(self._options.first_tokens)
+                    # It is made now, so that every backup has it.
+                    await self.evidence_secret()
                 except Unavailable:
                     continue
             self._set_ready(ready)

@@ -31,3 +31,8 @@ def utf8_lines(file: BinaryIO) -> Iterator[bytes]:
             yield line.encode(errors="surrogateescape")
     except UnicodeError as error:
         raise InputError(f"the file is cut short or damaged: {error}") from None
+
+
+def plain(text: str) -> str:
+    """Return text from outside with its control characters escaped, so that they cannot drive a display."""
+    return "".join(char if char.isprintable() else json.dumps(char)[1:-1] for char in text)

@@ -129,15 +129,20 @@ def calibration_lines(
 
 
 def _add_ties(lines: list[ArrayLine], calibration: Calibration) -> None:
-    for array, rejection, lat, lon, accuracy_m, time_s in calibration.ties.tolist():
-        tie = TieLine(
-            lat=lat,
-            lon=lon,
-            accuracy_m=accuracy_m,
-            time=time_s if time_s > -math.inf else None,
-            rejected=None if rejection == NO_ROW else calibration.rejected_ties[rejection][1],
-        )
-        lines[array].ties = [*(lines[array].ties or ()), tie]
+    for row in calibration.ties.tolist():
+        lines[row[0]].ties = [*(lines[row[0]].ties or ()), tie_line(row, calibration)]
+
+
+def tie_line(row: tuple[int, int, float, float, float, float], calibration: Calibration) -> TieLine:
+    """Return one of a calibration's `JUDGED_TIE` rows as the API gives it."""
+    _, rejection, lat, lon, accuracy_m, time_s = row
+    return TieLine(
+        lat=lat,
+        lon=lon,
+        accuracy_m=accuracy_m,
+        time=time_s if time_s > -math.inf else None,
+        rejected=None if rejection == NO_ROW else calibration.rejected_ties[rejection][1],
+    )
 
 
 def _add_changes(lines: list[ArrayLine], changes: Table) -> None:

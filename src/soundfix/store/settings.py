@@ -17,6 +17,8 @@ Role = Literal["device", "viewer", "admin"]
 
 TIES_KEY = "ties"
 TEST_SOUNDS_KEY = "test-sounds"
+EVIDENCE_KEY = "evidence-key"
+"""The 32 bytes of the secret that signs evidence files. They are written once."""
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
 RECEIPT_PREFIX = "receipt/"

@@ -1,6 +1,7 @@
 """Reading and writing the ledger's settings: tokens and named values."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import Mapping
 from typing import TypeVar
@@ -15,6 +16,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.records import LEADER, Put
 from soundfix.store.senders import FIRST_TOKEN_MAX_UNPLACED
 from soundfix.store.settings import (
+    EVIDENCE_KEY,
     TOKEN_PREFIX,
     VALUE_PREFIX,
     Role,
@@ -28,6 +30,7 @@ from soundfix.store.settings import (
 MAX_VALUE_BYTES = 64 * 1024
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
+_EVIDENCE_SECRET_BYTES = 32  # an Ed25519 key
 # A barrier is a write on every replica. Callers with unknown tokens wait to share one this often.
 _STRANGERS_EVERY_S = 0.1
 
@@ -148,6 +151,13 @@ class SettingsDesk:
     async def share_value(self, name: str, value: bytes) -> None:
         """Store a named value that only this node writes, whether or not it leads."""
         await write(self._replica, SERVICE_ITSELF, lambda: Change(VALUE_PREFIX + name, value))
+
+    async def evidence_secret(self) -> bytes:
+        """Return the key that signs evidence files, making it if the site has none yet."""
+        await write_once(self._replica, EVIDENCE_KEY, secrets.token_bytes(_EVIDENCE_SECRET_BYTES))
+        if (secret := self._replica.ledger.setting(EVIDENCE_KEY).value) is None:
+            raise Unavailable("the site's key is not stored yet")
+        return secret
 
     async def _add_first_tokens(self, digests: Mapping[str, Role]) -> None:
         """Store those that the site has never had, so that a revoked one stays revoked."""

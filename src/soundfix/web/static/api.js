@@ -82,9 +82,9 @@ export const post = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "POST", body });
 
 /** Have the browser save an export, whose `format` is in the query. */
-export async function save(path, query) {
+export async function save(path, query, download = `${path}.${query.format}`) {
   const href = URL.createObjectURL(await (await call(path, query)).blob());
-  Object.assign(document.createElement("a"), { href, download: `${path}.${query.format}` }).click();
+  Object.assign(document.createElement("a"), { href, download }).click();
   setTimeout(() => URL.revokeObjectURL(href), CALL_TIMEOUT_MS);
 }
 

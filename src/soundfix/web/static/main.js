@@ -172,7 +172,7 @@ class Page {
   }
 
   #welcome(firstTab) {
-    byId("tabs").hidden = this.#status.role !== "admin";
+    byId("tabs").hidden = byId("evidence").hidden = this.#status.role !== "admin";
     if (firstTab === "operator" && this.#status.role === "admin") this.openTab(firstTab);
     this.report(api.get("basemap").then((features) => this.#map.setBasemap(features)));
   }

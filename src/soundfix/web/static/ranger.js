@@ -63,6 +63,7 @@ export class Ranger {
     byId("export").onchange = () => page.report(this.#export());
     byId("more").onclick = () => page.report(this.#more());
     byId("back").onclick = () => this.select(null);
+    byId("evidence").onclick = () => page.report(saveEvidence(this.selected));
     byId("copy").onclick = copyCoordinates;
   }
 
@@ -324,6 +325,16 @@ function facts({ id, place, count, firstS, lastS, earliestS, latestS, delayed, s
     Map: place.lat === undefined && "Not tied to the Earth, so there is no latitude or longitude",
     Incident: `${id}, region ${place.region}`,
   };
+}
+
+async function saveEvidence(id) {
+  const [button, label] = [byId("evidence"), byId("evidence").textContent];
+  Object.assign(button, { disabled: true, textContent: "Gathering the evidence…" });
+  try {
+    await save(`incidents/${id}/evidence`, {}, `evidence-${id}.html`);
+  } finally {
+    Object.assign(button, { disabled: false, textContent: label });
+  }
 }
 
 // navigator.clipboard needs HTTPS, which a ranger post's own network often lacks.

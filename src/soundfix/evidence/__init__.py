@@ -1,0 +1,1 @@
+"""One signed file that shows how an incident was located, and the check of such a file. No I/O."""

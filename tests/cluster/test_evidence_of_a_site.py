@@ -1,0 +1,42 @@
+"""Three nodes that calibrate themselves give evidence under one key, which outlasts a restore."""
+
+import json
+import subprocess
+import sys
+
+from tests.cluster.folders import RESTORE_REAL
+from tests.cluster.sites import ENVIRONMENT, eventually
+
+SOUNDFIX = [sys.executable, "-m", "soundfix"]
+
+
+def run(*arguments):
+    done = subprocess.run([*SOUNDFIX, *map(str, arguments)], env=ENVIRONMENT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def test_each_node_and_a_restored_site_sign_evidence_that_is_solved_again(site, tmp_path):
+    site.up("--nodes", "3")
+    run("backup", tmp_path / "first", "--dir", site.folder)
+    url, token = site.nodes[0]["url"], site.tokens["device"]
+    player = site.start([*SOUNDFIX, "simulate", "grove", "--duration", "300", "--to", url, "--token", token])
+
+    def well_heard():
+        events = json.loads(site.call(site.nodes[0], "/v1/events?kind=gunshot", "admin"))["events"]
+        found = [each["incident"] for each in events if each["status"] == "located" and each["heard_by"] > 7]
+        return len(found) >= 10 and found
+
+    incidents = eventually(well_heard)
+    player.terminate()
+    key, file = run("evidence", "--show-key", "--dir", site.folder).strip(), tmp_path / "evidence.html"
+    for node, incident in zip(site.nodes, incidents, strict=False):
+        run("evidence", incident, "--out", file, "--url", node["url"], "--token", site.tokens["admin"])
+        assert "from its given position, inside" in run("verify", file, "--key", key)
+
+    site.launcher.terminate()
+    site.launcher.wait()
+    site.folder = tmp_path / "restored"
+    run(*RESTORE_REAL, tmp_path / "first", "--dir", site.folder)
+    site.up()
+    assert run("evidence", "--show-key", "--dir", site.folder).strip() == key

@@ -1,0 +1,155 @@
+"""An incident's evidence file is whole, signed, and enough to solve its position again."""
+
+import dataclasses
+import json
+import re
+import stat
+import time
+
+import msgspec
+import numpy as np
+import pytest
+from click.testing import CliRunner
+from playwright.sync_api import expect
+
+from soundfix.cli.main import main
+from soundfix.evidence import document, seal
+from soundfix.evidence.solve import solve_again
+from soundfix.model.calibration import JUDGED_TIE, NO_ROW
+from soundfix.model.errors import InputError
+from tests.web import locating
+from tests.web.maps import Axes, adopt, beat, shot
+from tests.web.scripted import ORIGIN, wait_for
+from tests.web.test_arrays import run
+from tests.web.test_map_page import PHONE, browser, visit  # noqa: F401
+from tests.web.test_map_page import pytestmark as needs_browser
+
+# ruff: noqa: F811
+NOTE = '</script><img src=x onerror="alert(1)"><!-- &amp; é'
+OTHER_SECRET = bytes(32)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    """A real core has located one shot on a tied map, and a ranger has confirmed it."""
+    untied, ties = locating.calibration(), np.array([(3, NO_ROW, *ORIGIN, 8.0, -np.inf)], JUDGED_TIE)
+    frames = tuple(dataclasses.replace(frame, origin_lat_lon=ORIGIN) for frame in untied.frames)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(locating, "calibration", lambda: dataclasses.replace(untied, frames=frames, ties=ties))
+        with locating.LocatingNode(tmp_path_factory.mktemp("node")) as node:
+            node.reports = node.fire(40.0)
+            wait_for(lambda: [event for event in node.events() if event["heard_by"] == len(node.reports)])
+            node.incident = node.events()[0]["incident"]
+            mark = json.dumps({"verdict": "confirmed", "note": NOTE})
+            assert node.ask("PUT", f"/v1/incidents/{node.incident}/mark", mark).status == 200
+            yield node
+
+
+@pytest.fixture
+def file(site, tmp_path):
+    assert run(site, "evidence", site.incident, "--out", str(tmp_path / "shot.html")).exit_code == 0
+    return tmp_path / "shot.html"
+
+
+@pytest.fixture
+def key(site):
+    return run(site, "evidence", "--show-key").stdout.strip()
+
+
+def verify(file, *options):
+    return CliRunner().invoke(main, ["verify", str(file), *options])
+
+
+def with_fix(evidence, fix):
+    (sound,) = evidence.sounds
+    return msgspec.structs.replace(evidence, sounds=[msgspec.structs.replace(sound, published=fix)])
+
+
+def test_a_located_shot_is_solved_again_from_its_file(site, file, key):
+    checked = verify(file, "--key", key.upper())
+    assert checked.exit_code == 0 and "That is the key that you gave" in checked.stdout
+    assert float(re.search(r"([\d.]+) m from its given position, inside", checked.stdout)[1]) < 0.3
+    assert stat.S_IMODE(file.stat().st_mode) == 0o600
+    evidence, _ = document.read(file.read_bytes())
+    (sound,) = evidence.sounds
+    assert {each.report.seq for each in sound.published.observations} == {
+        each["seq"] for each in site.reports
+    }
+    assert [line.revision for line in sound.revisions] == list(range(1, site.events()[0]["revision"] + 1))
+    assert ([mark.note for mark in evidence.marks], evidence.epochs[0].ties[0][0]) == ([NOTE], "a03")
+
+
+def test_the_solution_follows_the_reports_and_not_the_published_position(file):
+    evidence, _ = document.read(file.read_bytes())
+    fix, replace = evidence.sounds[0].published, msgspec.structs.replace
+    moved = replace(fix, line=replace(fix.line, x=fix.line.x + 200))
+    assert solve_again(moved).x == pytest.approx(locating.spot(40.0)[0], abs=1.0)
+    wrong = replace(with_fix(evidence, moved), incident=replace(evidence.incident, x=moved.line.x))
+    file.write_bytes(document.write(wrong, OTHER_SECRET))
+    checked = verify(file)
+    assert checked.exit_code == 3 and "OUTSIDE its 95% ellipse" in checked.stdout
+
+
+def test_too_few_calibrated_reports_reproduce_nothing(file):
+    evidence, _ = document.read(file.read_bytes())
+    fix = evidence.sounds[0].published
+    fix = msgspec.structs.replace(fix, observations=fix.observations[:1])
+    file.write_bytes(document.write(with_fix(evidence, fix), OTHER_SECRET))
+    checked = verify(file)
+    assert checked.exit_code == 3 and "NOT reproduced" in checked.stdout
+
+
+def test_any_altered_byte_fails_the_check(file, key):
+    whole = file.read_bytes()
+    for place in [*range(0, len(whole), 7), *range(len(whole) - 300, len(whole))]:
+        with pytest.raises(InputError):
+            document.read(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+    for altered in (whole.replace(b"confirmed", b"false", 1), whole + b"<p>x", b" " + whole, whole[:-1], b""):
+        file.write_bytes(altered)
+        checked = verify(file, "--key", key)
+        assert (checked.exit_code, checked.stdout) == (1, "") and "signature" in checked.stderr
+
+
+def test_a_file_that_was_signed_again_does_not_pass_for_the_site_s(file, key):
+    altered = seal.check(file.read_bytes())[0].replace(b"confirmed", b"false")
+    file.write_bytes(seal.sign(altered, OTHER_SECRET))
+    checked = verify(file, "--key", key)
+    assert checked.exit_code == 1 and "not signed with that key" in checked.stderr
+    assert "HAS NOT BEEN CHECKED" in verify(file).stdout
+    assert verify(file, "--key", "").exit_code == 2
+
+
+def test_an_unknown_incident_leaves_no_file(site, tmp_path):
+    refused = run(site, "evidence", "i999999", "--out", str(tmp_path / "none.html"))
+    assert "no such incident" in refused.stderr and not list(tmp_path.iterdir())
+    assert run(site, "evidence", "../ties").exit_code == 2
+
+
+def test_a_retracted_incident_keeps_its_revisions(node, tmp_path):
+    beat(node)
+    adopt(node, axes := Axes("f1"))
+    (line,) = node.publish(shot(node, axes, time=time.time()))
+    node.publish(node.line(revises=line, status="retracted"))
+    assert run(node, "evidence", line.incident, "--out", str(file := tmp_path / "gone.html")).exit_code == 0
+    (sound,) = document.read(file.read_bytes())[0].sounds
+    assert [each.status for each in sound.revisions] == ["located", "retracted"]
+    assert "is retracted, so it has no position" in verify(file).stdout
+
+
+# The browser runs an event loop on this thread from here on, so the commands are tested above.
+@needs_browser
+def test_an_admin_saves_the_file_from_the_page_and_a_note_stays_text(site, visit, browser, tmp_path):
+    viewer = visit(site.url, f"token=viewer&incident={site.incident}", **PHONE)
+    expect(viewer.locator("#facts")).to_contain_text(site.incident)
+    expect(viewer.locator("#evidence")).to_be_hidden()
+    page = visit(site.url, f"token=admin&incident={site.incident}", **PHONE)
+    with page.expect_download() as download:
+        page.tap("#evidence")
+    download.value.save_as(file := tmp_path / download.value.suggested_filename)
+    assert file.name == f"evidence-{site.incident}.html" and verify(file).exit_code == 0
+    with browser.new_context(offline=True) as context:
+        page = context.new_page()
+        page.goto(file.as_uri())
+        expect(page.get_by_role("cell", name=NOTE)).to_be_visible()
+        assert (page.locator("img").count(), page.locator("svg ellipse").count()) == (0, 2)
+        assert page.locator("svg").first.locator("line").count() == len(site.reports)
