@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 from tests.cluster.folders import RESTORE_REAL
 from tests.cluster.sites import ENVIRONMENT, eventually
@@ -16,18 +17,22 @@ def run(*arguments):
     return done.stdout
 
 
+def is_well_heard(event):
+    return event["status"] == "located" and event["heard_by"] > 7
+
+
 def test_each_node_and_a_restored_site_sign_evidence_that_is_solved_again(site, tmp_path):
     site.up("--nodes", "3")
     run("backup", tmp_path / "first", "--dir", site.folder)
     url, token = site.nodes[0]["url"], site.tokens["device"]
-    player = site.start([*SOUNDFIX, "simulate", "grove", "--duration", "300", "--to", url, "--token", token])
+    player = site.start([*SOUNDFIX, "simulate", "grove", "--duration", "600", "--to", url, "--token", token])
 
-    def well_heard():
-        events = json.loads(site.call(site.nodes[0], "/v1/events?kind=gunshot", "admin"))["events"]
-        found = [each["incident"] for each in events if each["status"] == "located" and each["heard_by"] > 7]
-        return len(found) >= 10 and found
-
-    incidents = eventually(well_heard)
+    incidents = []
+    while len(incidents) < 10:
+        assert player.poll() is None, "the world ended before the site had calibrated itself"
+        time.sleep(1)
+        answer = eventually(lambda: site.call(site.nodes[0], "/v1/events?kind=gunshot", "admin"))
+        incidents = [each["incident"] for each in json.loads(answer)["events"] if is_well_heard(each)]
     player.terminate()
     key, file = run("evidence", "--show-key", "--dir", site.folder).strip(), tmp_path / "evidence.html"
     for node, incident in zip(site.nodes, incidents, strict=False):

@@ -130,7 +130,8 @@ def test_a_retracted_incident_keeps_its_revisions(node, tmp_path):
     adopt(node, axes := Axes("f1"))
     (line,) = node.publish(shot(node, axes, time=time.time()))
     node.publish(node.line(revises=line, status="retracted"))
-    assert run(node, "evidence", line.incident, "--out", str(file := tmp_path / "gone.html")).exit_code == 0
+    file = tmp_path / "gone.html"
+    assert run(node, "evidence", line.incident, "--out", str(file)).exit_code == 0
     (sound,) = document.read(file.read_bytes())[0].sounds
     assert [each.status for each in sound.revisions] == ["located", "retracted"]
     assert "is retracted, so it has no position" in verify(file).stdout

@@ -27,7 +27,7 @@ _STYLE = (
     "h2, h3, h4 { break-after: avoid } tr, figure { break-inside: avoid } figure { margin: 0 } "
     "table { border-collapse: collapse; width: 100%; font-size: 8pt; margin: 0.6em 0 } "
     "th, td { border-bottom: 1px solid #bbb; padding: 1pt 4pt; text-align: left } "
-    "td, code { overflow-wrap: anywhere; unicode-bidi: isolate } "
+    "td { max-width: 60mm; overflow-wrap: break-word; unicode-bidi: isolate } "
     "svg { width: 49%; box-sizing: border-box; border: 1px solid #888 } svg + svg { margin-left: 2% }"
 )
 _TERMS = (
@@ -78,7 +78,7 @@ def _sections(evidence: Evidence, key: str) -> Iterator[Element]:
         fixes.sort(key=lambda fix: (_apart_m(fix.line, incident) > 0, -len(fix.observations)))
         caption = (
             f"Triangles are the arrays that heard sound {fixes[0].line.event}, and lines are the bearings "
-            "that they reported. Dots are the incident's sounds. The right plot shows its ellipse from close."
+            "that they reported. Dots are the incident's sounds. The right plot enlarges the ellipse."
         )
         yield tag("figure", *plots(incident, fixes), tag("figcaption", caption))
     yield tag("p", _TERMS)
@@ -93,7 +93,7 @@ def _sections(evidence: Evidence, key: str) -> Iterator[Element]:
     )
     yield tag("h2", "Rangers' marks")
     marks = [
-        (format_time(m.time), m.incident, m.by, "note" if m.is_note else m.verdict, m.note)
+        (_moment(m.time), m.incident, m.by, "note" if m.is_note else m.verdict, m.note)
         for m in evidence.marks
     ]
     yield table(["Time", "On", "By", "Mark", "Note"], marks) if marks else tag("p", "There are none.")
@@ -138,6 +138,10 @@ def _facts(evidence: Evidence) -> Iterator[tuple[str, object]]:
     yield "By", f"soundfix {evidence.release}"
 
 
+def _moment(time_s: float) -> str:
+    return format_time(time_s).replace("T", " ")
+
+
 def _place(at: Incident | Location | Position) -> str | None:
     if at.x is None:
         return None
@@ -154,7 +158,7 @@ def _ellipse(at: Incident | Location | Position) -> str | None:
 
 def _epoch(note: EpochNote) -> Iterator[Element]:
     shown = f" These are the nearest {len(note.ties)}." if len(note.ties) < note.num_ties else ""
-    since = format_time(note.published)
+    since = _moment(note.published)
     yield tag("p", f"Epoch {note.epoch} came into force at {since}. Ties: {note.num_ties or 'none'}.{shown}")
     if note.ties:
         rows = (
@@ -162,7 +166,7 @@ def _epoch(note: EpochNote) -> Iterator[Element]:
                 array,
                 f"{tie.lat:.6f}, {tie.lon:.6f}",
                 f"{tie.accuracy_m:g} m",
-                tie.time and format_time(tie.time),
+                tie.time and _moment(tie.time),
                 tie.rejected,
             )
             for array, tie in note.ties
@@ -175,9 +179,9 @@ def _sound(sound: Sound) -> Iterator[Element]:
     rows = (
         (
             line.revision,
-            format_time(line.published),
+            _moment(line.published),
             ", ".join(filter(None, (line.status, line.kind, line.sort, line.incident))),
-            line.time and format_time(line.time),
+            line.time and _moment(line.time),
             _place(line),
             _ellipse(line),
             line.heard_by,
