@@ -6,7 +6,6 @@ from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.laws import SORTS, SPELLS
 from soundfix.simulator.oracle import OracleFixes
-from soundfix.simulator.scoring.areas import area_figures
 from soundfix.simulator.scoring.feed import Feed
 from soundfix.simulator.scoring.figures import Figures, median, percentile, prefixed, share
 from soundfix.simulator.scoring.maps import Map
@@ -83,10 +82,15 @@ def ghost_figures(world: World, feed: Feed, verdicts: Verdicts) -> Figures:
     }
 
 
+def recalled_events(world: World, feed: Feed, verdicts: Verdicts) -> tuple[Mask, Mask]:
+    """By event: whether it is left with a location, and whether it is either that or covered."""
+    located = np.isin(np.arange(len(world.events)), feed.true_event[feed.final])
+    return located, located | np.isfinite(verdicts.covered_s)
+
+
 def recall_figures(world: World, feed: Feed, verdicts: Verdicts, since_s: float) -> Figures:
     """An event is recalled if it is left with a location, or covered. The cold start ends at `since_s`."""
-    located = np.isin(np.arange(len(world.events)), feed.true_event[feed.final])
-    recalled = located | np.isfinite(verdicts.covered_s)
+    located, recalled = recalled_events(world, feed, verdicts)
     num_direct = np.where(world.events["optional"], 0, world.num_direct())
     three, four = num_direct >= 3, num_direct >= 4
     time_s, counted = world.events["time_s"], world.events["until_s"] >= since_s
@@ -105,7 +109,6 @@ def recall_figures(world: World, feed: Feed, verdicts: Verdicts, since_s: float)
         "strict.recall_three": share(located[counted & ~spell & three]),
         "strict.on_top": share(verdicts.on_top[counted & three]),
         **prefixed("recall", by_spell),
-        **area_figures(world, feed, verdicts, recalled, counted & three),
     }
 
 

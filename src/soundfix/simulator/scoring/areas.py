@@ -4,11 +4,15 @@ An area is a cell of a k-d tree over the true sounds, so all areas hold about eq
 crowd are small. The worst one is the area with the largest share of misses.
 """
 
+from collections.abc import Sequence
+from operator import itemgetter
+
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.arrays import Floats, Ints
 from soundfix.simulator.scenario import ARRAYS_PER_KM2, PEAK_EVENTS_PER_ARRAY_S
+from soundfix.simulator.scoring.answers import recalled_events
 from soundfix.simulator.scoring.feed import UNKNOWN, Feed
 from soundfix.simulator.scoring.figures import Figures, median, prefixed, share
 from soundfix.simulator.scoring.verdicts import Verdicts
@@ -18,37 +22,41 @@ LEAST_SOUNDS = 500
 """In an area. One saw makes up to 60 sounds that can all miss together, so fewer would judge its luck."""
 # A sound's density is taken over this radius, which is about the distance between two arrays.
 _DENSITY_RADIUS_M = 300.0
+# An area's density is the median of about this many of its sounds'.
+_DENSITY_SAMPLES = 50
 _PEAK_HZ_PER_M2 = PEAK_EVENTS_PER_ARRAY_S * ARRAYS_PER_KM2 / 1e6
 
 
-def area_figures(world: World, feed: Feed, verdicts: Verdicts, recalled: Mask, counted: Mask) -> Figures:
-    """Return the figures of the worst area and of the busiest, if the site has two areas or more.
-
-    `recalled` and `counted` are by event: whether it was located, and whether it counts toward recall.
-    """
-    heard = np.flatnonzero(world.num_direct() >= 3)
-    located = np.flatnonzero(feed.located)
+def judge_areas(world: World, feed: Feed, verdicts: Verdicts, since_s: float) -> list[Figures]:
+    """Return each area's figures, if the site has two areas or more. The cold start ends at `since_s`."""
+    events, located = world.events, np.flatnonzero(feed.located)
+    heard = np.flatnonzero((world.num_direct() >= 3) & ~events["optional"])
     if len(heard) < 2 * LEAST_SOUNDS or not len(located):
-        return {}
-    sounds = KDTree(world.events["position_m"][heard, :2])
+        return []
+    sounds = KDTree(events["position_m"][heard, :2])
     area_of_sound = split_into_areas(sounds.data)
     area_of_line = area_of_sound[sounds.query(_true_places_m(world, feed)[located])[1]]
-    peak_count = _PEAK_HZ_PER_M2 * np.pi * _DENSITY_RADIUS_M**2 * np.ptp(world.events["time_s"])
-    density = sounds.query_ball_point(sounds.data, _DENSITY_RADIUS_M, return_length=True) / peak_count
-    areas = []
+    peak_count = _PEAK_HZ_PER_M2 * np.pi * _DENSITY_RADIUS_M**2 * np.ptp(events["time_s"])
+    recalled, final, areas = recalled_events(world, feed, verdicts)[1], feed.final, []
     for area in np.unique(area_of_line):
-        lines, own = located[area_of_line == area], area_of_sound == area
+        lines, own = located[area_of_line == area], heard[area_of_sound == area]
         # Where little was located, as under a map that never formed, recall is the figure that fails.
         if len(lines) >= LEAST_SOUNDS:
-            areas.append(
-                {
-                    "misses": share(verdicts.missed[lines]),
-                    "recall": share(recalled[heard[own & counted[heard]]]),
-                    "semi_major_m": median(feed.lines["ellipse"][lines[feed.final[lines]], 0]),
-                    "density": median(density[own]),
-                }
-            )
-    worst, busiest = (max(areas, key=lambda each: each[by], default={}) for by in ("misses", "density"))
+            sample_m = events["position_m"][own[:: len(own) // _DENSITY_SAMPLES], :2]
+            near = sounds.query_ball_point(sample_m, _DENSITY_RADIUS_M, return_length=True)
+            figures = {
+                "misses": share(verdicts.missed[lines]),
+                "recall": share(recalled[own[events["until_s"][own] >= since_s]]),
+                "semi_major_m": median(feed.lines["ellipse"][lines[final[lines]], 0]),
+                "density": median(near / peak_count),
+            }
+            areas.append({name: float(value) for name, value in figures.items()})
+    return areas
+
+
+def area_figures(areas: Sequence[Figures]) -> Figures:
+    """Return the figures of the area with the most misses, and of the one with the densest sounds."""
+    worst, busiest = (max(areas, key=itemgetter(name), default={}) for name in ("misses", "density"))
     return prefixed("worst_area", worst) | prefixed("busiest_area", busiest)
 
 

@@ -10,6 +10,7 @@ from soundfix.model.errors import InputError
 from soundfix.model.report import Names
 from soundfix.simulator.oracle import oracle_fixes
 from soundfix.simulator.scoring import answers, waits
+from soundfix.simulator.scoring.areas import area_figures, judge_areas
 from soundfix.simulator.scoring.feed import Feed, load_feed
 from soundfix.simulator.scoring.figures import Figures, share
 from soundfix.simulator.scoring.maps import Map, cold_start_end_s, load_maps, map_figures, step_figures
@@ -48,6 +49,7 @@ def score_result(world: World, result: Path) -> Score:
         **answers.ghost_figures(world, feed, verdicts),
         **answers.time_figures(world, feed),
         **answers.recall_figures(world, feed, verdicts, since_s),
+        **area_figures(judge_areas(world, feed, verdicts, since_s)),
         **answers.accuracy_figures(world, feed, maps, verdicts.offset_m, oracle_fixes(world)),
         **map_figures(world, maps),
         **step_figures(result / "steps.jsonl", world),

@@ -3,7 +3,6 @@
 A tile sees more than it counts. Each sound, each published event and each report is counted by one tile.
 """
 
-import operator
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -12,6 +11,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Mask
 from soundfix.simulator.oracle import oracle_fixes
 from soundfix.simulator.scoring import answers, waits
+from soundfix.simulator.scoring.areas import area_figures, judge_areas
 from soundfix.simulator.scoring.feed import Feed
 from soundfix.simulator.scoring.figures import Figures, Percentile, Share, percentile, prefixed, share
 from soundfix.simulator.scoring.maps import Map
@@ -22,7 +22,6 @@ from soundfix.simulator.world import NO_EVENT, World
 WINDOW_S = 30.0
 _MOST_VALUES = 5000  # kept of a tile's, evenly by rank, so a percentile is right to a 5,000th of the ranks
 _ORACLE_SOUNDS = 5000  # a tile; the oracle is slow, and only its medians are used
-_AREAS = {"worst_area": "misses", "busiest_area": "density"}  # the figure by which each is picked
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -39,9 +38,9 @@ class Tally:
     """One tile's part of each figure."""
 
     counts: Figures
-    areas: Figures  # of its worst area and its busiest, if it has enough sounds for areas
     shares: dict[str, tuple[float, int]]  # the share, and of how many
     percentiles: dict[str, tuple[float, Floats, int]]  # which one, values evenly by rank, and of how many
+    areas: list[Figures]
 
 
 def tally(world: World, feed: Feed, maps: list[Map], counted: Counted, since_s: float) -> Tally:
@@ -71,12 +70,11 @@ def tally(world: World, feed: Feed, maps: list[Map], counted: Counted, since_s: 
     # These are picked from other figures, or depend on the order of the whole feed.
     for name in ("misses.worst_kind", "misses.worst_own", "recall.spell", "wait.longest_gap_s"):
         del figures[name]
-    areas = {name: float(figures.pop(name)) for name in list(figures) if name.partition(".")[0] in _AREAS}
     counts = {"lines": float(counted.lines.sum()), "events": float(own_lines.first.sum())}
     received = np.histogram(world.reports["received_s"][counted.reports], window_edges_s(world))[0]
     counts |= {f"window.{number}.reports": float(count) for number, count in enumerate(received)}
     return Tally(
-        areas=areas,
+        areas=judge_areas(owed, own_lines, verdicts, since_s),
         counts=counts | order_figures(world, own_lines, counted.reports),
         shares={name: (float(each), each.count) for name, each in figures.items() if isinstance(each, Share)},
         percentiles={
@@ -125,11 +123,7 @@ def pooled(tallies: Sequence[Tally], whole_feed_breaches: Figures) -> Figures:
         values = np.concatenate([kept for _, kept, _ in parts])
         weights = np.concatenate([np.full(len(kept), count / len(kept)) for _, kept, count in parts])
         figures[name] = float(np.percentile(values, parts[0][0], method="inverted_cdf", weights=weights))
-    for area, by in _AREAS.items():
-        own = (
-            {name: value for name, value in each.areas.items() if name.startswith(area)} for each in tallies
-        )
-        figures |= max(own, key=operator.methodcaller("get", f"{area}.{by}", -1.0))
+    figures |= area_figures([area for each in tallies for area in each.areas])
     kinds = [value for name, value in figures.items() if name.startswith("misses.kind.")]
     figures["misses.worst_kind"] = max(kinds, default=np.nan)
     floor, within = (figures.get(f"wait.{name}", np.nan) for name in ("floor", "within_2s_of_sound"))
