@@ -4,14 +4,17 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from scipy.spatial import KDTree
 
 from bench.locator import figures, judge, learned_calibration, stream
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Sort
+from soundfix.simulator.scoring.areas import split_into_areas
 from soundfix.simulator.truth import make_world
 from tests.locate.forest import CHAINSAW, changed, drone, error_m, forest, hear, numbered, play, standing
+from tests.locate.test_shortfalls import second_world
 
 SITE = forest()
 CAMP_M = np.array([100.0, -70.0, 0.0])
@@ -69,3 +72,15 @@ def test_the_final_ellipses_of_a_busy_camp_hold_even_on_the_true_map():
     world = make_world("camps", 6112)
     row = figures(world, judge(world, stream(world, learned_calibration(world), LocatorOptions())[0]))
     assert row["final"] <= 5
+
+
+def test_ellipses_hold_in_every_area_of_a_site_with_a_wide_crowd(tmp_path):
+    world = second_world(tmp_path, "crowds", 3, duration_s=400)
+    judged = judge(world, stream(world, learned_calibration(world), LocatorOptions())[0])
+    heard = KDTree(world.events["position_m"][world.num_direct() >= 3, :2])
+    area = split_into_areas(heard.data)[
+        heard.query([(each.fix.x_m, each.fix.y_m) for each in judged.proposals])[1]
+    ]
+    assert np.max(np.bincount(area, judged.missed) / np.bincount(area)) <= 0.05
+    row = figures(world, judged)
+    assert row["recall3"] >= 97 and row["1st.maj"] <= 50
