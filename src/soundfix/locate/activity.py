@@ -6,6 +6,7 @@ is pooled. Rain shortens the range at once, so what is learned in a surge is kep
 
 import math
 
+from soundfix.locate.ahead import POOLED_LINES, fetch_listeners
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import arrival
 from soundfix.locate.memory import CALM_CARRY, CARRIES, Memory, at, is_listening
@@ -110,6 +111,7 @@ def pool_activity(scene: Scene, memory: Memory, own: Record, surging: bool) -> N
     if now_s - own["activity_s"] < _STALE_S and surging == own["surging"]:
         return
     own["activity_s"], own["surging"] = now_s, surging
+    fetch_listeners(scene, memory, desk["num_near"], POOLED_LINES)
     for k in range(len(CARRIES)):
         carry[k] = 0.0
     long, short, long_s, short_s = 0.0, 0.0, 0.0, 0.0

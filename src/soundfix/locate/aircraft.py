@@ -7,6 +7,7 @@ So do those of thunder, and of any other far source that is not yet known.
 
 import math
 
+from soundfix.locate.ahead import PAIRED_LINES, fetch_reports, fetch_rings
 from soundfix.locate.beams import USUAL_HZ
 from soundfix.locate.drafts import is_readable
 from soundfix.locate.kernel import Record, kernel
@@ -47,6 +48,8 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
         if not anchor["aimed"]:
             continue
         find_district(scene, memory.desk, anchor, _DISTRICT_ARRAYS)
+        fetch_rings(scene, memory, memory.desk["num_near"], anchor["time_s"] - _SPAN_S)
+        fetch_reports(scene, memory, memory.desk["num_near"], anchor["time_s"] - _SPAN_S, PAIRED_LINES)
         least_m = _BEYOND * arrival(track, anchor)[0]
         for range_m in _RANGES_M:
             place_m = (

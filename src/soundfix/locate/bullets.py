@@ -12,6 +12,8 @@ from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Comparison, Row, compare, log_odds, robust_weights
 from soundfix.locate.memory import SHOT_STATE, STAND_IN, Memory, at
 from soundfix.locate.scene import Scene
+from soundfix.model.arrays import Floats
+from soundfix.model.jit import inlined
 from soundfix.model.vectors import Vector, dot, mix, scaled
 
 HEADING, PITCH, SLOWNESS, SLOWING = range(4, SHOT_STATE)
@@ -144,14 +146,30 @@ def _begin_sums(shot: Record) -> float:
 @kernel
 def _add_row(shot: Record, row: Row, weight: float) -> None:
     """The information is summed where the covariance will be."""
-    slopes, moves, (x, y, z, time) = shot["slopes"], shot["moves"], row.slopes
-    for i in range(SHOT_STATE):
-        slopes[i] = x * moves[i, 0] + y * moves[i, 1] + z * moves[i, 2] + time * moves[i, 3]
+    moves = shot["moves"]
+    # In a tuple the slopes stay in registers, and the sums below are made a row at a time.
+    slopes = (
+        _slope(moves, row, 0),
+        _slope(moves, row, 1),
+        _slope(moves, row, 2),
+        _slope(moves, row, 3),
+        _slope(moves, row, 4),
+        _slope(moves, row, 5),
+        _slope(moves, row, 6),
+        _slope(moves, row, 7),
+    )
     for i in range(SHOT_STATE):
         weighed = slopes[i] * weight / row.variance
         shot["gradient"][i] += weighed * row.residual
         for j in range(SHOT_STATE):
             shot["covariance"][i, j] += weighed * slopes[j]
+
+
+@inlined
+def _slope(moves: Floats, row: Row, place: int) -> float:
+    """Return the slope of a row's prediction by one place in the shot's state."""
+    x, y, z, time = row.slopes
+    return float(x * moves[place, 0] + y * moves[place, 1] + z * moves[place, 2] + time * moves[place, 3])
 
 
 @kernel
@@ -184,8 +202,10 @@ def stand_for(memory: Memory, place: Record, is_crack: bool) -> float:
     stand_in["half_range_m"], stand_in["onset_var"] = shot["half_range_m"], shot["onset_var"]
     if not is_crack:
         return 0.0
-    east, north = math.cos(state[HEADING]), math.sin(state[HEADING])
-    level, rise = math.cos(state[PITCH]), math.sin(state[PITCH])
+    (east, north), (level, rise) = (
+        _unit(shot["units"][0], state[HEADING]),
+        _unit(shot["units"][1], state[PITCH]),
+    )
     ahead = (level * east, level * north, rise)
     turns = ((-level * north, level * east, 0.0), (-rise * east, -rise * north, level))
     offset_m = (place["x_m"] - state[0], place["y_m"] - state[1], place["z_m"] - state[2])
@@ -203,6 +223,14 @@ def stand_for(memory: Memory, place: Record, is_crack: bool) -> float:
     stand_in["half_range_m"] *= _CRACK_RANGE
     stand_in["onset_var"] += _CRACK_SIGMA_S**2 + (_CRACK_SIGMA_S_PER_M * along_m) ** 2
     return along_m
+
+
+@inlined
+def _unit(last: Floats, angle_rad: float) -> tuple[float, float]:
+    """Return an angle's cosine and sine. `last` holds an angle and those, since each is asked for often."""
+    if angle_rad != last[0] or not (last[1] or last[2]):
+        last[0], last[1], last[2] = angle_rad, math.cos(angle_rad), math.sin(angle_rad)
+    return float(last[1]), float(last[2])
 
 
 @kernel

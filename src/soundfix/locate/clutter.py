@@ -9,6 +9,7 @@ which has looks of its own: see `marks.py`.
 import math
 
 from soundfix.locate.activity import pool_activity, stretch_cues
+from soundfix.locate.ahead import fetch_listeners
 from soundfix.locate.budget import refund
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.marks import is_raining, learn_marks, weigh_marks
@@ -143,6 +144,7 @@ def _pool(scene: Scene, memory: Memory, heard: Record) -> None:
     """Set the rates of the report's array from its own counts and its district's."""
     desk, laws, own = memory.desk, scene.laws, memory.listeners[heard["array"]]
     find_district(scene, desk, heard, _DISTRICT_ARRAYS)
+    fetch_listeners(scene, memory, desk["num_near"], 1)
     own["pooled_s"], own_usual_hz = desk["now_s"], scene.placements[heard["placement"]]["clutter_hz"]
     num_others, others_hz = _sum_district(scene, memory, heard["array"])
     counts, watched_s = desk["pooled"][_COUNTS], desk["pooled"][_WATCHED]

@@ -7,6 +7,7 @@ from the range times that angle's cosine. That is the quick test, and a fit of t
 
 import math
 
+from soundfix.locate.ahead import fetch_reports
 from soundfix.locate.bullets import aim_shot, cone_rad, fit_shot, foresee
 from soundfix.locate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.events import event_of
@@ -195,6 +196,7 @@ def gather_cracks(scene: Scene, memory: Memory, shot: Record, listed: bool) -> N
     """Make the draft at CRACKS of the reports that may be a shot's cracks: those on the feed, or the rest."""
     desk, loose = memory.desk, memory.drafts[CRACKS]
     find_witnesses(scene, memory, shot)
+    fetch_reports(scene, memory, desk["num_near"], shot["source"][3], 1)
     loose["count"] = 0
     for index in range(desk["num_near"]):
         post = scene.posts[desk["near"][index]]

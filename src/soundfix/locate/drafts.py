@@ -2,6 +2,8 @@
 
 import math
 
+from soundfix.locate.ahead import WHOLE_LINES
+from soundfix.locate.cache import fetch
 from soundfix.locate.evidence import (
     agreement,
     count_aimed,
@@ -68,6 +70,8 @@ def best_report(scene: Scene, memory: Memory, track: Record, post: Record) -> tu
     span_s = window_s(track, listener)
     best, best_gain = NOBODY, scene.options["join_odds"]
     places = heard_between(listener, arrival_s - span_s, arrival_s + span_s)
+    for place in places:
+        fetch(at(memory.heard, listener["heard"][place % RECENT]), WHOLE_LINES)
     if (
         not len(places)
         or track["count"] == MAX_MEMBERS

@@ -6,6 +6,7 @@ delivered a report by now and have not.
 
 import math
 
+from soundfix.locate.ahead import fetch_rings, fetch_tracks
 from soundfix.locate.fuse import ground_row
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
@@ -102,6 +103,7 @@ def find_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
     radii_m = (LAST_HEARD * track["half_range_m"], REACH * track["half_range_m"])
     desk = memory.desk
     desk["num_near"] = find_near(scene, track["frame"], track["source"], _WITNESSES, radii_m, desk["near"])
+    fetch_rings(scene, memory, desk["num_near"], track["source"][3])
 
 
 @kernel
@@ -188,6 +190,7 @@ def neighbours(
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
     places = range(max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS))
+    fetch_tracks(memory, listener, places)
     return listener["expected"], places
 
 

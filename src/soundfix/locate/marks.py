@@ -9,6 +9,8 @@ How much a surge repeats its directions, and its labels with them, is learned to
 
 import math
 
+from soundfix.locate.ahead import WHOLE_LINES
+from soundfix.locate.cache import fetch
 from soundfix.locate.durations import SOUNDS, SURGE, duration_focus, tally_duration
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import bearing_odds, cue_density
@@ -124,7 +126,10 @@ def _direction_focus(memory: Memory, heard: Record, label_share: float, usual: f
     listener, causes = memory.listeners[heard["array"]], heard["surge_causes"]
     aimed, anywhere = marks["total"] - marks["blind"], _elevation_focus(marks, heard, usual)
     strays, alike, perch, labelled = _NEW_PERCHES, 0.0, 0.0, 0.0
-    for place in heard_between(listener, heard["time_s"] - _PERCH_S, heard["time_s"]):
+    places = heard_between(listener, heard["time_s"] - _PERCH_S, heard["time_s"])
+    for place in places:
+        fetch(at(memory.heard, listener["heard"][place % RECENT]), WHOLE_LINES - 1)
+    for place in places:
         serial = listener["heard"][place % RECENT]
         other = at(memory.heard, serial)
         if other["serial"] != serial or serial == heard["serial"] or not other["aimed"]:

@@ -9,11 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate.cache import in_lines, zeros_on_lines
 from soundfix.locate.heard import HEARD
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.retriggers import CHAINS
 from soundfix.locate.scene import FAMILIES, MAX_NEAR
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.jit import inlined
 from soundfix.model.report import REPORT
 from soundfix.model.tables import extended
 
@@ -49,7 +51,7 @@ REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded", "unsea
 """The causes for which a report is turned away, or for the last one starts no search. Each is counted."""
 
 # Here and in LISTENER, what every search reads comes first, to share cache lines.
-TRACK = np.dtype(
+TRACK = in_lines(
     [
         ("serial", "i8"),  # NOBODY once it is dissolved
         ("number", "i8"),  # of the event that it bears, or NOBODY
@@ -62,12 +64,14 @@ TRACK = np.dtype(
         ("wind_mps", "f8", 2),
         ("half_range_m", "f8"),
         ("onset_var", "f8"),
+        ("speed_var", "f8"),
+        ("wind_var", "f8"),
         ("covariance", "f8", (4, 4)),
+        ("odds", "f8"),  # log odds against both of the explanations in `support` and `originality`
         ("born_s", "f8"),
         ("fading_s", "f8"),  # from when a report may be its last of any weight
         ("support", "f8"),  # log odds against chance reports
         ("originality", "f8"),  # log odds against an image of a known sound
-        ("odds", "f8"),  # against both
         ("fitted_at", "f8", 2),  # where it was last linearised
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
@@ -78,14 +82,11 @@ TRACK = np.dtype(
         ("ground_gradient", "f8", 2),
         ("ground_var", "f8"),
         ("hill_m", "f8"),  # how far from that plane a hill could put it: see hills.py
-        ("speed_var", "f8"),
-        ("wind_var", "f8"),
         ("region", "i4"),
         ("placement", "i4"),  # the nearest member's
         ("members", "i8", MAX_MEMBERS),
         ("gains", "f4", MAX_MEMBERS),
-    ],
-    align=True,
+    ]
 )
 
 # A lasting source, such as a running saw or an engine. Its members are the reports that it was last fitted
@@ -137,7 +138,7 @@ EVENT = np.dtype(
 )
 
 # One array's recent past: two rings, each kept in order of time.
-LISTENER = np.dtype(
+LISTENER = in_lines(
     [
         ("reachable", "?"),
         ("usable", "?"),
@@ -145,18 +146,26 @@ LISTENER = np.dtype(
         ("surging", "?"),  # whether its district's strays are mostly a surge
         ("raining", "?"),  # whether that surge is rain: see marks.py
         ("counts", "f4", 3),  # of its strays, as they stood at the next: see clutter.py
+        ("reach", "f4"),  # the share of its usual range that it has: see activity.py
         ("counted_s", "f8"),
         ("listening_s", "f8"),  # since when they have been counted; infinite until then
+        ("newest_s", "f8"),  # the last time in `heard_s`
+        ("num_heard", "i8"),
+        ("clock_sigma_s", "f8"),
+        # The second line and the third, which neighbours also read.
+        ("num_expected", "i8"),
+        ("dead_s", "f8"),  # how long it is deaf after a report
+        ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
+        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
+        ("sounds", "f4", 2),
+        ("carried", "f4", (2, len(CARRIES))),
+        # The rest is seldom read but for its own reports.
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
-        ("clock_sigma_s", "f8"),
-        ("dead_s", "f8"),  # how long it is deaf after a report
         ("shortest_gap_s", "f4"),  # between two of its reports lately: see detectors.py
         ("creep", "f4"),  # a factor on the site's dead time
         ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
         ("beam_hz", "f4", BEAMS),
-        ("num_heard", "i8"),
-        ("num_expected", "i8"),
         ("pooled_s", "f8"),  # when the next four were set
         ("lull", "f4"),  # a factor on its usual clutter
         ("surge_hz", "f4"),
@@ -164,17 +173,12 @@ LISTENER = np.dtype(
         ("district_hz", "f4"),  # all the strays of the average array near it
         ("spent", "f8"),  # on searches, and not yet earned back by the next: see budget.py
         ("spent_s", "f8"),
-        ("activity_s", "f8"),  # when the next three were set: see activity.py
+        ("activity_s", "f8"),  # when the next two and `reach` were set: see activity.py
         ("activity", "f4"),  # a factor on the usual rate of sounds
-        ("reach", "f4"),
         ("carry", "f4", len(CARRIES)),  # the chance of each
-        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
-        ("sounds", "f4", 2),
-        ("carried", "f4", (2, len(CARRIES))),
         ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
         ("front_rad", "f4"),
         ("steady_s", "f8"),  # when a faint run was last sought from it: see runs/faint.py
-        ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
         ("settled_s", "f8"),  # its reports up to this time are counted in the next three
         ("chains", CHAINS),
         ("num_strays", "f4"),
@@ -183,8 +187,7 @@ LISTENER = np.dtype(
         ("heard", "i8", RECENT),
         ("expected_s", "f8", AWAITED),  # when a track's sound reaches it
         ("expected", "i8", AWAITED),
-    ],
-    align=True,
+    ]
 )
 
 HABITS = (
@@ -252,8 +255,21 @@ _SHOT = np.dtype(
         ("gradient", "f8", SHOT_STATE),
         ("slopes", "f8", SHOT_STATE),
         ("moves", "f8", (SHOT_STATE, 4)),
+        ("units", "f8", (2, 3)),  # its heading and its pitch as last used, each with its cosine and sine
         ("headings_rad", "f8", MAX_MEMBERS),  # that its reports suggest
         ("readings", [("odds", "f8"), ("urge", "f8"), ("square", "f8", 3)], 32),
+    ]
+)
+
+# A near array's reports that could be partners: see search.py.
+_WINDOW = np.dtype(
+    [
+        ("array", "i8"),
+        ("apart_m", "f8"),
+        ("from_s", "f8"),
+        ("until_s", "f8"),
+        ("first", "i8"),  # this and the next are places in its ring
+        ("stop", "i8"),
     ]
 )
 
@@ -300,6 +316,7 @@ DESK = np.dtype(
         ("carry_chances", "f8", len(CARRIES)),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
+        ("windows", _WINDOW, MAX_NEAR),
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
@@ -401,8 +418,9 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
 
 
 def _new_listeners(count: int) -> Table:
-    listeners = np.zeros(count, LISTENER)
-    listeners["reachable"], listeners["settled_s"] = True, -np.inf
+    listeners = zeros_on_lines(count, LISTENER)
+    listeners["reachable"] = True
+    listeners["settled_s"] = listeners["newest_s"] = -np.inf
     listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
     listeners["creep"] = 1.0
     for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s", "steady_s"):
@@ -412,7 +430,7 @@ def _new_listeners(count: int) -> Table:
 
 def _widen(ring: Table, last_serial: int, size: int) -> Table:
     serials = np.arange(max(last_serial - len(ring), 0), last_serial) + 1
-    wider = np.zeros(size, ring.dtype)
+    wider = zeros_on_lines(size, ring.dtype)
     wider[serials % size] = ring[serials % len(ring)]
     return wider
 
@@ -420,7 +438,8 @@ def _widen(ring: Table, last_serial: int, size: int) -> Table:
 @kernel
 def at(ring: Table, serial: int) -> Record:
     """Return the serial's slot, which holds another serial if this one is gone."""
-    return ring[serial & (len(ring) - 1)]
+    # An unsigned index spares the test for a negative one.
+    return ring[np.uintp(serial & (len(ring) - 1))]
 
 
 @kernel
@@ -433,6 +452,7 @@ def is_listening(listener: Record) -> bool:
 def note_heard(listener: Record, time_s: float, serial: int) -> None:
     _insert(listener["heard_s"], listener["heard"], listener["num_heard"], time_s, serial)
     listener["num_heard"] += 1
+    listener["newest_s"] = max(listener["newest_s"], time_s)
 
 
 @kernel
@@ -441,13 +461,15 @@ def note_expected(listener: Record, time_s: float, serial: int) -> None:
     listener["num_expected"] += 1
 
 
-@kernel
+@inlined
 def heard_between(listener: Record, from_s: float, until_s: float) -> range:
     """Return the places in `heard`, to be taken modulo RECENT, of the reports between two times."""
+    if listener["newest_s"] < from_s:
+        return range(listener["num_heard"], listener["num_heard"])
     return _between(listener["heard_s"], listener["num_heard"], from_s, until_s)
 
 
-@kernel
+@inlined
 def expected_between(listener: Record, from_s: float, until_s: float) -> range:
     """Return the places in `expected`, to be taken modulo AWAITED, of the tracks due between two times."""
     return _between(listener["expected_s"], listener["num_expected"], from_s, until_s)
@@ -464,7 +486,7 @@ def _insert(times_s: Floats, serials: Ints, count: int, time_s: float, serial: i
     times_s[place & last], serials[place & last] = time_s, serial
 
 
-@kernel
+@inlined
 def _between(times_s: Floats, count: int, from_s: float, until_s: float) -> range:
     oldest, stop, last = max(count - len(times_s), 0), count, len(times_s) - 1
     while stop > oldest and times_s[(stop - 1) & last] > until_s:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate.cache import fetch
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -36,6 +37,10 @@ _STEADY_S, _STEADY_M, _STEADY_RAD = 1e-3, 0.3, 0.005
 _GRID = 128
 ARRAYS_PER_CELL = 3.0
 _CELL_M = (5.0, 600.0)
+# The cache lines of the posts in a column of a usual circle.
+_COLUMN_LINES = 12
+# A circle is widened by this many cells, so that rounding cannot lose a post on its edge.
+_ROUNDING_CELLS = 1e-3
 _KNOTS_PER_HALF_RANGE = 1 / float(RANGE_KNOTS[1])
 _LAST_KNOT = len(RANGE_KNOTS) - 1
 REACH = float(RANGE_KNOTS[-1])
@@ -260,15 +265,24 @@ def find_near(
 @kernel
 def _find_within(scene: Scene, frame: int, point: Floats, radius_m: float, near: Ints) -> int:
     x_m, y_m, time_s = point[0], point[1], point[3]
-    per_m = 1 / scene.laws["cell_m"]
-    count = 0
-    for column in range(math.floor((x_m - radius_m) * per_m), math.floor((x_m + radius_m) * per_m) + 1):
-        for row in range(math.floor((y_m - radius_m) * per_m), math.floor((y_m + radius_m) * per_m) + 1):
+    per_m, posts, starts, count = 1 / scene.laws["cell_m"], scene.posts, scene.cell_starts, 0
+    columns = range(math.floor((x_m - radius_m) * per_m), math.floor((x_m + radius_m) * per_m) + 1)
+    for column in columns if len(posts) else range(0):
+        first = starts[_cell(frame, column, math.floor((y_m - radius_m) * per_m))]
+        fetch(posts[min(first, len(posts) - 1)], _COLUMN_LINES)  # type: ignore[call-overload]
+    for column in columns:
+        aside = max(column - x_m * per_m, x_m * per_m - column - 1, 0.0)
+        rise = math.sqrt(max((radius_m * per_m) ** 2 - aside**2, 0.0)) + _ROUNDING_CELLS
+        row, stop = math.floor(y_m * per_m - rise), math.floor(y_m * per_m + rise) + 1
+        # A column's cells follow each other, so it is one run of posts, or two if it wraps around.
+        while row < stop:
             cell = _cell(frame, column, row)
-            for index in range(scene.cell_starts[cell], scene.cell_starts[cell + 1]):
-                post = scene.posts[index]
+            rows = min(stop - row, _GRID - cell % _GRID)
+            for index in range(starts[cell], starts[cell + rows]):
+                post = posts[np.uintp(index)]
                 inside = (post["x_m"] - x_m) ** 2 + (post["y_m"] - y_m) ** 2 <= radius_m**2
                 present = (post["frame"] == frame) & (post["from_s"] <= time_s) & (time_s < post["until_s"])
-                near[count] = index
-                count += inside & present & (count < MAX_NEAR - 1)
-    return count
+                near[np.uintp(min(count, MAX_NEAR - 1))] = index
+                count += inside & present
+            row += rows
+    return min(count, MAX_NEAR - 1)

@@ -6,7 +6,9 @@ other reports that they explain, and are judged by their odds less what they wou
 
 import math
 
+from soundfix.locate.ahead import NEWEST_REPORTS, PAIRED_LINES, WHOLE_LINES, fetch_heard, fetch_listeners
 from soundfix.locate.budget import DRAFT_WORK, START_WORK, TRIPLE_WORK, can_afford, pay
+from soundfix.locate.cache import fetch
 from soundfix.locate.drafts import WIDEST_WINDOW_S, YOUNG, absorb_twin, develop, holds, is_readable
 from soundfix.locate.heights import pair_slant_var_m2
 from soundfix.locate.kernel import Record, kernel
@@ -111,29 +113,16 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
 
     One whose direction disagrees with the report's is kept only if it is close, and no track holds either.
     """
-    desk, laws, point = memory.desk, scene.laws, memory.desk["point"]
-    point[0], point[1], point[3] = new["x_m"], new["y_m"], new["time_s"]
+    desk, laws, count = memory.desk, scene.laws, 0
     speed_mps, onset_sigma_s = scene.regions[new["region"]]["speed_mps"], laws["widest_onset_sigma_s"]
-    slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
-    limit_m, count = REACH * laws["typical_half_range_m"], 0
-    num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
     most = _CROWD_PARTNERS if crowded else MAX_PARTNERS - 1
-    lenient = new["track"] == NOBODY and not crowded
     # In a crowd a pair that disagrees gets no second chance, so there the test must allow for slopes.
     slant_m2 = pair_slant_var_m2(laws) if crowded else 0.0
-    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if lenient else 0.0
-    veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
-    for index in range(num_near):
-        post = scene.posts[desk["near"][index]]
-        if post["array"] == new["array"]:
-            continue
-        listener, apart_m = memory.listeners[post["array"]], distance_m(new, post)
-        spare_s, close = min(slack_s + 4 * listener["clock_sigma_s"], WIDEST_WINDOW_S), apart_m < close_m
-        # An array can lead the report only by as much as it is ahead of it, toward the sound.
-        ahead_m = new["east"] * (post["x_m"] - point[0]) + new["north"] * (post["y_m"] - point[1])
-        lead_m = apart_m if close else min(ahead_m + veer * apart_m, apart_m)
-        from_s, until_s = point[3] - lead_m / speed_mps - spare_s, point[3] + apart_m / speed_mps + spare_s
-        for place in heard_between(listener, from_s, until_s):
+    num_windows, close_m = _find_windows(scene, memory, new, new["track"] == NOBODY and not crowded)
+    for index in range(num_windows):
+        window = desk["windows"][index]
+        listener, apart_m = memory.listeners[window["array"]], window["apart_m"]
+        for place in range(window["first"], window["stop"]):
             desk["work"] += 1
             serial = listener["heard"][place % RECENT]
             other = at(memory.heard, serial)
@@ -141,11 +130,50 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
                 continue
             var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
             agrees = _may_agree(new, other, var_m2 + slant_m2, speed_mps)
-            wanted = agrees or (close and other["track"] == NOBODY)
+            wanted = agrees or (apart_m < close_m and other["track"] == NOBODY)
             if wanted and can_share_sound(new, other, var_m2, speed_mps):
+                fetch(other, WHOLE_LINES)
                 rank = -weigh_pair(laws, new, other, var_m2 + slant_m2, speed_mps) if crowded else apart_m
                 count = min(_add_partner(desk, count, serial, rank, agrees), most)
     return count
+
+
+@kernel
+def _find_windows(scene: Scene, memory: Memory, new: Record, lenient: bool) -> tuple[int, float]:
+    """Put on the desk each near array's reports whose times suit the report's, and start to fetch them.
+
+    Return the number of arrays that may have any, and the distance within which one is close.
+    """
+    desk, laws, point = memory.desk, scene.laws, memory.desk["point"]
+    point[0], point[1], point[3] = new["x_m"], new["y_m"], new["time_s"]
+    speed_mps, onset_sigma_s = scene.regions[new["region"]]["speed_mps"], laws["widest_onset_sigma_s"]
+    slack_s = _PAIR_SLACK_S + _ONSET_SIGMAS * onset_sigma_s + _CLOCK_SIGMAS * math.sqrt(new["clock_var"])
+    limit_m, count = REACH * laws["typical_half_range_m"], 0
+    num_near = find_near(scene, new["frame"], point, _NEIGHBOURS, (0.0, limit_m), desk["near"])
+    fetch_listeners(scene, memory, num_near, 1)
+    close_m = _CLOSE_SHARE * _farthest_m(scene, desk, new, num_near) if lenient else 0.0
+    veer = _BEARING_SIGMAS * math.sqrt(new["bearing_var"]) if new["aimed"] else 2.0
+    for index in range(num_near):
+        post, window = scene.posts[desk["near"][index]], desk["windows"][count]
+        listener, apart_m = memory.listeners[post["array"]], distance_m(new, post)
+        spare_s = min(slack_s + 4 * listener["clock_sigma_s"], WIDEST_WINDOW_S)
+        # An array can lead the report only by as much as it is ahead of it, toward the sound.
+        ahead_m = new["east"] * (post["x_m"] - point[0]) + new["north"] * (post["y_m"] - point[1])
+        lead_m = apart_m if apart_m < close_m else min(ahead_m + veer * apart_m, apart_m)
+        window["array"], window["apart_m"] = post["array"], apart_m
+        window["from_s"] = point[3] - lead_m / speed_mps - spare_s
+        window["until_s"] = point[3] + apart_m / speed_mps + spare_s
+        count += (post["array"] != new["array"]) & (listener["newest_s"] >= window["from_s"])
+    for index in range(count):
+        fetch_heard(memory.listeners[desk["windows"][index]["array"]], NEWEST_REPORTS)
+    for index in range(count):
+        window = desk["windows"][index]
+        listener = memory.listeners[window["array"]]
+        places = heard_between(listener, window["from_s"], window["until_s"])
+        window["first"], window["stop"] = places.start, places.stop
+        for place in places:
+            fetch(at(memory.heard, listener["heard"][place % RECENT]), PAIRED_LINES)
+    return count, close_m
 
 
 @kernel

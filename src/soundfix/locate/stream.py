@@ -2,7 +2,9 @@
 
 import math
 
+from soundfix.locate.ahead import TRACK_LINES, fetch_coming, fetch_tracks
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
+from soundfix.locate.cache import fetch
 from soundfix.locate.clutter import clear_strays, note_stray, sum_clutter
 from soundfix.locate.drafts import gain_by_joining, window_s
 from soundfix.locate.events import expire
@@ -63,6 +65,7 @@ def _advance(
             break
         elif index < len(reports):
             desk["now_s"] = max(desk["now_s"], next_s)
+            fetch_coming(scene, memory, reports, clock_rows, index)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
@@ -96,15 +99,21 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
     best, best_gain, best_surplus = NOBODY, 0.0, 0.0
     span_s = _ANNOUNCED_SLACK_S + 8 * listener["clock_sigma_s"]
-    for place in expected_between(listener, time_s - span_s, time_s + span_s):
+    places = expected_between(listener, time_s - span_s, time_s + span_s)
+    fetch_tracks(memory, listener, places)
+    for place in places:
         serial = listener["expected"][place % AWAITED]
         track = at(memory.tracks, serial)
         if track["serial"] != serial or track["frame"] != heard["frame"]:
             continue
         if abs(arrival(track, heard)[1] - time_s) > window_s(track, listener):
             continue
-        gain, rival = gain_by_joining(scene.laws, track, heard), place_of_array(memory, track, heard["array"])
+        fetch(track, TRACK_LINES)
+        gain = gain_by_joining(scene.laws, track, heard)
         surplus = gain - scene.options["join_odds"]
+        if not surplus > best_surplus:
+            continue
+        rival = place_of_array(memory, track, heard["array"])
         if rival < track["count"]:
             surplus = min(surplus, gain - track["gains"][rival])
         if surplus > best_surplus:

@@ -7,6 +7,8 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 import math
 
 from soundfix.locate.activity import note_sound
+from soundfix.locate.ahead import TRACK_LINES, fetch_expected, fetch_members, fetch_reports
+from soundfix.locate.cache import fetch
 from soundfix.locate.clutter import clear_strays
 from soundfix.locate.cracks import has_rifles, is_crack, note_shot, trace_bullet
 from soundfix.locate.crowds import FIRST_CHECK_S
@@ -99,6 +101,8 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
 def _announce(scene: Scene, memory: Memory, track: Record) -> None:
     """Tell each witness when the sound reaches it, and let the track explain echoes already reported."""
     find_witnesses(scene, memory, track)
+    for index in range(memory.desk["num_near"]):
+        fetch_expected(memory.listeners[scene.posts[memory.desk["near"][index]]["array"]], 1)
     for index in range(memory.desk["num_near"]):
         post = scene.posts[memory.desk["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
@@ -203,6 +207,7 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
     """Fit a track, shed the members that do not belong, and set its odds."""
     if track["count"] < 2:
         return
+    fetch_members(memory, track)
     while True:
         fit(scene, memory, track)
         weakest = weigh_members(scene, memory, track)
@@ -219,9 +224,11 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
 def check(scene: Scene, memory: Memory, track: Record) -> None:
     """Meet a track's deadline: count the silence since the last one, or close the track."""
     desk, options = memory.desk, scene.options
+    fetch(track, TRACK_LINES)
     close_s = _close_s(memory, track)
     age_s, closing = desk["now_s"] - track["born_s"], desk["now_s"] >= close_s
     if closing:
+        fetch_members(memory, track)
         _gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
@@ -341,6 +348,7 @@ def _gather(scene: Scene, memory: Memory, track: Record) -> None:
     """Take in the reports that came while the track stood elsewhere, or that another explains less well."""
     desk = memory.desk
     find_witnesses(scene, memory, track)
+    fetch_reports(scene, memory, desk["num_near"], track["source"][3], 1)
     index = 0
     # The source moves as it gathers, so the witnesses may change.
     while index < desk["num_near"]:

@@ -7,6 +7,7 @@ hear the run and do not count against it.
 
 import math
 
+from soundfix.locate.ahead import PAIRED_LINES, fetch_reports, fetch_rings
 from soundfix.locate.beams import USUAL_HZ, lasting_hz, likeness, set_beam
 from soundfix.locate.drafts import YOUNG, is_readable
 from soundfix.locate.evidence import LAST_HEARD
@@ -94,6 +95,8 @@ def listen(
     reach_m = usual_m * max(run["loudness"], 1.0)
     radii_m = (LAST_HEARD * reach_m, REACH * reach_m)
     desk["num_near"] = find_near(scene, run["frame"], point, _WITNESSES, radii_m, desk["near"])
+    fetch_rings(scene, memory, desk["num_near"], span_s[0])
+    fetch_reports(scene, memory, desk["num_near"], span_s[0], PAIRED_LINES)
     run["half_range_m"], run["count"] = usual_m * run["loudness"], 0
     for index in range(desk["num_near"]):
         post = scene.posts[desk["near"][index]]

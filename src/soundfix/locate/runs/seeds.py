@@ -5,7 +5,9 @@ It is asked about most stray reports, so it is rough and cheap, and errs on the 
 
 import math
 
+from soundfix.locate.ahead import WHOLE_LINES, fetch_reports, fetch_rings
 from soundfix.locate.beams import USUAL_HZ
+from soundfix.locate.cache import fetch
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.measure import bearing_odds
 from soundfix.locate.memory import RECENT, Memory, at, heard_between
@@ -66,6 +68,8 @@ def guess_range_m(
     point[0] = seed["x_m"] + seed["east"] * half_range_m / 2
     point[1], point[3] = seed["y_m"] + seed["north"] * half_range_m / 2, seed["time_s"]
     num_near = find_near(scene, seed["frame"], point, _NEIGHBOURS, (0.0, REACH * half_range_m), desk["near"])
+    fetch_rings(scene, memory, num_near, desk["now_s"] - span_s)
+    fetch_reports(scene, memory, num_near, desk["now_s"] - span_s, 1)
     rays, count = work["rays"], 0
     for index in range(num_near):
         array = scene.posts[desk["near"][index]]["array"]
@@ -76,6 +80,7 @@ def guess_range_m(
             if other["family"] != seed["family"] or array == seed["array"] or count == len(rays):
                 continue
             if is_loose(other, serial, seed["frame"]) and _may_meet(seed, other, _MEETING * half_range_m):
+                fetch(other, WHOLE_LINES)
                 rays[count], count = serial, count + 1
     if count < _LEAST_RAYS:
         return 0.0

@@ -1,0 +1,49 @@
+"""The layout for the cache, and the short cuts that spare a fetch. None may change an answer."""
+
+import numpy as np
+import pytest
+
+from soundfix.locate.cache import LINE_BYTES, offset_of
+from soundfix.locate.heard import HEARD
+from soundfix.locate.memory import LISTENER, RECENT, empty_memory, heard_between, note_heard, with_room
+from soundfix.locate.options import LocatorOptions
+from soundfix.locate.scene import MAX_NEAR, find_near, lay_out
+
+from .forest import START_S, changed, forest
+
+
+def test_every_row_of_the_large_tables_begins_a_line():
+    memory = with_room(empty_memory(streaming=True), 100, 1000)
+    for table in (memory.heard, memory.tracks, memory.listeners):
+        assert table.ctypes.data % LINE_BYTES == 0
+        assert table.itemsize % (2 * LINE_BYTES) == LINE_BYTES
+
+
+@pytest.mark.parametrize(
+    ("record", "field", "lines"),
+    [(HEARD, "z_m", 1), (HEARD, "across", 2), (HEARD, "surge_cue", 4), (LISTENER, "num_expected", 1)],
+)
+def test_the_fields_that_are_read_together_fill_whole_lines(record, field, lines):
+    assert offset_of(record, field) == lines * LINE_BYTES
+
+
+def test_a_ring_gives_what_a_scan_gives_though_reports_come_out_of_order():
+    rng, listener = np.random.default_rng(1), empty_memory(streaming=True).listeners[0]
+    times_s = np.arange(3 * RECENT) + rng.uniform(-4, 4, 3 * RECENT)
+    for count, time_s in enumerate(times_s, 1):
+        note_heard(listener, time_s, count)
+        from_s, until_s = np.sort(count + rng.uniform(-10, 10, 2))
+        found = [listener["heard"][place % RECENT] for place in heard_between(listener, from_s, until_s)]
+        assert found == [k + 1 for k in np.argsort(times_s[:count]) if from_s <= times_s[k] <= until_s]
+
+
+@pytest.mark.parametrize("shift_m", [0.0, 31_000.0])
+def test_the_grid_gives_the_posts_that_a_scan_gives_also_where_it_wraps_around(shift_m):
+    site, rng = forest(side=20), np.random.default_rng(2)
+    site = changed(site, "placements", position_m=site.placements["position_m"] + shift_m)
+    scene, near = lay_out(site, [0], LocatorOptions()), np.zeros(MAX_NEAR, np.int64)
+    for x_m, y_m, radius_m in rng.uniform([-3000, -3000, 100], [3000, 3000, 1500], (100, 3)):
+        point = np.array([x_m + shift_m, y_m + shift_m, 0, START_S])
+        count = find_near(scene, 0, point, 0, (radius_m, radius_m), near)
+        inside = np.hypot(scene.posts["x_m"] - point[0], scene.posts["y_m"] - point[1]) <= radius_m
+        assert sorted(near[:count]) == np.flatnonzero(inside).tolist()
