@@ -4,7 +4,8 @@ An array's listener says where its rings end, and a ring says where its reports 
 chain is fetched for all the arrays before the next is followed for any.
 """
 
-from soundfix.locate.cache import LINE_BYTES, fetch, fetch_at, offset_of
+from soundfix.compiler.prefetch import fetch_at
+from soundfix.locate.cache import LINE_BYTES, fetch, offset_of
 from soundfix.locate.heard import HEARD
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import AWAITED, LISTENER, RECENT, TRACK, Memory, at

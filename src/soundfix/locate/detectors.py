@@ -6,7 +6,7 @@ take over as soon as they show more.
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import NOBODY, RECENT, Memory, at, heard_between
-from soundfix.locate.retriggers import FASTEST_FIRE_S, MOST_RETRIGGERS, follow_chain, has_shown, point_alike
+from soundfix.locate.retriggers import FASTEST_FIRE_S, MOST_RETRIGGERS, follow_chains, has_shown, point_alike
 from soundfix.locate.scene import Scene
 from soundfix.locate.strays import count_stray
 from soundfix.locate.tracks import dismiss
@@ -32,10 +32,10 @@ def settle_reports(memory: Memory, listener: Record, time_s: float) -> None:
         serial = listener["heard"][place % RECENT]
         heard, report = at(memory.heard, serial), at(memory.reports, serial)
         if heard["serial"] == serial:
-            follow_chain(listener["chains"], report, listener["shortest_gap_s"])
+            follow_chains(listener["chains"], report, memory.desk["retrigger_s"])
             count_stray(listener, heard, report)
     window_s = listener["chains"]["window_s"]
-    if window_s[1]:
+    if listener["chains"]["proven"]:
         memory.desk["retrigger_s"][0], memory.desk["retrigger_s"][1] = window_s[0], window_s[1]
     listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
 

@@ -300,7 +300,7 @@ DESK = np.dtype(
         ("num_delays", "i8"),
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
-        ("retrigger_s", "f4", 2),  # the window of the last array that was seen to retrigger, or zeros
+        ("retrigger_s", "f4", 2),  # the window of the last array that has proven to retrigger, or zeros
         ("marks", MARKS),
         ("rain_marks", MARKS),  # only its tallies of looks are used
         (

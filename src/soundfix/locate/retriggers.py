@@ -26,35 +26,47 @@ _ALIKE_COSINE = 0.9
 # Two gaps are alike within this ratio.
 _ALIKE_RATIO = 1.25
 # A window reaches this factor beyond the gaps that it was learned from.
-_MARGIN = 1.08
+_MARGIN = 1.12
 # A sound's tail is at least this much fainter than its onset. The shots of a volley are equally loud.
-_TAIL_DB = 6.0
+_TAIL_DB = 8.0
+# Other sounds come between a report and its retrigger, so this many chains may be open at once.
+_OPEN_CHAINS = 4
 # The number of an array's last chains that are remembered.
-_CHAINS = 32
+_ENDED_CHAINS = 64
 # With this many chains an array has shown whether it retriggers.
 _ENOUGH_CHAINS = 16
-# An array retriggers if this share of its chains have one gap, and they are at least this many.
-_USUAL_SHARE = 0.4
-_LEAST_ALIKE = 4
-# Some retrigger only on loud sounds, as soon as their hold-off ends. That shows as this many chains at the
-# array's shortest gap, and this many times as many as have up to twice that gap.
-_LEAST_AT_HOLD_OFF = 6
-_HOLD_OFF_PEAK = 4
+# Each of these is a least number of chains with one gap, and their least share of all the array's.
+# The first shows an array that retriggers on most sounds. The second shows one that does so only on some,
+# such as the loudest. The third is enough at a gap that is known already, from it or from another array.
+_USUAL = (4, 0.4)
+_OCCASIONAL = (8, 0.0)
+_KNOWN = (2, 0.08)
+# For the last two, they must also be this many times as many as those with other gaps within this ratio.
+_PEAK = 2
+_BESIDE_RATIO = 2.0
+
+_CHAIN = np.dtype(
+    [
+        ("last_s", "f8"),  # the time, direction, level and kind of its last report
+        ("doa", "f4", 3),
+        ("level_db", "f4"),
+        ("kind", "i4"),
+        ("gap_s", "f4"),  # its first
+        ("length", "i2"),  # in reports, or 0 once it has ended
+        ("telling", "?"),  # whether that gap is unlike gunfire's
+        ("fresh", "?"),  # whether it is from another direction than the chains before it
+    ],
+    align=True,
+)
 
 # What one array's reports have shown, given in order of time.
 CHAINS = np.dtype(
     [
         ("window_s", "f4", 2),  # the least and the greatest gap at which it retriggers, or zeros
-        ("count", "i4"),  # of the chains that have ended, but for those from the direction of the one before
-        ("length", "i4"),  # of the open chain, in reports
-        ("last_s", "f8"),  # the time, direction, level and kind of its last report
-        ("last_doa", "f4", 3),
-        ("last_level_db", "f4"),
-        ("last_kind", "i4"),
-        ("gap_s", "f4"),  # the open chain's first
-        ("telling", "?"),  # whether that gap is unlike gunfire's
-        ("fresh", "?"),  # whether the open chain is from another direction than the one before
-        ("gaps_s", "f4", _CHAINS),  # a ring of those chains' telling gaps, with zero for any other chain
+        ("proven", "?"),  # whether its own chains show that without help
+        ("count", "i4"),  # of the fresh chains that have ended
+        ("open", _CHAIN, _OPEN_CHAINS),
+        ("gaps_s", "f4", _ENDED_CHAINS),  # a ring of those chains' telling gaps, with zero for any other
     ],
     align=True,
 )
@@ -73,58 +85,70 @@ def has_shown(chains: Record) -> bool:
 
 
 @kernel
-def follow_chain(chains: Record, report: Record, dead_s: float) -> None:
-    """Take an array's next report, and renew its window if that ends a chain."""
-    time_s = report["array_time_s"]
-    gap_s, cosine = time_s - chains["last_s"], _cosine(report, chains["last_doa"])
-    steady = chains["length"] == 1 or _are_alike(gap_s, chains["gap_s"])
-    if chains["length"] and 0 < gap_s < LONGEST_GAP_S and steady and not cosine < _ALIKE_COSINE:
-        if chains["length"] == 1:
-            gunfire = gap_s >= FASTEST_FIRE_S and GUNSHOT_KIND in (report["kind"], chains["last_kind"])
-            chains["telling"] = not gunfire or report["level_db"] < chains["last_level_db"] - _TAIL_DB
-            chains["gap_s"] = gap_s
-        chains["length"] += 1
-    else:
-        if chains["fresh"]:
-            _end_chain(chains, dead_s)
+def follow_chains(chains: Record, report: Record, known_s: Record) -> None:
+    """Take an array's next report, and renew its window as chains end. `known_s` is a likely window."""
+    time_s, joined, oldest, fresh = report["array_time_s"], -1, 0, True
+    for place in range(_OPEN_CHAINS):
+        chain = chains["open"][place]
+        gap_s, cosine = time_s - chain["last_s"], _cosine(report, chain["doa"])
+        if not 0 < gap_s < LONGEST_GAP_S:
+            _end_chain(chains, chain, known_s)
+        steady = chain["length"] == 1 or (chain["length"] > 1 and _are_alike(gap_s, chain["gap_s"]))
+        newer = joined < 0 or chain["last_s"] > chains["open"][joined]["last_s"]
+        if steady and newer and not cosine < _ALIKE_COSINE:
+            joined = place
         # One source that repeats itself would otherwise fill the ring.
-        chains["length"], chains["fresh"] = 1, not cosine >= _ALIKE_COSINE
-    chains["last_s"], chains["last_level_db"], chains["last_kind"] = (
-        time_s,
-        report["level_db"],
-        report["kind"],
-    )
+        fresh = fresh and not cosine >= _ALIKE_COSINE
+        oldest = place if chain["last_s"] < chains["open"][oldest]["last_s"] else oldest
+    chain = chains["open"][oldest if joined < 0 else joined]
+    if joined < 0:
+        _end_chain(chains, chain, known_s)
+        chain["fresh"] = fresh
+    elif chain["length"] == 1:
+        chain["gap_s"] = time_s - chain["last_s"]
+        gunfire = chain["gap_s"] >= FASTEST_FIRE_S and GUNSHOT_KIND in (report["kind"], chain["kind"])
+        chain["telling"] = not gunfire or report["level_db"] < chain["level_db"] - _TAIL_DB
+    chain["length"] = min(chain["length"] + 1, MOST_RETRIGGERS + 2)
+    chain["last_s"], chain["level_db"], chain["kind"] = time_s, report["level_db"], report["kind"]
     for axis in range(3):
-        chains["last_doa"][axis] = report["doa"][axis] * (report["reliability"] > 0)
+        chain["doa"][axis] = report["doa"][axis] * (report["reliability"] > 0)
 
 
 @kernel
-def _end_chain(chains: Record, dead_s: float) -> None:
-    telling, window_s = 1 < chains["length"] <= 1 + MOST_RETRIGGERS and chains["telling"], chains["window_s"]
-    chains["gaps_s"][chains["count"] % _CHAINS] = chains["gap_s"] if telling else 0.0
-    chains["count"] += 1
-    if telling and _try_window(chains, chains["gap_s"], dead_s):
+def _end_chain(chains: Record, chain: Record, known_s: Record) -> None:
+    length, chain["length"], window_s = chain["length"], 0, chains["window_s"]
+    if not (length and chain["fresh"]):
         return
-    if window_s[1] and not _try_window(chains, math.sqrt(window_s[0] * window_s[1]), dead_s):
-        window_s[0] = window_s[1] = 0.0
+    telling = 1 < length <= 1 + MOST_RETRIGGERS and chain["telling"]
+    chains["gaps_s"][chains["count"] % _ENDED_CHAINS] = chain["gap_s"] if telling else 0.0
+    chains["count"] += 1
+    if window_s[1] and not _try_window(chains, math.sqrt(window_s[0] * window_s[1]), True):
+        window_s[0], window_s[1], chains["proven"] = 0.0, 0.0, False
+    if telling and not chains["proven"]:
+        _try_window(chains, chain["gap_s"], known_s[0] <= chain["gap_s"] <= known_s[1])
 
 
 @kernel
-def _try_window(chains: Record, gap_s: float, dead_s: float) -> bool:
+def _try_window(chains: Record, gap_s: float, known: bool) -> bool:
     """Set the window about a gap if the array's chains show that it retriggers there, and say so."""
-    alike, longer, least_s, greatest_s = 0, 0, math.inf, 0.0
+    alike, beside, least_s, greatest_s = 0, 0, math.inf, 0.0
     for each_s in chains["gaps_s"]:
         if _are_alike(each_s, gap_s):
             alike, least_s, greatest_s = alike + 1, min(least_s, each_s), max(greatest_s, each_s)
         else:
-            longer += gap_s < each_s < 2 * _ALIKE_RATIO * gap_s
-    usual = alike >= max(_LEAST_ALIKE, _USUAL_SHARE * min(chains["count"], _CHAINS))
-    at_hold_off = least_s < _ALIKE_RATIO * dead_s and alike >= max(
-        _LEAST_AT_HOLD_OFF, _HOLD_OFF_PEAK * longer
-    )
-    if usual or at_hold_off:
-        chains["window_s"][0], chains["window_s"][1] = least_s / _MARGIN, greatest_s * _MARGIN
-    return bool(usual or at_hold_off)
+            beside += gap_s / _BESIDE_RATIO < each_s < gap_s * _BESIDE_RATIO
+    count, peaked = min(chains["count"], _ENDED_CHAINS), alike >= _PEAK * beside
+    proven = _reaches(alike, count, _USUAL) or (peaked and _reaches(alike, count, _OCCASIONAL))
+    if not (proven or (known and peaked and _reaches(alike, count, _KNOWN))):
+        return False
+    chains["window_s"][0], chains["window_s"][1] = least_s / _MARGIN, greatest_s * _MARGIN
+    chains["proven"] = proven
+    return True
+
+
+@kernel
+def _reaches(alike: int, count: int, least: tuple[int, float]) -> bool:
+    return alike >= max(least[0], least[1] * count)
 
 
 @kernel
