@@ -12,6 +12,7 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 
 from .forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, standing
+from .test_sky import strays
 
 SITE = forest()
 GAP_S = 6.0  # between one sound of a day and the next
@@ -77,6 +78,22 @@ def test_a_retrigger_on_the_tail_of_only_the_loudest_shots_is_learned():
     assert np.mean(events_by_turn(numbered(reports, again), 400)[200:] == 1) >= 0.99
 
 
+def test_an_occasional_retrigger_is_learned_among_other_reports():
+    reports, rng = day(150), np.random.default_rng(2)
+    false = strays(rng, 150 * GAP_S, 0.1)
+    reports = numbered(reports, false[false["array"] < 49])
+    again = retriggers(reports[rng.random(len(reports)) < 0.5], 0.5)
+    counts = events_by_turn(numbered(reports, again), 150)
+    assert np.mean(counts[75:] == 1) >= 0.95
+
+
+def test_volleys_whose_levels_scatter_and_whose_labels_err_lose_no_shot():
+    reports, rng = day(300, [GUNSHOT], (0, 0.4)), np.random.default_rng(3)
+    reports["level_db"] += rng.normal(0, 3, len(reports))
+    reports["kind"][rng.random(len(reports)) < 0.15] = OTHER_KIND
+    assert len(standing(play(Locator(SITE), reports))) == 600
+
+
 @pytest.mark.parametrize("volley_s", [(0, 0.15), (0, 0.5, 1.0), np.arange(8) * 0.1, np.arange(5) * 0.06])
 def test_no_shot_is_lost_on_a_site_that_hears_nothing_but_like_volleys(volley_s):
     lines = standing(play(Locator(SITE), day(60, [GUNSHOT], volley_s)))
@@ -95,11 +112,12 @@ def stored(calibration):
 
 
 def test_the_epoch_tells_a_new_locator_and_a_batch_which_arrays_retrigger():
-    reports = day(90)
+    reports = day(200)
     reports = numbered(reports, retriggers(reports[reports["array"] % 10 < 7], 0.25))
     learned = stored(learn_noise(reports, associate(reports, SITE), SITE))
     windows_s = learned.placements["retrigger_s"]
-    assert not windows_s[np.arange(49) % 10 >= 7].any()
+    busy = np.bincount(reports["array"]) > 80
+    assert ((windows_s[:, 1] > 0) == (np.arange(49) % 10 < 7))[busy].all()
     site = replace(learned, noise=SITE.noise)
     first = reports[reports["received_s"] < START_S + 10 * GAP_S]
     assert len(associate(first, SITE).sounds) > 15

@@ -42,7 +42,7 @@ _USUAL = (4, 0.4)
 _OCCASIONAL = (8, 0.0)
 _KNOWN = (2, 0.08)
 # For the last two, they must also be this many times as many as those with other gaps within this ratio.
-_PEAK = 2
+_PEAK = 3
 _BESIDE_RATIO = 2.0
 
 _CHAIN = np.dtype(
@@ -91,7 +91,7 @@ def follow_chains(chains: Record, report: Record, known_s: Record) -> None:
     for place in range(_OPEN_CHAINS):
         chain = chains["open"][place]
         gap_s, cosine = time_s - chain["last_s"], _cosine(report, chain["doa"])
-        if not 0 < gap_s < LONGEST_GAP_S:
+        if not 0 < gap_s < _BESIDE_RATIO * LONGEST_GAP_S:
             _end_chain(chains, chain, known_s)
         steady = chain["length"] == 1 or (chain["length"] > 1 and _are_alike(gap_s, chain["gap_s"]))
         newer = joined < 0 or chain["last_s"] > chains["open"][joined]["last_s"]
@@ -124,7 +124,7 @@ def _end_chain(chains: Record, chain: Record, known_s: Record) -> None:
     chains["count"] += 1
     if window_s[1] and not _try_window(chains, math.sqrt(window_s[0] * window_s[1]), True):
         window_s[0], window_s[1], chains["proven"] = 0.0, 0.0, False
-    if telling and not chains["proven"]:
+    if telling and chain["gap_s"] < LONGEST_GAP_S and not chains["proven"]:
         _try_window(chains, chain["gap_s"], known_s[0] <= chain["gap_s"] <= known_s[1])
 
 

@@ -45,7 +45,7 @@ def learn_detectors(
 
 def _learn_retriggers(reports: Table, placement: Ints, stored_s: Floats) -> Floats:
     """Follow the chains twice if need be, since what some arrays prove is then enough for the others."""
-    known_s, chains = np.array(stored_s, np.float32), np.zeros(len(stored_s), CHAINS)
+    known_s, chains = np.array(stored_s, np.float64), np.zeros(len(stored_s), CHAINS)
     shown = _follow_all(reports, placement, known_s, chains)
     if len(proven_s := np.concatenate([chains["window_s"][chains["proven"]], stored_s[stored_s[:, 1] > 0]])):
         known_s[known_s[:, 1] == 0] = usual_s = np.median(proven_s, axis=0)
