@@ -20,7 +20,8 @@ from unittest import mock
 import numpy as np
 
 from bench.corruptions import CORRUPTIONS, corrupted
-from soundfix.calibrate.calibrator import Calibrator, Round
+from soundfix.calibrate.calibrator import Round
+from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.simulator.truth import make_world
 from tests.simulator.trial import replay_and_score
 
@@ -32,15 +33,15 @@ class Corrupting:
 
     def __init__(self, corrupt, at_s, roster, previous, *rest):
         self._corrupt, self._at_s, self._newest, self._ties = corrupt, at_s, previous, ()
-        self._resume = lambda found: Calibrator(roster, found, *rest)
+        self._resume = lambda found: SiteCalibrator(roster, found, *rest)
         self._calibrator = self._resume(previous)
 
     def set_ties(self, ties):
         self._ties = ties
         self._calibrator.set_ties(ties)
 
-    def observe(self, reports):
-        self._calibrator.observe(reports)
+    def __getattr__(self, name):
+        return getattr(self._calibrator, name)
 
     def run(self, now_s):
         if now_s < self._at_s:

@@ -97,12 +97,7 @@ def test_a_slit_is_found_and_carried_on_until_its_banks_are_apart():
     assert len(set(group)) == 2 and set(group[banks.smaller]).isdisjoint(group[banks.larger])
 
 
-_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/well-region-degraded-in-camps.md"
-)
-
-
-@pytest.mark.parametrize(("num_sounds", "warped"), [pytest.param(1, False, marks=_OPEN), (4, True)])
+@pytest.mark.parametrize(("num_sounds", "warped"), [(1, False), (4, True)])
 def test_a_district_is_not_taken_to_be_warped_for_one_sound_that_it_hears_off_time(num_sounds, warped):
     rest, inside = lattice(whole), np.flatnonzero(np.abs(ARRAYS - MIDDLE) < NEAR_M + 30)
     rest_trials = rest.trials[np.abs(ARRAYS[rest.row] - MIDDLE) > 1200]
@@ -144,3 +139,11 @@ def test_two_bodies_are_one_if_three_spots_hold_them_or_only_silence_parts_them(
         np.arange(4 * len(hearers)) // 4,
     )
     assert len(set(rigid_bodies(placements, np.full(8, proven), evidence))) == num_bodies
+
+
+def test_only_the_arrays_round_a_slight_fault_are_under_suspicion():
+    found, inside = lattice(whole, 600), np.abs(ARRAYS - MIDDLE) < 800
+    trials = found.trials.copy()
+    trials["fits"] &= np.random.default_rng(2).random(len(trials)) > np.where(inside[found.row], 0.25, 0.05)
+    nats = Findings(trials, found.row, found.places_m, found.miss_weights).strain_nats()
+    assert nats[np.abs(ARRAYS - MIDDLE) > 1600].max() < 5 and nats[inside].max() > 10

@@ -84,7 +84,9 @@ def test_sounds_are_located_when_they_come_eighteen_times_as_thick(tmp_path):
     assert replay_and_score(tmp_path).figures["recall.three"] >= 0.99
 
 
-@known("five-worlds-worse-than-0.4.0")
-@pytest.mark.parametrize(("scenario", "seed"), [("offpeak", 41001), ("mountains", 41005)])
+@pytest.mark.parametrize(
+    ("scenario", "seed"),
+    [("offpeak", 41001), pytest.param("mountains", 41005, marks=known("five-worlds-worse-than-0.4.0"))],
+)
 def test_a_world_that_release_0_4_0_got_right_is_still_right(tmp_path, scenario, seed):
     assert not run_trial(tmp_path, scenario, seed, tied=True).failures

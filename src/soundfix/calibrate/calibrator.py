@@ -48,6 +48,7 @@ __all__ = ["Calibrator", "CalibratorOptions", "Round"]
 
 _PAUSE_S = 8.0  # a reboot is then noticed and mended within 20 s
 _EAGER_PAUSE_S = 1.5  # while an array waits for a clock or a place; a busy one sends about one report
+_ALERT_PAUSE_S = 3.0  # while a fault of the map is likely, so that its proof does not wait for the next round
 _QUIET_PAUSE_S = 15.0  # a lone shot's clocks and air still reach an epoch before the next
 _ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
 _MEMORY_REPORTS_PER_ARRAY = 20
@@ -174,8 +175,8 @@ class Calibrator:
         self._reboots.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
-        unfit = self.name_unfit()
-        calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld())
+        unfit, doubts_m = self.name_unfit(), self._checker.suspicion.sigmas_m()
+        calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld(), doubts_m)
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
 
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
@@ -229,6 +230,8 @@ class Calibrator:
         self._chart.confine_clocks()
         if self._checker.check(now_s, not self._refiner.busy, effort):
             self._reshaped()
+        if self._checker.is_alert:
+            self._listen_s = min(self._listen_s, now_s + _ALERT_PAUSE_S)
 
     def _reshaped(self) -> None:
         """Tell those who remember the map that it has moved, or that its rows have new numbers."""
@@ -247,5 +250,5 @@ class Calibrator:
         if not self._chart.frames():
             return _PAUSE_S
         # Clocks that step together publish every sound twice, so receipts are read between rounds too.
-        self._due_s = now_s + effort.spent_s + _PAUSE_S
+        self._due_s = now_s + effort.spent_s + (_ALERT_PAUSE_S if self._checker.is_alert else _PAUSE_S)
         return _EAGER_PAUSE_S

@@ -8,6 +8,7 @@
 | A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
 | A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.   |
 | A linked map locates what a frame cannot    | Its clocks are withdrawn.                                 |
+| A district hears some sounds off time       | Its ellipses are widened for a while.                     |
 | It is not mended                            | Its placements are ended, and its arrays found afresh.    |
 | It fails a third time                       | They are dropped, and found afresh from then on.          |
 
@@ -27,6 +28,7 @@ from soundfix.calibrate.checking.record import Record
 from soundfix.calibrate.checking.ridges import Verdict, examine
 from soundfix.calibrate.checking.second_opinion import Opinion, second_opinion
 from soundfix.calibrate.checking.slumps import Slump, Slumps
+from soundfix.calibrate.checking.suspicion import Suspicion
 from soundfix.calibrate.checking.trials import Window, apart_by_frame, hold_trials
 from soundfix.calibrate.growing.posing import SHOWN_OBSERVATIONS
 from soundfix.calibrate.growing.survey import Area, unsettled_frames
@@ -52,6 +54,7 @@ _STRAY_REPORTS = 5  # in a row; with fewer, an array beside a deaf district may 
 # A run of misses up to this long is usual. A district is deaf when its runs are this much longer in all. An
 # array there that the mender has set aside, or lately found somewhere else, counts as so many.
 _USUAL_MISSES, _DEAF_MISSES, _MOVED_MISSES, _MOVED_LATELY_S = 1.5, 14.0, 4.0, 60.0
+_GRAVE_NATS = 10.0  # on a shortfall of sounds; well districts, among ridges and camps too, reach about half
 _ELSEWHERE = Reason.MOVED, Reason.TURNED, Reason.RESIDUALS
 _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to miss
 # Shares of a slumped region's arrays that are steadily early or late. With fewer than the first, hardly a
@@ -75,7 +78,9 @@ class Checker:
         self._upkeep = upkeep
         self._chart, self._intake, self._evidence, self._record = chart, intake, evidence, Record(chart)
         self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
-        self._slumps, self._reshaped = Slumps(), True
+        self._slumps, self._reshaped, self.suspicion = Slumps(), True, Suspicion(chart)
+        self.is_alert = False
+        """Whether a fault is so likely that the next sounds should be heard without delay."""
         self._idle: dict[int, tuple[float, int, int]] = {}
         """By frame: since when it has been idle, its reports since, and how many an array must send."""
         self._loose: list[Ints] = []
@@ -112,9 +117,13 @@ class Checker:
             self._find_bodies()
         if slump := self._slumps.take():
             self._answer_slump(slump, effort)
+        self.is_alert, nats = False, np.zeros(len(chart.placements))
         for window in (self._short, self._long):
             if window.is_due(thorough) and (found := self._look(window, effort)):
+                nats = np.maximum(nats, found.strain_nats())
+                self.is_alert |= bool(found.shortfall_nats.max() > _GRAVE_NATS)
                 self._answer(found, effort)
+        self.suspicion.note(nats)
         self._doubt_idle_frames(effort)
         reshaped = may_reshape and self._reshape(now_s)
         if may_reshape:
@@ -228,7 +237,7 @@ class Checker:
         due = (banks for banks in found.conflicts() if np.median(num_new[banks.smaller]) >= _EXAMINED_REPORTS)
         for banks in islice(due, _MOST_EXAMINED):
             verdicts[verdict := self._examine(banks, found, effort)].append(banks)
-            if verdict in (Verdict.RIDGE, Verdict.UNKNOWN):
+            if verdict in (Verdict.RIDGE, Verdict.UNDECIDED, Verdict.UNKNOWN):
                 arrays = self._arrays_of(np.concatenate(banks))
                 entries["examined_reports"][arrays] = chart.arrays["num_reports"][arrays]
                 entries["num_ridges"][arrays] += verdict == Verdict.RIDGE
@@ -240,9 +249,9 @@ class Checker:
 
     def _answer_severance(self, group: Mask, main: Mask, found: Findings, effort: Effort) -> None:
         """A ridge may cut a group off along most of its edge, and yet a pass may hold it."""
-        if self._examine(found.best_joint(group, main), found, effort) == Verdict.RIDGE:
+        if (verdict := self._examine(found.best_joint(group, main), found, effort)) == Verdict.RIDGE:
             self._record.entries["num_ridges"][self._arrays_of(found.rim(group))] += 1
-        else:
+        elif verdict != Verdict.UNDECIDED:
             self._answer_group(group, Reason.DETACHED, effort)
 
     def _answer_group(self, group: Mask, fault: Reason, effort: Effort) -> None:
@@ -263,12 +272,14 @@ class Checker:
         moved |= np.isin(watched["reason"], _ELSEWHERE) & lately
         first_s = first_s.clip(max=found.trials["time_s"].max())
         doubt = own * np.where(moved, _MOVED_MISSES, (misses > 0) * (misses - _USUAL_MISSES))
-        if doubt.clip(0).sum() < _DEAF_MISSES:
+        # A chance match ends a run of misses, but takes little from the odds of the whole window.
+        grave = own & (misses > 0) & (found.shortfall_nats > _GRAVE_NATS)
+        if doubt.clip(0).sum() < _DEAF_MISSES and not grave.any():
             return
         ailing = own & (self._record.entries["num_strays"][placements["array"]] >= _STRAY_REPORTS)
-        district = districts(found.places_m, filled(found.places_m, ailing | (doubt > 0)))
-        for each in np.flatnonzero(np.bincount(district, doubt) >= _DEAF_MISSES):
-            since_s = float(np.quantile(first_s[(district == each) & (doubt > 0)], _EARLY_QUANTILE))
+        district = districts(found.places_m, filled(found.places_m, ailing | (doubt > 0) | grave))
+        for each in np.union1d(np.flatnonzero(np.bincount(district, doubt) >= _DEAF_MISSES), district[grave]):
+            since_s = float(np.quantile(first_s[(district == each) & ((doubt > 0) | grave)], _EARLY_QUANTILE))
             deaf = (district == each) & ailing & self._is_busy(since_s)
             if deaf.sum() >= MIN_GROUP_ARRAYS:
                 # A chance match ends a run of strays, so some arrays inside the district will seem well.

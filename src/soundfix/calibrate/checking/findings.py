@@ -36,6 +36,9 @@ _WIDE_ARRAYS, _WIDE_NATS = 400, 24.0
 _OFF_TIME_SHARES, _WELL_OFF_TIME_SHARE = (0.04, 0.3), 0.08
 # A warp is sought among so many neighbours. They hear under this share of the near sounds on time.
 _WARP_ARRAYS, _WARPED_SHARE, _WARP_NATS = 24, 0.5, 10.0
+_MISPLACED_NATS = 8.0  # one trusted sound in some thousands is misplaced, so no one sound proves more
+_SHORT_PART = 0.65  # of the usual share on time; the rim of a wrong district hears no more
+_STRAINED_SHARES = (0.05, 0.2)  # off time where the map is right, and where it is 20 to 60 m out
 _NUM_NEIGHBOURS = 6  # the ring round an array
 
 
@@ -136,13 +139,56 @@ class Findings:
         if not len(rows := np.flatnonzero(heard > fitted)):
             return chosen
         usual, warped = _OFF_TIME_SHARES
-        nats = (heard - fitted) * np.log(warped / usual) + fitted * np.log((1 - warped) / (1 - usual))
-        nats, lack = nats * self.miss_weights, _WARPED_SHARE * tried - fitted
-        around = _rings(self.places_m, rows, _WARP_ARRAYS)
-        chosen[around[(nats[around].sum(axis=1) > _WARP_NATS) & (lack[around].sum(axis=1) > 0)]] = True
+        nats = np.log(np.where(self.trials["fits"], (1 - warped) / (1 - usual), warped / usual))
+        around, lack = _rings(self.places_m, rows, _WARP_ARRAYS), _WARPED_SHARE * tried - fitted
+        alarmed = self._district_nats(around, nats * near * self.trials["heard"]) > _WARP_NATS
+        chosen[around[alarmed & (lack[around].sum(axis=1) > 0)]] = True
         # A fault that goes on beyond the district may be of the clocks, and is left to `slumps`.
         rest_is_well = (heard - fitted)[~chosen].sum() < _WELL_OFF_TIME_SHARE * heard[~chosen].sum()
         return chosen & bool(rest_is_well and tried[chosen].sum() < tried.sum() / 2)
+
+    @cached_property
+    def shortfall_nats(self) -> Floats:
+        """By placement: the log odds that the arrays round it hear too few of the near sounds on time."""
+        fits, near, usual = self.trials["fits"], self.trials["near"], self._whole_share
+        nats = np.log(np.where(fits, _SHORT_PART, (1 - _SHORT_PART * usual) / (1 - usual)))
+        return self._nats_round(np.unique(self.row[near & ~fits]), nats * near)
+
+    def strain_nats(self) -> Floats:
+        """Return, by placement, the log odds that the arrays round it hear too many near sounds off time.
+
+        A ridge makes arrays miss sounds, but only a wrong map or wrong clocks do this.
+        """
+        fits, tried = self.trials["fits"], self.trials["near"] & self.trials["heard"]
+        usual, strained = _STRAINED_SHARES
+        nats = np.log(np.where(fits, (1 - strained) / (1 - usual), strained / usual))
+        return self._nats_round(np.unique(self.row[tried & ~fits]), nats * tried)
+
+    def _nats_round(self, rows: Ints, nats: Floats) -> Floats:
+        """Return, by placement, the evidence against the district round each of some rows; 0 elsewhere."""
+        found = np.zeros(len(self.places_m))
+        if len(rows):
+            found[rows] = self._district_nats(_rings(self.places_m, rows, _WARP_ARRAYS), nats)
+        return found
+
+    def _district_nats(self, districts: Ints, nats: Floats) -> Floats:
+        """Return the evidence against each row of placements, given that of each trial.
+
+        The hearers of one sound are not independent: if it is a blend or a crack, it is misplaced for all.
+        """
+        members = sparse.csr_array(
+            (np.ones(districts.size), districts.ravel(), np.arange(len(districts) + 1) * districts.shape[1]),
+            (len(districts), len(self.places_m)),
+        )
+        by_sound = members @ self._matrix(nats * self._weights * self.miss_weights[self.row])
+        by_sound.data = -np.logaddexp(-by_sound.data, -_MISPLACED_NATS)
+        return np.asarray(by_sound.sum(axis=1))
+
+    @cached_property
+    def _whole_share(self) -> float:
+        """The share of near sounds that an array hears on time where the map is right."""
+        fits, near = self.trials["fits"], self.trials["near"]
+        return float(np.clip(fits[near].sum() / max(near.sum(), 1), *_WHOLE_SHARES))
 
     def _nats_with(self, group: Mask) -> Floats:
         return np.asarray(self._nats @ group + group @ self._nats)
@@ -164,7 +210,7 @@ class Findings:
     def _nats(self) -> sparse.csr_array:
         """(placements, placements): the evidence that the second hears the sounds of the first."""
         fits, near = self.trials["fits"], self.trials["near"]
-        whole = np.clip(fits[near].sum() / max(near.sum(), 1), *_WHOLE_SHARES)
+        whole = self._whole_share
         miss_nats = np.log((1 - _BROKEN_PART * whole) / (1 - whole)) * self.miss_weights[self.row]
         nats = np.select([~near, fits], [_FAR_HIT_NATS, -np.log(_BROKEN_PART)], -miss_nats)
         return (self._shares @ self._matrix(nats * self._weights).T).tocsr()

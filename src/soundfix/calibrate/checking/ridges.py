@@ -25,6 +25,7 @@ _MOST_REPORTS = 150  # of each array
 _DETOUR_M, _SIGMAS = 15.0, 2.5
 _LEAD_NATS = 14.0  # by which another alignment must beat the map's own; chance matches add as much
 _BORNE_OUT_NATS = 2 * _LEAD_NATS  # by which the map's own must beat chance, where a search has found nothing
+_FAINT_NATS = 0.0  # a wrong map's own alignment does far worse than chance, by 50 nats or so
 
 
 class Verdict(Enum):
@@ -33,6 +34,7 @@ class Verdict(Enum):
     RIDGE = "the sounds that cross bear the map out"
     CRACK = "the sounds that cross put the banks somewhere else"
     LAG = "the sounds that cross put the banks where they are, but at another time"
+    UNDECIDED = "the few sounds that cross fit the map, but more must come to bear it out"
     UNKNOWN = "too few sounds cross, in any alignment"
 
 
@@ -57,10 +59,9 @@ def examine(banks: Banks, first_id: int, chart: Chart, intake: Intake, effort: E
         if not (len(own) and len(other)):
             return Verdict.UNKNOWN
         in_place = aligner.fit_in_place(int(own[0]))
-        borne_out = (
-            in_place.score > _BORNE_OUT_NATS and _verdict(in_place, places_m, speed_mps) == Verdict.RIDGE
-        )
-        return Verdict.RIDGE if borne_out else Verdict.UNKNOWN
+        if in_place.score < _FAINT_NATS or _verdict(in_place, places_m, speed_mps) != Verdict.RIDGE:
+            return Verdict.UNKNOWN
+        return Verdict.RIDGE if in_place.score > _BORNE_OUT_NATS else Verdict.UNDECIDED
     if (verdict := _verdict(found, places_m, speed_mps)) != Verdict.RIDGE:
         # A bank locates the sounds beyond it from one side, so their shared errors can draw any fit aside.
         probe = int(np.append(own, other)[0])

@@ -16,7 +16,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.growing.survey import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.joining.aligner import Aligner, Unaligned
-from soundfix.calibrate.joining.overlap import coincide_often, shared_places_m
+from soundfix.calibrate.joining.overlap import TELLING_SOUNDS, coincide_often, shared_places_m
 from soundfix.calibrate.joining.rigid_fit import RigidFit
 from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.state.chart import Chart
@@ -37,7 +37,7 @@ _OVERLAP_ODDS = 10.0  # an array near sounds that both frames locate is this muc
 _BENT_RIM_M = 8.0  # frames are least true at their rims, which a rigid fit cannot follow
 _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
-# are merged sooner than their few sounds can prove that. A larger frame has more of its own to tell.
+# are merged sooner than their few sounds can prove that. A larger frame waits only until it has enough.
 _PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
 # The largest frame is a fragment too while it has under this share of the arrays that could be linked.
 # A later frame may well outgrow it, and would then publish its sounds again.
@@ -82,7 +82,7 @@ class Merger:
             for frame in frames[int(leads) :]
             if chart.sheets[frame].published is None
             and now_s < chart.sheets[frame].founded_s + _PROBATION_S
-            and len(chart.members(frame)) < _FRAGMENT_ARRAYS
+            and (len(chart.members(frame)) < _FRAGMENT_ARRAYS or len(self._sounds(frame)) < TELLING_SOUNDS)
         ]
         return np.isin(chart.frame_of_placements(), waiting)
 

@@ -17,6 +17,8 @@ _CHANCE_LAGS = 10  # chance is counted over lags this many times those of double
 _SHARED_SHARE = (
     0.03  # with fewer doubles than this, setting arrays aside would lose more sounds than it saves
 )
+TELLING_SOUNDS = _MIN_SHARED / _SHARED_SHARE
+"""A frame with fewer sounds can share more than that share of them, and yet too few to show it."""
 
 
 def shared_places_m(guest: Table, host: Table) -> Floats:

@@ -77,8 +77,13 @@ class Publisher:
         """Have the next round look at every row."""
         self._checked_s = -np.inf
 
-    def publish(self, now_s: float, hidden: Mask, hidden_clocks: Mask | bool = False) -> Calibration | None:
-        """Return a new calibration, if one is worth its epoch, without the `hidden` placements and clocks."""
+    def publish(
+        self, now_s: float, hidden: Mask, hidden_clocks: Mask | bool = False, doubts_m: Floats | float = 0.0
+    ) -> Calibration | None:
+        """Return a new calibration, if one is worth its epoch, without the `hidden` placements and clocks.
+
+        `doubts_m` is, by placement, a sigma of a further error that it may share with its neighbours.
+        """
         chart = self._chart
         shown = chart.placements["shown"] & ~chart.placements["withheld"] & ~hidden
         sheets = [chart.sheets[frame] for frame in chart.frames()]
@@ -88,12 +93,16 @@ class Publisher:
         timed = shown[chart.clocks["placement"]] & np.logical_not(hidden_clocks)
         arrays = self._arrays(shown, timed, now_s)
         urgent = self._states_changed(arrays, timed) or self._handling_changed(shown)
+        doubts_m = np.broadcast_to(doubts_m, len(shown))[shown]
+        shared_m2 = np.trace(self._placements["shared_covariance_m2"], axis1=1, axis2=2) / 2
+        urgent |= len(shared_m2) == len(doubts_m) and bool((doubts_m**2 > _RATIO * shared_m2).any())
         urgent |= bool((chart.regions["fault"][: len(self._air)] != self._air["fault"]).any())
         urgent |= now_s - self._published_s >= _WEATHER_GAP_S and self._weather_changed()
         if not urgent and now_s - self._checked_s < _ROUTINE_GAP_S:
             return None
         self._checked_s = now_s
         tied = self._tying.apply(shown, now_s)
+        tied.placements["shared_covariance_m2"] += doubts_m[:, None, None] ** 2 * np.eye(2)
         placements, num_placements = _refreshed(self._placements, tied.placements, _placements_differ)
         clocks = chart.clocks[timed]
         clocks["placement"] = renumbering(shown)[clocks["placement"]]
