@@ -16,6 +16,7 @@ from soundfix.model.tables import recast, renumbering
 _TIES_SHARED = 10.0
 _TAUGHT_MARGIN = 2.0  # Neighbours learn from the same sounds, so those sounds' errors are not independent.
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
+_UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
 
 def placements_of(stations: Table, checks: Checks) -> Table:
@@ -55,7 +56,10 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
         clocks["offset_s"] += receipts.usual_delay_s
     from_s, until_s = (own[end] + clocks["offset_s"] for end in ("from_s", "until_s"))
     clocks["placement"] = station
-    clocks["from_array_time_s"] = np.maximum(clocks["from_array_time_s"], from_s)
+    # A station's start long before the run bounds nothing. As a bound it would be read by the run's line
+    # weeks from its reports, where each refit moves it by seconds, and that passes for a mended clock.
+    near = receipts.true_clocks | (pairs["first_s"] < from_s + _UNHEARD_S)
+    clocks["from_array_time_s"][near] = np.maximum(clocks["from_array_time_s"], from_s)[near]
     clocks["until_array_time_s"] = np.minimum(clocks["until_array_time_s"], until_s)
     overlaps = receipts.true_clocks | ((pairs["first_s"] < until_s) & (newest | (pairs["last_s"] >= from_s)))
     return np.asarray(clocks[overlaps])
