@@ -12,7 +12,7 @@ import numpy as np
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.proposal import Proposal, Sort
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.location import Ellipse
@@ -48,19 +48,28 @@ class Onsets(NamedTuple):
     reports: Table
     onsets_s: Floats
     """Each report's site time."""
+    lasted_s: float = 0.0
+    """For a source that goes on sounding: how long before `time_s` the first of these sounds was made."""
 
     @classmethod
     def of(cls, proposal: Proposal, ellipse: Ellipse | None, reports: Table, solved: Epoch) -> "Onsets":
         """`reports` are the proposal's `REPORT` rows."""
         calibration, fix, time_s = solved.calibration, proposal.fix, proposal.time_s
         rows, onsets_s = solved.clock_index.read(reports)
-        if fix and proposal.sort == Sort.BANG:
+        if not (fix and ellipse):
+            return cls(time_s, _UNLOCATED_WAY_S, reports, onsets_s)
+        speed_mps, source_m = (
+            float(calibration.regions["speed_mps"][proposal.region]),
+            (fix.x_m, fix.y_m, fix.z_m),
+        )
+        ways_s = _ways_s(source_m, speed_mps, rows, calibration.clocks, calibration.placements)
+        error_s = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m
+        if proposal.sort == Sort.BANG:
             # A past sound may have been read by the clocks of its own time, which were not this epoch's.
-            source = fix.x_m, fix.y_m, fix.z_m, time_s
-            speed_mps = float(calibration.regions["speed_mps"][proposal.region])
-            _arrivals(source, speed_mps, rows, calibration.clocks, calibration.placements, onsets_s)
-        error_s = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m if ellipse else _UNLOCATED_WAY_S
-        return cls(time_s, error_s, reports, onsets_s)
+            return cls(time_s, error_s, reports, time_s + ways_s)
+        return cls(
+            time_s, error_s, reports, onsets_s, float(np.fmax.reduce(time_s + ways_s - onsets_s, initial=0.0))
+        )
 
     def bounds(self, spans: LiveSpans) -> Bounds:
         """Return the bounds by the deliveries so far. The spans learn what they say of the arrays' links."""
@@ -68,26 +77,24 @@ class Onsets(NamedTuple):
         before_s, after_s, is_open = _errors_s(
             self.reports, self.onsets_s, self.time_s, spans.rows, usual_s, tolerance_s
         )
-        earliest_s = self.time_s - before_s - self.error_s - _HIDDEN_DELAY_S - usual_s
+        earliest_s = self.time_s - self.lasted_s - before_s - self.error_s - _HIDDEN_DELAY_S - usual_s
         latest_s = self.time_s + after_s + self.error_s
         return Bounds(math.floor(earliest_s * 100) / 100, math.ceil(latest_s * 100) / 100, is_open)
 
 
 @compiled
-def _arrivals(
-    source: tuple[float, float, float, float],
-    speed_mps: float,
-    rows: Table,
-    clocks: Table,
-    placements: Table,
-    onsets_s: Floats,
-) -> None:
-    """Write when a sound, given as x, y, z and time, reached the arrays with these clock rows."""
+def _ways_s(
+    source_m: tuple[float, float, float], speed_mps: float, rows: Ints, clocks: Table, placements: Table
+) -> Floats:
+    """Return how long a sound takes to the arrays with these clock rows; NaN for NO_ROW."""
+    ways_s = np.full(len(rows), np.nan)
     for i in range(len(rows)):
         if rows[i] != NO_ROW:
-            at_m = placements[clocks[rows[i]]["placement"]]["position_m"]
-            squared_m2 = (at_m[0] - source[0]) ** 2 + (at_m[1] - source[1]) ** 2 + (at_m[2] - source[2]) ** 2
-            onsets_s[i] = source[3] + math.sqrt(squared_m2) / speed_mps
+            x_m, y_m, z_m = placements[clocks[rows[i]]["placement"]]["position_m"]
+            ways_s[i] = (
+                math.hypot(math.hypot(x_m - source_m[0], y_m - source_m[1]), z_m - source_m[2]) / speed_mps
+            )
+    return ways_s
 
 
 @compiled
