@@ -1,4 +1,4 @@
-"""Three nodes that calibrate themselves give evidence under one key, which outlasts a restore."""
+"""Three nodes give one summary, and evidence under a key that outlasts a restore."""
 
 import json
 import subprocess
@@ -38,6 +38,12 @@ def test_each_node_and_a_restored_site_sign_evidence_that_is_solved_again(site, 
     for node, incident in zip(site.nodes, incidents, strict=False):
         run("evidence", incident, "--out", file, "--url", node["url"], "--token", site.tokens["admin"])
         assert "from its given position, inside" in run("verify", file, "--key", key)
+    # The last reports may still be on their way, so the counts are compared until they have settled.
+    count = ("summary", "--since", "2020-01-01", "--json", "--token", site.tokens["viewer"], "--url")
+    (summary,) = eventually(
+        lambda: len(found := {run(*count, node["url"]) for node in site.nodes}) == 1 and found
+    )
+    assert json.loads(summary)["verdicts"]["none"] >= len(set(incidents))
 
     site.launcher.terminate()
     site.launcher.wait()

@@ -39,8 +39,10 @@ _PAGE_S = 120.0
     help="The file. By default, standard output.",
 )
 @click.option("--format", "form", type=click.Choice(_FORMATS), help="By default the file's suffix, or csv.")
-@click.option("--since", help="Unix seconds, or ISO 8601 with a zone, such as 2027-01-04T18:00Z.")
-@click.option("--until", help="Likewise.")
+@click.option(
+    "--since", help="A date in the site's time zone, ISO 8601 such as 2027-01-04T18:00Z, or Unix seconds."
+)
+@click.option("--until", help="Likewise, and not included.")
 @click.option("--state", help="Only arrays in these states, such as silent,suspect.")
 @click.option("--verdict", help="Only incidents with these verdicts: confirmed, false, seen or none.")
 @filter_options

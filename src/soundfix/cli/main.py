@@ -29,6 +29,7 @@ COMMANDS = {
     "ties": ("ties", "Add, show or remove the phone fixes that put the map on the Earth."),
     "test-sounds": ("known_sounds", "Enter, list or remove sounds made at a known place and time."),
     "export": ("export", "Save history as GeoJSON, GPX, CSV or JSON Lines."),
+    "summary": ("summary", "Count incidents by section, hour and verdict, and map their hot spots."),
     "evidence": ("evidence", "Save one signed file that shows how an incident was located."),
     "verify": ("verify", "Check such a file's signature, and solve its position again."),
     "test-alert": ("test_alert", "Send a test alert to the rangers' tools."),

@@ -1,7 +1,8 @@
 """Times as people write them. A time with no zone is refused, because any guess could be hours out."""
 
 import contextlib
-from datetime import UTC, datetime
+import re
+from datetime import UTC, datetime, tzinfo
 
 from soundfix.model.errors import InputError
 from soundfix.model.report import MAX_TIME_S
@@ -35,6 +36,16 @@ def parse_end(text: str) -> float:
         if (time_s := float(text)) > MAX_TIME_S and not _MILLISECONDS[0] < time_s < _MILLISECONDS[1]:
             return MAX_TIME_S
     return parse_time(text)
+
+
+def day_start_s(text: str, zone: tzinfo) -> float | None:
+    """Return when a bare date such as 2027-01-05 begins in a zone, or None if the text has another form."""
+    if not re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", text):
+        return None
+    try:
+        return _within_limits(datetime.fromisoformat(text).replace(tzinfo=zone).timestamp())
+    except ValueError:
+        raise InputError(f"{text!r} is not a date: the order is year, month, day") from None
 
 
 def _parse_iso(text: str) -> float:

@@ -33,6 +33,7 @@ from soundfix.web import (
     radios,
     sections,
     senders,
+    summary,
     ties,
 )
 from soundfix.web.calls import SERVICE, refusals, reply
@@ -44,6 +45,7 @@ CALLS = (
     *radios.calls,
     *feed.calls,
     *history.calls,
+    *summary.calls,
     *evidence.calls,
     *admin.calls,
     *arrays.calls,

@@ -24,20 +24,16 @@ from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
 from soundfix.web.sections import own_sections, wanted_sections
+from soundfix.web.tally import VERDICTS
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
 _EXPORT_PAGE = 50
 _HISTORY = {
-    **params.SPAN,
-    **params.FILTER,
-    "except_kind": "Leave out these kinds, separated by commas.",
+    **params.SEARCH,
     **params.PAGING,
     "format": "`json` (the default) for one page; `geojson`, `gpx` or `csv` for a file of every page.",
 }
-_VERDICTS = ("confirmed", "false", "seen", "none")
-_BY_VERDICT = {
-    "verdict": f"Only these, separated by commas: {', '.join(_VERDICTS)}. Pages may then be short."
-}
+BY_VERDICT = {"verdict": f"Only these, separated by commas: {', '.join(VERDICTS)}. Pages may then be short."}
 
 
 class MarkedIncident(StoredIncident, frozen=True, omit_defaults=True, kw_only=True):
@@ -124,15 +120,15 @@ async def get_incident(request: web.Request) -> web.Response:
     return reply((await _marked(request.app[SERVICE], [await _incident(request)]))[0])
 
 
-@calls.add("GET /v1/incidents", "viewer", gives=Incidents, query=_HISTORY | _BY_VERDICT)
+@calls.add("GET /v1/incidents", "viewer", gives=Incidents, query=_HISTORY | BY_VERDICT)
 async def get_incidents(request: web.Request) -> web.StreamResponse:
     """List the incidents that have a matching event."""
-    verdicts = params.choices_of(request, "verdict", _VERDICTS)
+    verdicts = params.choices_of(request, "verdict", VERDICTS)
     if _is_export(request):
         return await _export(
             request, "incidents", INCIDENT_COLUMNS, partial(_incident_rows, verdicts, request)
         )
-    page = await _incidents(verdicts, request, params.history_query(request))
+    page = await marked_incidents(verdicts, request, params.history_query(request))
     return reply(Incidents(page.items, page.next))
 
 
@@ -216,7 +212,10 @@ async def _events(request: web.Request, query: Query) -> Page[Line]:
     return Page([line for line in page.items if is_in_any(sections, line.location)], page.next)
 
 
-async def _incidents(verdicts: Collection[str], request: web.Request, query: Query) -> Page[MarkedIncident]:
+async def marked_incidents(
+    verdicts: Collection[str], request: web.Request, query: Query
+) -> Page[MarkedIncident]:
+    """Return a page of the incidents that have these verdicts, and that the request may be shown."""
     service, sections = request.app[SERVICE], wanted_sections(request)
     page = await service.incidents(query)
     marked = await _marked(service, [each for each in page.items if is_in_any(sections, each)])
@@ -232,7 +231,7 @@ async def _event_rows(request: web.Request, query: Query) -> Page[Row]:
 
 
 async def _incident_rows(verdicts: Collection[str], request: web.Request, query: Query) -> Page[Row]:
-    page = await _incidents(verdicts, request, query)
+    page = await marked_incidents(verdicts, request, query)
     return Page([flatten(incident, INCIDENT_COLUMNS) for incident in page.items], page.next)
 
 

@@ -5,12 +5,12 @@ from collections.abc import Callable
 
 from aiohttp import web
 
-from soundfix.formats.times import parse_end, parse_time
+from soundfix.formats.times import day_start_s, parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
 from soundfix.store.queries import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
-from soundfix.web.sections import wanted_sections
+from soundfix.web.sections import LOCALE, wanted_sections
 
 FILTER = {
     "kind": "Only these kinds, separated by commas or repeated.",
@@ -19,9 +19,10 @@ FILTER = {
     "section": "Only sounds that may be in this section. Repeat it for more. Pages may then be short.",
 }
 SPAN = {
-    "since": "From this time, inclusive: Unix seconds, or ISO 8601 with a zone.",
+    "since": "From this time, inclusive: Unix seconds, ISO 8601 with a zone, or a date in the site's zone.",
     "until": "Up to this time, exclusive.",
 }
+SEARCH = {**SPAN, **FILTER, "except_kind": "Leave out these kinds, separated by commas."}
 PAGING = {
     "order": "`oldest` (the default) or `newest` first.",
     "limit": f"Items on a page: 1 to {MAX_PAGE}; 100 by default.",
@@ -41,6 +42,8 @@ def span_of(request: web.Request) -> tuple[float | None, float | None]:
 def _time_of(request: web.Request, name: str, parse: Callable[[str], float]) -> float | None:
     text = request.query.get(name)
     try:
+        if text and (start_s := day_start_s(text, request.app[LOCALE].zone)) is not None:
+            return start_s
         # An offset's + that was not escaped arrives as a space.
         return parse(text.replace(" ", "+") if "T" in text else text) if text else None
     except InputError as error:

@@ -8,6 +8,7 @@ import { Operator } from "./operator.js";
 import { Ranger } from "./ranger.js";
 import { warningsOf } from "./regions.js";
 import { beginSession, causeOfSignOut, keepToken, recall, remember, session, signOut } from "./session.js";
+import { Summary } from "./summary.js";
 import { unsentMarks } from "./unsent.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
@@ -24,6 +25,7 @@ const SIGN_OUT_MS = 3000;
 class Page {
   #map = new SiteMap(byId("map"), (thing) => this.#tapped(thing));
   #ranger = new Ranger(this);
+  #summary = new Summary(this, () => ({ ...this.#ranger.kinds, section: this.#ranger.section }));
   #operator = new Operator(this);
   #regions = new Map();
   #status = null;
@@ -123,6 +125,7 @@ class Page {
       live: ranger.live,
       unlocated: ranger.unlocated,
       spots: operating ? (operator.needs?.test_sounds ?? []) : [],
+      summary: operating ? null : this.#summary.found,
       own: ranger.position.fix,
       arrays: operating ? operator.placed : [],
       coverage: operating && byId("coverage").checked ? operator.coverage : null,
@@ -302,6 +305,7 @@ class Page {
     ];
     if (byId("other").checked) entries.push(["other", "Other sound"]);
     if (this.#ranger.position.fix) entries.push(["own", "You"]);
+    if (this.#map.scene.summary) entries.push(["hot", "Hot spot"]);
     if (operating) {
       entries.push(
         ...["calibrated", "unconfirmed", "calibrating", "suspect", "silent"].map((state) => [state, capital(state)]),

@@ -41,6 +41,7 @@ export class SiteMap {
     overlay: null,
     live: true,
     own: null,
+    summary: null,
     /** Sounds with no position yet, and the places where a test sound would help most. */
     unlocated: [],
     spots: [],
@@ -167,6 +168,7 @@ export class SiteMap {
     this.#paintCoverage();
     this.#paintGrid();
     this.#paintRegions();
+    this.#paintHotSpots();
     this.#paintOverlay();
     this.#paintArrays();
     this.#paintRoughAreas();
@@ -238,6 +240,17 @@ export class SiteMap {
     this.#paintDiscs(here, coverage.siteM, "covered");
     const weak = coverage.weak.filter(({ space }) => space === this.space).map(({ latLon }) => latLon);
     this.#paintDiscs(weak, 0.75 * coverage.cellM, "weak");
+  }
+
+  /** Each square is brighter the more incidents it had, and shows their number if there is room. */
+  #paintHotSpots() {
+    const { hot_spots: spots = [], cell_m: cellM } = this.scene.summary ?? {};
+    const sidePx = Math.max(4, cellM * this.#view.pxPerM);
+    for (const spot of spots.filter((each) => spaceOf(each) === this.space)) {
+      const [left, top] = this.#pixel(latLonOf(spot)).map((centre) => centre - sidePx / 2);
+      this.#begin("hot", 0.1 + (0.55 * spot.incidents) / spots[0].incidents).fillRect(left, top, sidePx, sidePx);
+      if (sidePx > TAP_PX) this.#begin("text", 1).fillText(spot.incidents, left + 4, top + 14);
+    }
   }
 
   #paintDiscs(centres, radiusM, tone) {

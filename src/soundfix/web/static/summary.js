@@ -1,0 +1,83 @@
+// The summary of some days: counts by section, hour and verdict, and the hot spots that the map draws.
+
+import { get, nowS } from "./api.js";
+import { byId, coordinates, element, fill, item, plural, say } from "./dom.js";
+
+const DAY_MS = 86400000;
+const DEFAULT_DAYS = 30;
+const LISTED_SPOTS = 5;
+// A large site's year has millions of incidents.
+const PATIENT = { timeoutMs: 600000 };
+const VERDICTS = { confirmed: "Confirmed", false: "False", seen: "Seen", none: "No mark" };
+
+const dateOf = (timeMs) => new Date(timeMs).toISOString().slice(0, 10);
+const totalOf = (counts) => Object.values(counts).reduce((sum, count) => sum + count);
+
+export class Summary {
+  /** What the service last counted, while it is on show. */
+  found = null;
+  #loads = 0;
+  #page;
+  #filters;
+
+  /** `filters` gives the service's filters for the kinds and the section that are chosen. */
+  constructor(page, filters) {
+    [this.#page, this.#filters] = [page, filters];
+    byId("summary-from").value = dateOf(nowS() * 1000 - DEFAULT_DAYS * DAY_MS);
+    byId("summary-open").onclick = () => {
+      const isOpen = byId("summary").hidden;
+      [byId("summary").hidden, byId("summary-open").textContent] = [!isOpen, isOpen ? "← Incidents" : "Summary"];
+      this.#load();
+    };
+    for (const id of ["summary-from", "summary-to", "filters", "section"]) byId(id).addEventListener("change", () => this.#load());
+  }
+
+  async #load() {
+    const load = ++this.#loads;
+    this.#show(null, "Counting…");
+    if (byId("summary").hidden) return;
+    // The service reads a bare date as that day's start in the site's time zone.
+    const [from, to] = [byId("summary-from").value, byId("summary-to").value];
+    if (from && to && from > to) return this.#show(null, "The first day must not be after the last.");
+    try {
+      const span = { since: from || undefined, until: to ? dateOf(Date.parse(to) + DAY_MS) : undefined };
+      const found = await get("summary", { ...span, ...this.#filters() }, PATIENT);
+      const text = `${plural(totalOf(found.verdicts), "incident")}. Days and hours are in ${found.time_zone}.`;
+      if (load === this.#loads) this.#show(found, text);
+    } catch (error) {
+      if (load === this.#loads) this.#show(null, `That did not work: ${error.message}`);
+    }
+  }
+
+  #show(found, text) {
+    this.found = found;
+    say(byId("summary-state"), text);
+    byId("summary-tables").replaceChildren(...(found ? tablesOf(found) : []));
+    const row = (spot) =>
+      item({
+        tone: "hot",
+        title: `Hot spot: ${plural(spot.incidents, "incident")}`,
+        text: coordinates(spot),
+        onClick: () => this.#page.goTo({ ...spot, ellipse: { semi_major_m: found.cell_m / 2 } }),
+      });
+    fill(byId("hot-spots"), found?.hot_spots.slice(0, LISTED_SPOTS).map(row) ?? []);
+    this.#page.render();
+  }
+}
+
+function tablesOf({ verdicts, sections, outside, unplaced, hours }) {
+  const isUsed = ([, counts]) => totalOf(counts) > 0;
+  const others = Object.keys(sections).length ? [["In no section", outside], ["Not placed", unplaced]] : [];
+  const byHour = hours.map((counts, hour) => [`${String(hour).padStart(2, "0")}:00`, counts]);
+  return [
+    table("Section", [...Object.entries(sections), ...others.filter(isUsed), ["All", verdicts]]),
+    table("Hour", byHour.filter(isUsed)),
+  ];
+}
+
+function table(name, rows) {
+  const line = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", String(cell))));
+  const cellsOf = ([label, counts]) => [label, totalOf(counts), ...Object.keys(VERDICTS).map((each) => counts[each])];
+  const head = line("th", [name, "All", ...Object.values(VERDICTS)]);
+  return element("table", "", head, ...rows.map((row) => line("td", cellsOf(row))));
+}

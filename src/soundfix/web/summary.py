@@ -1,0 +1,41 @@
+"""`GET /v1/summary`: the incidents of a span, counted."""
+
+import dataclasses
+
+from aiohttp import web
+
+from soundfix.model.errors import InputError
+from soundfix.web import params
+from soundfix.web.calls import Calls, reply
+from soundfix.web.history import BY_VERDICT, marked_incidents
+from soundfix.web.sections import LOCALE, wanted_sections
+from soundfix.web.tally import VERDICTS, Summary, Tally
+
+_CELL_M = 500  # a few minutes' walk
+_CELLS_M = range(50, 50_001)
+_PAGE = 200  # counting so many holds up the live feed for only a few milliseconds
+_QUERY = {
+    **params.SEARCH,
+    **BY_VERDICT,
+    "cell_m": f"The side of a hot spot's square, in metres: {_CELL_M} by default.",
+}
+
+calls = Calls()
+
+
+@calls.add("GET /v1/summary", "viewer", gives=Summary, query=_QUERY)
+async def get_summary(request: web.Request) -> web.Response:
+    """Count the incidents that history lists, by section, hour, kind and verdict, and find hot spots."""
+    verdicts, cell_m = params.choices_of(request, "verdict", VERDICTS), params.count_of(request, "cell_m")
+    if (cell_m := _CELL_M if cell_m is None else cell_m) not in _CELLS_M:
+        raise InputError(f"`cell_m` must be from {_CELLS_M[0]} to {_CELLS_M[-1]}")
+    locale, query = request.app[LOCALE], dataclasses.replace(params.history_query(request), limit=_PAGE)
+    sections = wanted_sections(request) or tuple(locale.sections.values())
+    tally = Tally(locale, sections, (query.since_s, query.until_s), cell_m)
+    while True:
+        page = await marked_incidents(verdicts, request, query)
+        for incident in page.items:
+            tally.add(incident, incident.verdict or "none")
+        if page.next is None:
+            return reply(tally.summary())
+        query = dataclasses.replace(query, page=page.next)
