@@ -160,3 +160,21 @@ def test_a_test_sound_that_too_few_heard_to_locate_it_gives_them_headings_too():
     woods.calibrator.set_test_sounds([test])
     woods.wait(60, 10)
     assert len(errors_rad := heading_errors_rad(woods)) == 3 and errors_rad.max() < 0.2
+
+
+@pytest.mark.parametrize("seed", range(20, 24))
+def test_the_shots_of_a_volley_are_not_mixed_while_the_clocks_are_vague(seed):
+    woods = Woods(seed)
+    woods.lags_s = woods.rng.uniform(0.1, 0.55, NUM_ARRAYS)
+    woods.wait(6 * HOUR_S)
+    place, shots = 650 + 200j, []
+    for time_s in woods.now_s + np.cumsum(woods.rng.uniform(0.4, 0.9, 5)):
+        before = len(woods._parts)
+        woods.sound(time_s, place)
+        shots.append({float(report["array_time_s"][0]) for report in woods._parts[before:]})
+    woods.wait(20, 20)
+    times_s = np.concatenate(woods.log)["array_time_s"]
+    lines = [set(times_s[each.report_ids].tolist()) for each in woods._proposals if each.fix]
+    owners = [max(range(len(shots)), key=lambda shot: len(line & shots[shot])) for line in lines]
+    assert len(set(owners)) >= 4
+    assert all(len(line & shots[shot]) > 0.7 * len(line) for line, shot in zip(lines, owners, strict=True))

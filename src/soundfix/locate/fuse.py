@@ -23,6 +23,7 @@ from soundfix.locate.measure import (
 )
 from soundfix.locate.memory import Memory, at
 from soundfix.locate.scene import FAMILIES, Scene
+from soundfix.locate.volleys import judge_gap
 from soundfix.model.arrays import Floats
 from soundfix.model.ground import HEIGHT_SIGMA_M, gradient_covariance, plane_weight
 
@@ -171,6 +172,7 @@ def settle(scene: Scene, memory: Memory, track: Record) -> None:
     track["speed_var"] = region["speed_sigma_mps"] ** 2 + min(_SPEED_VAR_PER_S * age_s, _SPEED_VAR_LIMIT)
     track["wind_var"] = region["wind_sigma_mps"] ** 2 + min(_WIND_VAR_PER_S * age_s, _WIND_VAR_LIMIT)
     _judge_kind(scene.laws, memory, track)
+    judge_gap(memory, track)
     track["hill_m"] = highest_hill_m(scene.options, track)
 
 

@@ -56,6 +56,7 @@ HEARD = in_lines(
         ("district_surge_hz", "f4"),
         ("surge_focus", "f4"),  # a factor on the surge for its label, direction and duration: see marks.py
         ("work", "f4"),  # what its search cost its array: see budget.py
+        ("gap_s", "f4"),  # since its array's last report from the same direction: see volleys.py
         ("placement", "i4"),
         ("region", "i4"),
         ("kind", "i4"),

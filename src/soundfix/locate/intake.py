@@ -24,6 +24,7 @@ from soundfix.locate.radio import note_delay
 from soundfix.locate.scene import Scene
 from soundfix.locate.strays import stray_focus
 from soundfix.locate.tracks import set_aside
+from soundfix.locate.volleys import note_gap
 from soundfix.model.calibration import NO_ROW, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
 
@@ -79,6 +80,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
     learn_dead_time(scene.laws, listener, time_s)
     mark_retriggers(scene, memory, heard)
+    note_gap(scene, memory, heard)
     note_heard(listener, time_s, serial)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
     return NOBODY if heard["retrigger"] else int(serial)

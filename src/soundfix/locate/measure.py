@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.scene import by_range, label_odds
+from soundfix.locate.volleys import gap_odds
 from soundfix.model.arrays import Floats
 from soundfix.model.jit import inlined
 from soundfix.model.measurement import (
@@ -280,7 +281,7 @@ def log_odds(laws: Record, track: Record, heard: Record, seen: Comparison) -> fl
     """Return the log odds that the report is the track's direct sound, against any other cause."""
     relative_range = seen.range_m / (track["half_range_m"] * heard["range_scale"])
     direct_hz = detection(laws, relative_range / heard["reach"]) * time_density(laws, seen.time)
-    direct_hz *= label_odds(laws, track["family"], heard["family"])
+    direct_hz *= label_odds(laws, track["family"], heard["family"]) * gap_odds(track, heard)
     other_hz = heard["clutter_hz"] + heard["echo_hz"]
     other_hz *= heard["cue_chance"] / cue_density(laws, heard, relative_range)
     # An unknown sound or a lasting source at the same spot would have the same cues.

@@ -27,6 +27,7 @@ from soundfix.locate.fronts import (
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import AWAITED, CRACKS, FRONT, LISTED, NOBODY, Memory, at, expected_between
 from soundfix.locate.scene import Scene
+from soundfix.locate.volleys import is_next_shot
 
 # A mimic ends a track if it is better by these log odds.
 _DECISIVE = 3.0
@@ -45,6 +46,8 @@ _FRONT_MARGIN = 6.0
 @kernel
 def may_be_mimic(scene: Scene, memory: Memory, track: Record, patient: bool) -> bool:
     """Return whether a known shot's cracks, or a far front, explain a track nearly as well as a bang does."""
+    if is_next_shot(memory, track):
+        return False
     least_odds = scene.options["patient_odds"] if patient else scene.options["publish_odds"]
     return bool(
         _find_shot(scene, memory, track)[1] < least_odds
@@ -58,6 +61,8 @@ def give_way(scene: Scene, memory: Memory, track: Record) -> bool:
 
     A batch has no first line to hold back, so there a mimic also lowers the track's odds.
     """
+    if is_next_shot(memory, track):
+        return False
     serial, over_shot = _find_shot(scene, memory, track)
     over_front = math.inf if over_shot < -_DECISIVE else _odds_over_front(scene, memory, track)
     if not memory.desk["streaming"]:

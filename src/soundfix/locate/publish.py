@@ -34,9 +34,13 @@ from soundfix.locate.scene import Scene
 from soundfix.locate.sky import may_be_sky
 from soundfix.locate.stand_ins import may_be_displaced
 from soundfix.locate.threshold import odds_to_publish
+from soundfix.locate.volleys import is_on_quiet_site
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
+GATHER_S = 1.5
+"""Where clocks rest on receipts, a wide first line waits this long for more reports, as alerts carry it."""
+_SHARP_SIGMA_M = 6.0  # It need not wait once its ellipse is within this sigma, which is a semi-major of 15 m.
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
@@ -127,6 +131,8 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     # The mimics come first, since seeking a front may show that there is thunder.
     if (not named and may_be_mimic(scene, memory, track, patient)) or may_be_sky(scene, memory, track):
         return
+    if not named and _is_gathering(scene, memory, track):
+        return
     line, memory.drafts[LINE] = memory.drafts[LINE], track
     _drop_doubtful(scene, memory, line)
     doubt = weigh_readings(scene, memory, line)
@@ -143,6 +149,15 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         cracks_event = find_cracks_event(scene, memory, track)
         if cracks_event != NOBODY:
             retract(memory, cracks_event, track["number"])
+
+
+@kernel
+def _is_gathering(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a first line should wait, since vague clocks leave it wide and more reports are due."""
+    if not is_on_quiet_site(track) or memory.desk["now_s"] >= track["born_s"] + GATHER_S:
+        return False
+    xx, xy, yy = honest_covariance(scene, memory, track)
+    return bool((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy) > _SHARP_SIGMA_M**2 or track["count"] <= _FEW)
 
 
 @kernel

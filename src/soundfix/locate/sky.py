@@ -15,6 +15,7 @@ from soundfix.locate.memory import Memory
 from soundfix.locate.runs.lines import aircraft_hz
 from soundfix.locate.scene import Scene
 from soundfix.locate.strokes import may_be_part_of_stroke
+from soundfix.locate.volleys import is_next_shot
 
 # The log odds that a track needs under a known source, while it is young and once it has waited. The number
 # of such false tracks falls by a factor of e for about each 1.3.
@@ -30,7 +31,7 @@ _LEAST_AIRCRAFT_HZ = 0.03
 @kernel
 def may_be_sky(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a judged track is too weak for a line, given what is being heard from the sky."""
-    if track["count"] < 3:
+    if track["count"] < 3 or is_next_shot(memory, track):
         return False
     if is_part_of_rumble(memory, track):
         return True

@@ -13,6 +13,7 @@ from soundfix.locate.onsets import FEWEST_AIMED
 from soundfix.locate.rain import is_in_rain, is_masked
 from soundfix.locate.scene import Scene
 from soundfix.locate.singers import is_in_surge, may_be_waking
+from soundfix.locate.volleys import is_next_shot
 
 # By this age a track has had nearly every report that rain lets through, and is still in good time.
 _WAITED_S = 0.9
@@ -23,6 +24,9 @@ _WAKING_ODDS = 5.0
 @kernel
 def odds_to_publish(scene: Scene, memory: Memory, track: Record) -> float:
     options, desk, first = scene.options, memory.desk, at(memory.heard, track["members"][0])
+    if is_next_shot(memory, track):
+        # The odds take each repeat for likely, and do not count how well the gaps agree.
+        return float(options["closing_odds"])
     if count_aimed(memory, track) < FEWEST_AIMED:
         return _odds_on_times_alone(options, desk, track)
     if not desk["streaming"]:

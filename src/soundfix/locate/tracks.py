@@ -44,11 +44,19 @@ from soundfix.locate.memory import (
 )
 from soundfix.locate.mimics import give_way
 from soundfix.locate.overlap import deal_anew, find_overlap, is_strained
-from soundfix.locate.publish import PAIR_WAIT_S, can_be_located, deserves_revision, publish, would_list
+from soundfix.locate.publish import (
+    GATHER_S,
+    PAIR_WAIT_S,
+    can_be_located,
+    deserves_revision,
+    publish,
+    would_list,
+)
 from soundfix.locate.readings import weigh_readings
 from soundfix.locate.scene import Scene
 from soundfix.locate.spots import start_at_known_spots
 from soundfix.locate.stand_ins import is_displaced
+from soundfix.locate.volleys import is_on_quiet_site
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
@@ -253,6 +261,8 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
             _dissolve(memory, track)
         # Each wait is as long as all those before it.
         close_s = min(close_s, desk["now_s"] + max(age_s, FIRST_CHECK_S))
+        if is_on_quiet_site(track) and desk["now_s"] < track["born_s"] + GATHER_S:
+            close_s = min(close_s, track["born_s"] + GATHER_S)
     if track["serial"] == NOBODY:
         return
     if not closing:

@@ -1,6 +1,6 @@
 """A site's calibrator, which publishes either the map from ties or the map from sounds alone.
 
-Ties for most of the arrays give a map before any sound does, and a quiet site keeps that map for good. Once
+Ties for half of the arrays give a map before any sound does, and a quiet site keeps that map for good. Once
 sounds are frequent, the map from sounds takes over if it has nearly all the tied arrays, and is tied or
 refutes the ties. With true clocks it does so however quiet the site is. The map from ties comes back, as a
 new frame, whenever it has many arrays that sounds have never placed, or not since the ties say that they were
@@ -108,10 +108,6 @@ class SiteCalibrator:
             self._start_from_ties()
         if self._tied_map:
             calibration = self._tied_map.update(now_s, effort)
-            done = replace(done, unfit=self._calibrator.name_unfit())
-            for array, refusal in done.unfit if calibration else ():
-                assert calibration is not None
-                calibration.arrays["refusal"][self._roster.arrays.index[array]] = refusal
         elif calibration and self._options.true_clocks:
             calibration = _with_surveyed_starts(calibration, self._stays, self._roster)
         if calibration:
@@ -139,7 +135,12 @@ class SiteCalibrator:
     def _wants_ties(self, now_s: float) -> bool:
         """Return whether the ties should give the map, since that from sounds lacks many of their arrays."""
         fewest = max(FEWEST_ARRAYS, _LEAST_COVER * len(self._traffic.heard))
-        if len(self._stays) < fewest or (self._traffic.is_busy(now_s) and not self._options.true_clocks):
+        if len(self._stays) < fewest:
+            return False
+        traffic = self._traffic
+        if traffic.is_busy(now_s) and not (
+            self._options.true_clocks or (traffic.is_starting(now_s) and not self._published.frames)
+        ):
             return False
         tied = self._tied_arrays()
         return len(tied) >= fewest and not self._covers(self._ever_known(), tied)

@@ -14,6 +14,8 @@ from soundfix.model.arrays import Mask
 from soundfix.model.calibration import NO_ROW
 
 _GROSS_SPOTS = 4  # Sounds from so many spots rule out a blunder that a provisional ellipse would not hold.
+_BUSY_SPOTS = 10  # Among sounds as frequent as the next, a wrong place matches a few by chance.
+_BUSY_HZ_PER_KM2 = 0.02
 _SLIGHT_SPOTS = 7  # So many rule out one of 50 m.
 _FITS_PER_MISFIT = 2.0  # Echoes and strays seldom spoil more than a third of a right station's spots.
 
@@ -35,5 +37,6 @@ def check_ties(evidence: Evidence, true_clocks: bool) -> Checks:
         count_spots(paths_m[each], seen["station"][each], len(stations)) for each in (fits, ~fits)
     )
     doubted, tied = fitting < _FITS_PER_MISFIT * misfitting, stations["anchored"]
-    unconfirmed = doubted | (tied & (fitting < _GROSS_SPOTS) & (not true_clocks))
+    gross_spots = _BUSY_SPOTS if evidence.noise.sounds_hz_per_km2 > _BUSY_HZ_PER_KM2 else _GROSS_SPOTS
+    unconfirmed = doubted | (tied & (fitting < gross_spots) & (not true_clocks))
     return Checks(unconfirmed, tied & (doubted | (fitting < _SLIGHT_SPOTS)))

@@ -34,6 +34,7 @@ from soundfix.model.tables import joined, recast
 from soundfix.model.tie import Tie
 
 _ROUTINE_GAP_S = 1700.0  # A clock's line stays good for half an hour.
+_YOUNG_GAP_S = 10.0
 _LEARNED_GAP_S = 5.0
 _URGENT_SHARE = 0.1  # While this share of the arrays wait for a clock, epochs come every `_URGENT_GAP_S`.
 _URGENT_GAP_S = 30.0
@@ -63,7 +64,7 @@ class TiedMap:
         """The arrays that have begun a boot since the last epoch."""
         self._is_told = True
         """There are new ties or test sounds."""
-        self._has_learned, self._published_s = False, -math.inf
+        self._has_learned, self._published_s, self._begun_s = False, -math.inf, math.inf
 
     @property
     def placed(self) -> Ints:
@@ -103,6 +104,7 @@ class TiedMap:
         elif not is_due:
             return None
         self._has_learned, self._published_s, self._waiting = False, now_s, set()
+        self._begun_s = min(self._begun_s, now_s)
         self._last = self._straying.noted(self._calibration(now_s))
         return reflected(self._last) if self._is_mirrored else self._last
 
@@ -115,7 +117,10 @@ class TiedMap:
         waited_s, waiting = now_s - self._published_s, list(self._waiting)
         if self._is_told or self._receipts.true_clocks:
             return self._is_told or bool(waiting)
-        if self._unread and waited_s >= _ROUTINE_GAP_S:
+        # Young clocks sharpen quickly, so they are restated whenever their age has doubled.
+        if self._unread and waited_s >= min(
+            _ROUTINE_GAP_S, max(self._published_s - self._begun_s, _YOUNG_GAP_S)
+        ):
             return True
         if waited_s >= _URGENT_GAP_S and len(waiting) >= max(
             FEWEST_ARRAYS, _URGENT_SHARE * len(self._receipts.heard)

@@ -15,6 +15,10 @@ _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking 
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _MOST_REPORTS = 400_000
 _TALLY_S = 60.0
+_FIRST_RECEIPTS_S = 8.0  # By then most arrays of a busy site have delivered a few times.
+_COLD_START_S = 120.0  # A busy site has a map from sounds within this time.
+_FEWEST_STARTING = 24  # A smaller site has its map from sounds nearly as soon.
+_MOST_STARTING = 1000  # Locating more arrays at peak on times alone would take most of a core.
 
 
 class Traffic:
@@ -52,6 +56,11 @@ class Traffic:
         count = self._count_since(now_s - _BUSY_SPAN_S)
         is_new = now_s - self._first_s < _TALLY_S
         return count > (self._num_beats if is_new else _BUSY_HZ * _BUSY_SPAN_S * len(self.heard))
+
+    def is_starting(self, now_s: float) -> bool:
+        """Return whether a busy site should be located by its ties while it waits for its first map."""
+        in_time = _FIRST_RECEIPTS_S < now_s - self._first_s < _COLD_START_S
+        return in_time and _FEWEST_STARTING <= len(self.heard) <= _MOST_STARTING
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""
