@@ -30,6 +30,7 @@ from soundfix.site.doubts import Doubt, find_doubts
 from soundfix.site.epoch import Epoch
 from soundfix.site.hindsight import as_of, postdated, read_past, shown_at
 from soundfix.site.history import History, Revision, first_id_since
+from soundfix.site.listeners import silent_listeners
 from soundfix.site.refit import read_reports
 from soundfix.site.restating import LEAST_SHARED, Passage, Survey
 
@@ -208,6 +209,7 @@ class _Past:
         self._half_range_m = calibration.noise.half_range_m.max()
         self._points = np.column_stack([epoch.ground_m[self._placements] / self._half_range_m, time_s[order]])
         """Place in half-ranges, and site time."""
+        self._silent = silent_listeners(history, calibration, reports, window.since_s)
         self._former_clocks: dict[int, ClockIndex | None] = {}
         """By epoch, as far as they have been read."""
 
@@ -337,7 +339,12 @@ class _Past:
         wanted_ids = set(self.reports["id"][wanted].tolist())
         numbering = Numbering(arrays_known(self._epoch.calibration))
         reports, calibration = numbering.reports(self.reports.compress(chosen)), self._epoch.calibration
-        sounds = associate_in_slices(reports, numbering.narrow(calibration), self._workers, options=_OPTIONS)
+        listening = numbering.mask(
+            np.bincount(np.append(self._silent, self.reports["array"][chosen])) > 0, False
+        )
+        sounds = associate_in_slices(
+            reports, numbering.narrow(calibration), self._workers, options=_OPTIONS, reachable=listening
+        )
         return [sound for sound in sounds.proposals() if not wanted_ids.isdisjoint(sound.report_ids)]
 
 

@@ -55,21 +55,22 @@ def associate_in_slices(
     slice_reports: int = SLICE_REPORTS,
     options: LocatorOptions = BATCH_OPTIONS,
     earlier: Table = NO_RUNS,
+    reachable: Mask | None = None,
 ) -> Sounds:
     """Return what `associate` would, but for a few sounds at the cuts."""
     sharers = processes_for(len(calibration.arrays)) if len(reports) > _SHARED_REPORTS else 1
     if (wanted := sharers * math.ceil(len(reports) / (sharers * slice_reports))) <= 1:
-        return associate(reports, calibration, options=options, earlier=earlier)
+        return associate(reports, calibration, reachable, options, earlier)
     matches = np.zeros(len(reports), MATCH)
     matches["id"], matches["sound"] = reports["id"], NO_ROW
     clocks = ClockIndex(calibration.clocks)
     matches["clock"], matches["site_time_s"] = clocks.read(np.ascontiguousarray(reports))
     if not (covered := matches["clock"] != NO_ROW).any():
-        return associate(reports, calibration, options=options, earlier=earlier)
+        return associate(reports, calibration, reachable, options, earlier)
     axis = max(_axes(matches, calibration), key=lambda axis: min(wanted, axis.most_slices()))
     spans = axis.spans(min(wanted, axis.most_slices()))
     read = [_within(axis.reports, low - axis.margin, high + axis.margin) for low, high in spans]
-    reachable = np.bincount(reports["array"][covered]) > 0
+    reachable = np.bincount(reports["array"][covered]) > 0 if reachable is None else reachable
     workers.host([(reports.compress(rows), calibration, reachable, options, earlier) for rows in read])
     parts = workers.call(_associate, [()] * len(read))
     workers.host([])
