@@ -52,3 +52,17 @@ In `sky`, seeds 41 to 44 of both generators without ties, every run meets every 
 
 The calibrator's batches allow no hills. With them, a mirrored district took 36 s to be noticed, where 30 is promised, and a step of
 the clocks was mended less well. Whether by chance or because a hill excuses the misfits of a wrong map was not settled.
+
+## No limit of slope
+
+A hill was first allowed only up to 35° from the nearest array, so a cliff silenced a source. These are six cliffs, from 200 m below to 600 m above an array
+and 20 to 200 m from it, with 2° of noise on the shots' directions.
+
+| Steepest slope | Shots located, of 180 | Those that miss | Saws located, of 60 |
+|---|---|---|---|
+| 0.7 | 38 | 7 | 6 |
+| 3 | 76 | 9 | 37 |
+| None, within 1.5 half ranges of an array (chosen) | 180 | 1 | 60 |
+
+A slope of 3 was the plan, and does well at the foot of a slope. It fails where an array stands close under the source. In `sky` 41, 42 and 52001 of both generators, misses, ghosts and
+recall moved by at most 0.13 points, and no hand-made helicopter that flies past gets a line.

@@ -62,9 +62,5 @@ A batch expects none, so that chance onsets still do not reach the calibration.
 
 ## What is still wrong
 
-- **Faint saws over flat arrays.** The second generator's `mixed` 8002 never locates 6 to 9 of its 33 saws, though half a dozen arrays report each
-  every 6 s for minutes. Those arrays have learned the saw as their clutter, at up to 0.6 reports a second from its bearing, and 8 s give log odds near 0.
-  A second judgement on 16 s lost 9 against 6 without it. The commit "Drop the longer hearing of faint runs" removes it. Keeping a trial's
-  reports out of the learned clutter is the next thing to try.
 - A vehicle's lone bang from 10 to 70 s before its run is found stays an incident of its own. Nothing says that it moved.
 - Saws 50 to 100 m apart stay one incident while their ellipses are as wide as that.

@@ -1,4 +1,4 @@
-# A faint shot was merged into a louder one nearby (partly open)
+# A faint shot was merged into a louder one nearby
 
 - **Found by** an independent test of new fixes (by a model).
 - **How it showed.** After all arrays rebooted, 15 of about 1,600 faint shots were located and later merged into a louder sound, within 1.2 s and 340 m of it.
@@ -8,6 +8,8 @@
 - **Fix.** A second look that keeps most of one event takes no second event's reports from arrays which the first has too. That world now loses one, whose event had mixed both shots.
   Events of different kinds are no copies.
 - **Wrong at first.** Without asking that most of the first event be kept, two events that each mixed both shots could no longer be put right.
-- **Open.** Two sounds of one kind, of which each array's radio lost one or its detector missed one. Gaps in the counters could excuse the first, and were not tried.
+- **Then.** Two sounds of one kind were still merged if each array's radio lost one, or its detector was deaf for one. They now stay two if the counters skip just where the
+  other report would be, more often than they skip elsewhere, or if only arrays beyond the first sound's heard the second, within the dead time (`site/unreported.py`).
+  An array with no other report or heartbeat within a minute shows no skip.
 - **Test.** `test_a_second_look_does_not_swap_a_faint_sounds_reports_into_a_loud_one` in `tests/site/test_arbiter.py`. In `tests/site/test_copies.py`,
-  `test_a_gunshot_is_no_copy_of_a_sound_of_another_kind`, and the one after it, which is expected to fail.
+  `test_a_gunshot_is_no_copy_of_a_sound_of_another_kind` and the three after it.

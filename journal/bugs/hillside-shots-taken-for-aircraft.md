@@ -10,5 +10,5 @@
 - **Fix.** The prior has heavy tails (`locate/hills.py`; [the options](../hills.md)). A fit starts on the hill that all its
   rays point to, and neither thunder nor a rifle's cracks are preferred for its height alone. The rules for aircraft are
   unchanged. The script now loses 0 of 244, 250 and 220, and 0 in the quiet forest.
-- **Left.** On a 35° slope, 200 m up, 14 of 245 shots are lost, and on a 45° slope 22 of 94.
+- **Steeper ground.** That fix stopped at 35°. There is now [no limit of slope](../hills.md#no-limit-of-slope).
 - **Test.** `tests/locate/test_hills.py`: `test_every_shot_of_a_volley_from_the_side_of_a_valley_is_located`.

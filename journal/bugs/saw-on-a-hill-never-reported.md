@@ -8,7 +8,6 @@
   fit, so it outweighed standing still. So did a saw's being louder than its label's bangs.
 - **Fix.** The sorts on the ground take the heavy-tailed prior of `locate/hills.py` ([the options](../hills.md)). And a run that
   has stayed put where a hill could be, for longer than an aircraft would, is no aircraft. All 10 saws are now located.
-- **Left.** A saw that is more than 35° above an array, as on a cliff, is still an aircraft. Its rays are those of a helicopter
-  that hovers there. One that hovers lower than 35° gets lines, at the right place.
-- **Test.** `tests/locate/test_hills.py`: `test_a_saw_on_the_side_of_a_valley_is_located`. Expected to fail:
-  `test_a_saw_on_top_of_a_cliff_is_located`.
+- **Cliffs.** That fix stopped at 35°. There is now [no limit of slope](../hills.md#no-limit-of-slope). A helicopter that hovers has the rays of a saw on a
+  cliff, so it gets lines at the place below it.
+- **Test.** `tests/locate/test_hills.py`: `test_a_saw_on_the_side_of_a_valley_is_located` and `test_a_saw_on_top_of_a_cliff_is_located`.
