@@ -6,7 +6,7 @@ We do not have that simulator, and our scorer gave only a site's average.
 ## Seeing it
 
 The scorer now halves a site into areas of 500 to 1,000 sounds, and judges the worst. With fewer, one saw's 60 revs would decide an area.
-Both generators got a scenario `crowds`, and the third a switch. In about twenty worlds, release 0.5.0's worst area missed up to 6.9%. **We did not reproduce 16%.**
+Both generators got a scenario `crowds`, and the third a switch. In about twenty worlds, release 0.5.0's worst area missed up to 9.6%. **We did not reproduce 16%.**
 Tight spots, a crowd off the site's corner, a crowd in a site of 700 arrays, 70% of echoes and a dead time of 0.6 s all missed less. Wide crowds with long dead times
 or blurred directions missed most. So the fix aims at a factor of three or more, and at the cause.
 

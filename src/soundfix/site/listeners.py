@@ -1,8 +1,9 @@
 """Says whose silence counts against a sound that the backfill finds.
 
 A batch takes an array to have been listening only if it has a report there. On a busy site that is every
-array, but on a quiet one it is only those whose strays happen to fall together. Where clocks rest on receipts,
-such strays often fit a place, and nothing but the silence of the arrays between them shows that they are none.
+array, but on a quiet one it is only those whose strays happen to fall together. Where clocks rest on
+receipts, such strays often fit a place, and nothing but the silence of the arrays between them shows that
+they are none.
 """
 
 import numpy as np
