@@ -28,6 +28,7 @@ from soundfix.model.calibration import Reason
 
 # A frame is tried again when its reports have grown by this share, within these bounds for each array.
 _WAIT_SHARE, _WAIT_REPORTS = 0.15, (10.0, 100.0)
+_DILUTED_SHARE = 0.8  # it is also tried when quieter arrays have joined it, and cut their mean to this share
 _WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
 _SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
 _HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
@@ -45,10 +46,11 @@ _SEED_SHARE = 0.3
 
 
 class _Try(NamedTuple):
-    """When a frame is next due, by its arrays' mean reports; and the newest sound at its last try."""
+    """When a frame is next due, by its arrays' mean reports; and the newest sound and that mean at its last try."""
 
     due_reports: float = 0.0
     newest_s: float = -np.inf
+    tried_reports: float = 0.0
 
 
 class Merger:
@@ -88,11 +90,16 @@ class Merger:
 
     def _is_due(self, frame: int) -> bool:
         sent, last = self._chart.mean_reports(frame), self._tried.get(frame, _Try())
-        early = sent < last.due_reports and not self._chart.sheets[frame].passes_due
+        early = (
+            _DILUTED_SHARE * last.tried_reports < sent < last.due_reports
+            and not self._chart.sheets[frame].passes_due
+        )
         if early and not self._in_step(frame, last.newest_s):
             return False
         wait = float(np.clip(_WAIT_SHARE * sent, *_WAIT_REPORTS))
-        self._tried[frame] = _Try(sent + wait, float(self._evidence.landmarks["time_s"].max(initial=-np.inf)))
+        self._tried[frame] = _Try(
+            sent + wait, float(self._evidence.landmarks["time_s"].max(initial=-np.inf)), sent
+        )
         return True
 
     def _in_step(self, frame: int, since_s: float) -> bool:
