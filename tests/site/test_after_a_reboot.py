@@ -18,6 +18,8 @@ ARRAYS, BACK_S, GAP_S = range(len(PLACES)), 8000.0, 60.0
 class Forest(Plain):
     """It is mapped by 200 s. Once they are back, its arrays send a heartbeat every five minutes."""
 
+    STAGE = CalibratedStage
+
     def __init__(self, seed):
         super().__init__(seed)
         self.put(ARRAYS, PLACES)
@@ -38,7 +40,7 @@ class Forest(Plain):
         self.spots = (spot or 0) + self.rng.uniform(-spread_m, spread_m, (num_shots, 2)) @ [1, 1j]
         for time_s, place in zip(self.times_s, self.spots, strict=True):
             self.sound(time_s, place)
-        stage = CalibratedStage(self.reports)
+        stage = self.STAGE(self.reports)
         stage.play(BACK_S + 500 + GAP_S * num_shots)
         return stage
 

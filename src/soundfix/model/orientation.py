@@ -19,5 +19,7 @@ def is_reoriented(before: Table, after: Table, same_axes: Mask | bool = True) ->
     turned_rad = np.arctan2(turn[:, 1, 0] - turn[:, 0, 1], turn[:, 0, 0] + turn[:, 1, 1])
     turned = has_heading(after) & same_axes & (np.abs(turned_rad) > _TURNED_RAD)
     # Until its heading was borne out, a rebooted array's sounds needed more evidence than they do now.
-    turned |= (before["handling"] == Handling.DOUBTED) & np.isin(after["handling"], _BORNE_OUT)
+    turned |= (before["handling"] == Handling.DOUBTED) & (
+        np.isin(after["handling"], _BORNE_OUT) | (before["unproven"] & ~after["unproven"])
+    )
     return np.asarray(turned | (has_heading(before) != has_heading(after)))

@@ -39,17 +39,17 @@ from soundfix.model.tables import joined, widened
 _MOST_NATS = (
     10.0  # no facing falls further behind the best, so that one shot with seven hearers can revive it
 )
-_DECIDED_NATS = 4.0  # one facing beats another by this much
-_LAYOUT_NATS = 8.0  # times alone must say so much for a layout, since nothing else checks them
+DECIDED_NATS = 4.0  # one facing beats another by this much
+LAYOUT_NATS = 8.0  # times alone must say so much for a layout, since nothing else checks them
 _UNTOUCHED_NATS = 2.0  # over rehung, which costs little if it is wrong
-_CHANCE_LOG_ODDS = 8.0  # false reports meet in a sound with up to these odds every few hours
+CHANCE_LOG_ODDS = 8.0  # false reports meet in a sound with up to these odds every few hours
 _LONE_S = 4.0  # rain, saws and a busy site make reports closer than this, whose rough times prove nothing
 _LEAST_REPORTS = 5  # times alone place no sound surely with fewer
 _LEAST_COHORT = 4  # so many rebooted hearers speak for the rebooted arrays round them too
 _STAND_IN_WAIT_S = 30.0  # a rebooted array that has reported gets its stand-in within this, if at all
 _MOST_REPORTS = 2000  # in one round
 _MOST_SIGHTINGS = 50_000  # the newest are kept
-_JOINT_SOUNDS = 12  # so many test a layout together; with eight, one that is 30 m out passes now and then
+JOINT_SOUNDS = 12  # so many test a layout together; with eight, one that is 30 m out passes now and then
 _UNAIMED_COST = 3.0  # matching lone reports by their times, against matching them with directions
 _MEASURED_SIGHTINGS = 12  # an array's newest, by which its heading is measured
 _ROUGH_SIGMAS_RAD = np.radians(8.0), np.radians(12.0)  # of the heading and tilt that a few of them give
@@ -161,14 +161,12 @@ class Reboots:
         arrays = hearers["array"]
         if len(arrays) >= _LEAST_COHORT:
             arrays = np.flatnonzero(waiting & chart.arrays_near(arrays, REACH_M))
-        whole = entries["nats"][arrays] + np.logaddexp(by_bearing.sum(axis=0), _CHANCE_LOG_ODDS - log_odds)
+        whole = entries["nats"][arrays] + np.logaddexp(by_bearing.sum(axis=0), CHANCE_LOG_ODDS - log_odds)
         entries["nats"][arrays] = (whole - whole.max(axis=1, keepdims=True)).clip(-_MOST_NATS)
-        if log_odds > _CHANCE_LOG_ODDS:
+        if log_odds > CHANCE_LOG_ODDS:
             seen = self._seen = joined(self._seen, own)[-_MOST_SIGHTINGS:]
             shared = np.unique(seen["sound"][np.isin(seen["array"], hearers["array"])])
-            entries["layout_nats"][arrays] = layout_nats(
-                seen[np.isin(seen["sound"], shared[-_JOINT_SOUNDS:])]
-            )
+            entries["layout_nats"][arrays] = layout_nats(seen[np.isin(seen["sound"], shared[-JOINT_SOUNDS:])])
 
     def _decide(self, arrays: Ints, hearers: Ints) -> None:
         """Give the waiting arrays the handling that their evidence shows, and measure the turned hearers."""
@@ -176,14 +174,14 @@ class Reboots:
         untouched, rehung, turned = self._entries["nats"][arrays].T
         own, was = self._entries["own_nats"][arrays], placements["handling"][rows]
         facing = np.maximum(untouched, rehung)
-        as_before, any_way = facing > turned + _DECIDED_NATS, turned > facing + _DECIDED_NATS
+        as_before, any_way = facing > turned + DECIDED_NATS, turned > facing + DECIDED_NATS
         layout = self._entries["layout_nats"][arrays]
-        in_place = as_before | (layout > _LAYOUT_NATS)
+        in_place = as_before | (layout > LAYOUT_NATS)
         measured = np.isin(was, (Handling.TURNED, Handling.REMEASURED))
         steady = (untouched > rehung + _UNTOUCHED_NATS) & (own[:, Facing.UNTOUCHED] > own[:, Facing.REHUNG])
         outcomes = {
             # An array that is known to stand where it stood is given up only if the times turn against that.
-            Handling.DISPLACED: any_way & ~in_place & (~measured | (layout < -_LAYOUT_NATS)),
+            Handling.DISPLACED: any_way & ~in_place & (~measured | (layout < -LAYOUT_NATS)),
             Handling.REMEASURED: was == Handling.REMEASURED,
             Handling.TURNED: (any_way & in_place) | (was == Handling.TURNED),
             Handling.UNTOUCHED: as_before & steady & (own[:, Facing.UNTOUCHED] > 0),

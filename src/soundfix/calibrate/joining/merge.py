@@ -46,7 +46,7 @@ _SEED_SHARE = 0.3
 
 
 class _Try(NamedTuple):
-    """When a frame is next due, by its arrays' mean reports; and the newest sound and that mean at its last try."""
+    """When a frame is next due, by its arrays' mean reports; and how things stood at its last try."""
 
     due_reports: float = 0.0
     newest_s: float = -np.inf

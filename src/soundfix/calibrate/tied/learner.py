@@ -9,6 +9,7 @@ from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.tied import known_sounds, lessons
+from soundfix.calibrate.tied.absences import Absences
 from soundfix.calibrate.tied.adjust import adjust
 from soundfix.calibrate.tied.chance import without_chance_bangs
 from soundfix.calibrate.tied.evidence import Evidence
@@ -43,7 +44,10 @@ _TIMING_LAWS = ("onset_sigma_s", "onset_by_range", "lag_s", "path_sigma_s_per_m"
 class Learner:
     """Give it every report."""
 
-    def __init__(self, evidence: Evidence, plan: Plan, receipts: Receipts, habits: Habits) -> None:
+    def __init__(
+        self, evidence: Evidence, plan: Plan, receipts: Receipts, habits: Habits, absences: Absences
+    ) -> None:
+        self._absences = absences
         self._evidence, self._plan, self._receipts, self._habits = evidence, plan, receipts, habits
         self.unsettled = self._unmatched = np.zeros(0, REPORT)
         """The reports that have yet to be matched."""
@@ -70,7 +74,16 @@ class Learner:
 
     def learn(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
         """Match the settled reports by the map as it stands. Return whether it has learned anything."""
-        evidence, chart, self._lesson_s = self._evidence, self._chart_of(calibration, now_s), now_s
+        chart, self._lesson_s = self._chart_of(calibration, now_s), now_s
+        self.unsettled, waiting, has_cleared = self._absences.sift(
+            self.unsettled, chart, now_s - self._settling_s(), effort
+        )
+        has_learned = bool(len(self.unsettled)) and self._learn(chart, calibration, now_s, effort)
+        self.unsettled = np.sort(joined(self.unsettled, waiting), order="id")
+        return has_learned or has_cleared
+
+    def _learn(self, chart: Chart, calibration: Calibration, now_s: float, effort: Effort) -> bool:
+        evidence = self._evidence
         unaimed = 1 - float(has_heading(chart.placements).mean())
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
         hearing = Hearing.of(self.unsettled, chart, effort)
@@ -84,6 +97,7 @@ class Learner:
         trusted = np.isin(heard.sounds["time_s"], heard.trusted().sounds["time_s"])
         if trusted.any():
             self._learn_noise(heard, calibration)
+            self._absences.confirm(heard.trusted().reports["array"])
         kept = lessons.worth_keeping(evidence, heard.sounds, trusted)
         has_changed = self._set_misplaced_aside(heard, kept, chart, effort)
         if not kept.any():

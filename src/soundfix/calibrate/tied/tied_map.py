@@ -14,6 +14,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied import known_sounds, tables
+from soundfix.calibrate.tied.absences import Absences
 from soundfix.calibrate.tied.checks import check_ties
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
@@ -58,7 +59,8 @@ class TiedMap:
         self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
         self._habits = Habits(options)
         self._evidence = Evidence(previous.noise if previous.frames else _first_noise(roster))
-        self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits)
+        self._absences = Absences(previous)
+        self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
         self._test_sounds: Sequence[KnownSound] = ()
         self._unread, self._waiting = list[Table](), set[int]()
         """The arrays that have begun a boot since the last epoch."""
@@ -86,6 +88,8 @@ class TiedMap:
             self._waiting.update(self._receipts.observe(reports))
             self._learner.observe(with_other_hand(reports) if self._is_mirrored else reports)
             self._unread.append(reports)
+            if not self._receipts.true_clocks:
+                self._absences.observe(reports)
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
         """Return a new calibration, if one is worth its epoch."""
@@ -164,7 +168,8 @@ class TiedMap:
         arrays = tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks)
         placements = tables.placements_of(evidence.stations, checks)
         doubted = doubted_headings(evidence, arrays["boot"], now_s)[evidence.stations["placed"]]
-        placements["heading_sigma_rad"][doubted] = UNKNOWN_HEADING_RAD
+        self._absences.mark(placements)
+        placements["heading_sigma_rad"][doubted & ~placements["unproven"]] = UNKNOWN_HEADING_RAD
         return Calibration(
             plan.frames,
             tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
