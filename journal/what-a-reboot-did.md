@@ -49,3 +49,9 @@ The answer is a `handling` in each placement, so it outlives a restart. The loca
 ## What cannot be told
 
 A layout that is repeated elsewhere within about 20 m, or a like one with the same headings, gives the reports of a site that stayed.
+
+## A map from ties
+
+It uses times alone whenever many arrays have rebooted, so it put 22 of 25 shots of a like layout at the old site, and 46 of 69 lines missed. `tied/absences.py` reuses the same
+likelihoods and the locator's test, but only after most neighbours were silent for half an hour and three heartbeats, so that a round of batteries costs nothing. In one world of 16 shots
+each, the like layout then got no located line. After a power cut, a rehanging by 15° and one facing any way all 16 were located, in the last case two of them late. 1 of 204 lines missed.

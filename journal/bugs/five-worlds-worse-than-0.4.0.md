@@ -22,8 +22,7 @@
 - **Fix.** In `camps` the array is now `unconfirmed` for all that time, since it misses the sounds round its false place ([evidence-for-states.md](../evidence-for-states.md)). Before that, making that array's review due as soon as it was shown changed nothing: at 461 s it was still
   shown in the wrong place. Asking for more sounds before showing an array would slow every cold start, and was not tried.
 - **Test.** `tests/calibrate/test_limits.py`: `test_a_world_that_release_0_4_0_got_right_is_still_right` is expected to fail
-  on `offpeak` and `mountains`. The other three are too near their limits, or too long. Whether `offpeak` fails
-  [depends on rounding](rounding-decides-near-limits.md).
+  on `mountains`. `offpeak` [is fixed](../odds-that-widen-ellipses.md). The other three are too near their limits, or too long.
 
 | Twins in the second generator's `steps`, tied | 41006 | 41007 | 41008 | 41009 |
 |---|---|---|---|---|

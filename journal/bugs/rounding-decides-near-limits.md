@@ -1,4 +1,4 @@
-# Rounding decides some of the checker's verdicts (open)
+# Rounding decides some of the checker's verdicts (partly fixed)
 
 - **Found by** the project's own tests, when their arithmetic was rounded differently.
 - **How it showed.** Three cases of `tests/calibrate/test_checker.py` failed. A mirrored district was withdrawn after 42 s,
@@ -17,7 +17,6 @@
   - *Ridge.* `_answer_severance` examines the best joint once, and parts the frame if the verdict is `UNKNOWN`. In the draw that
     failed, the pass was borne out 18 s later. With restarts at eight moments on six maps, one of 48 runs was parted.
   - *`offpeak`.* Its twins come from [a second frame that lasts 50 s](five-worlds-worse-than-0.4.0.md). It was not nudged.
-- **Fix.** None has been tried. A steadier solve would only fix which side of a threshold these seeds fall on. Waiting for a second
-  `UNKNOWN` might spare the ridge, but would keep a district that has really come away in use for longer.
+- **Fix.** The mirror, the ridge and `offpeak` no longer lie at a threshold: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md). The step's race was not changed.
 - **Test.** `tests/calibrate/test_rounding.py` is expected to fail, and shows the magnification. The wrong verdicts are too rare for a
-  test that fails on every processor. The four cases above are unchanged, so they can still fail on another.
+  test that fails on every processor. The step's case can still fail on another.

@@ -1,4 +1,4 @@
-# A well region is marked degraded among busy camps (open)
+# A well region is marked degraded among busy camps
 
 - **Found by** the scenario table.
 - **How it showed.** `bench/scenarios.py camps --generator second --first-seed 31001 --seeds 1 --ties with` has a well region
@@ -14,5 +14,5 @@
 | Three | 47, 15, 15, 33, 15, 44 | not run |
 | Four | 16, 34, 15, 15, 16, 16 | 15, 15, 15, over 50, 16, over 50 |
 
-- **Fix.** None. That world now passes, but only because another change has altered its cold start. A false alarm costs time, and a late one gives wrong answers. Not tried: a cap together with a longer window where spots are few.
-- **Test.** `tests/calibrate/test_findings.py`: `test_a_district_is_not_taken_to_be_warped_for_one_sound_that_it_hears_off_time`, expected to fail for one sound.
+- **Fix.** One sound counts for at most 8 nats, and a district whose alarm then comes later has its ellipses widened meanwhile: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md).
+- **Test.** `tests/calibrate/test_findings.py`: `test_a_district_is_not_taken_to_be_warped_for_one_sound_that_it_hears_off_time`.

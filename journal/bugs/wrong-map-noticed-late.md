@@ -1,4 +1,4 @@
-# A slightly or smoothly wrong map is noticed late, or never (open)
+# A slightly or smoothly wrong map is noticed late, or never (partly fixed)
 
 - **Found by:** The project's own benchmark of corrupted maps, `bench/corruptions.py`.
 - **How it shows:** In 14 kinds of corruption on four groves of 160 arrays (seeds 21 to 24), wrong arrays stop being
@@ -29,6 +29,7 @@
   | In it, with no miss excused | 15, 49 | 23, 74 | 15, 33 | 71 |
 
   Excusing none is quicker, but only two of six runs more meet 30 s, and a downpour leaves right arrays deaf half the time. It was not kept.
+- **Ellipses are now widened** where there are odds on a fault but no proof: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md). That helps little with a bend, and not at all in rain.
 - **Also open:** Where receipts do not show it, a step of 0.2 s in a quarter of the clocks makes the checker withdraw the
   wrong arrays and then part the frame. A ridge that no sound crosses parts a frame too.
 - **Mended on the way:** A lag between two banks was believed without being scored against the map as it stands, as a crack is.
