@@ -6,6 +6,8 @@ Until then it needs more, because most of what tells against a chance triple is 
 So does a track with no directions.
 """
 
+import math
+
 from soundfix.locate.evidence import count_aimed
 from soundfix.locate.kernel import Record, kernel
 from soundfix.locate.memory import Memory, at
@@ -19,6 +21,10 @@ from soundfix.locate.volleys import is_next_shot
 _WAITED_S = 0.9
 # A batch is too short to learn a chorus's perches, so in any mild surge it asks for this much.
 _WAKING_ODDS = 5.0
+# A quiet site has thousands of strays for each sound, and on vague clocks up to this many of them fit some
+# place. So few reports need these odds there, unless they follow a shot of a volley: see volleys.py.
+_MOST_STRAYS = 7
+_LONE_ODDS = 9.0
 
 
 @kernel
@@ -27,6 +33,8 @@ def odds_to_publish(scene: Scene, memory: Memory, track: Record) -> float:
     if is_next_shot(memory, track):
         # The odds take each repeat for likely, and do not count how well the gaps agree.
         return float(options["closing_odds"])
+    if track["gap_s"] == math.inf and track["count"] <= _MOST_STRAYS:
+        return _LONE_ODDS
     if count_aimed(memory, track) < FEWEST_AIMED:
         return _odds_on_times_alone(options, desk, track)
     if not desk["streaming"]:

@@ -15,8 +15,8 @@ _READING_LASTS_S = 3 * 3600.0  # A thermometer's reading counts until this long 
 _THERMOMETER_SIGMA_MPS = 2.0  # Thermometers in boxes read a few degrees warm, and damp air is faster.
 _RATE_MEMORY_S = 6 * 3600.0  # The rates of strays and of sounds are those of about this long.
 _FIRST_RATE_S = 5.0  # The defaults of `Noise` count as this long. They are those of a busy site.
-_LEAST_CLUTTER_HZ = 2e-3  # With these floors, a few strays or echoes that happen to agree are no sound.
-_LEAST_SOUNDS_HZ_PER_KM2 = 1e-3
+_LEAST_CLUTTER_HZ = 2e-3  # Echoes and cracks come with sounds, however rare strays are in between.
+_LEAST_SOUNDS_HZ_PER_KM2 = 2e-4  # One sound makes the next far likelier than the long-run rate says.
 _KM2_PER_ARRAY = 0.075  # The usual spacing is near enough for a rate that only sets the odds.
 
 _HABIT = np.dtype([("temperature_c", "f8"), ("read_s", "f8"), ("sides", "f8", SIDES)])

@@ -92,7 +92,7 @@ class Receipts:
         self.log_scatters = np.zeros(0)
         """By array: the logarithm of how much more than the site's law its delays are spread."""
         self._swing_s = self._fitted_s = -np.inf
-        self._law_learned, self._num_fitted = False, 0
+        self._law_learned, self._num_fitted, self._num_daily = False, 0, 0
 
     @property
     def usual_delay_s(self) -> float:
@@ -112,8 +112,13 @@ class Receipts:
 
     @property
     def has_beats(self) -> bool:
-        """Whether most receipts are of heartbeats, so that the clocks are sharp before a sound comes."""
+        """Whether most receipts are of heartbeats."""
         return bool(2 * self._receipts["beat"].sum() > len(self._receipts))
+
+    @property
+    def are_frequent(self) -> bool:
+        """Whether receipts come so often that the clocks are sharp before a sound adds its own."""
+        return self.has_beats or self._num_daily > _LEAST_RECEIPTS * len(self.heard)
 
     def observe(self, reports: Table) -> list[int]:
         """Return the arrays for which one of these reports is the first of its boot."""
@@ -140,7 +145,7 @@ class Receipts:
 
     def fit(self, now_s: float) -> None:
         """Take in the new receipts and fit every run that has any, unless the last fit is still good."""
-        if self.has_beats and now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs):
+        if self.are_frequent and now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs):
             return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
         arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
@@ -158,6 +163,7 @@ class Receipts:
             self._refit(now_s)
         self._forget(now_s)
         self._fitted_s, self._num_fitted = now_s, len(self.runs)
+        self._num_daily = int((self._receipts["received_s"] > now_s - _DAY_S).sum())
 
     def posterior(self, rows: Ints, array_times_s: Floats) -> tuple[Floats, Floats, Mask]:
         """Return n runs' leads at (n, k) times, their (n, k, k) covariances, and where receipts bear on them.

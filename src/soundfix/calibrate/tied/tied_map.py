@@ -96,7 +96,7 @@ class TiedMap:
         if is_due := self._is_due(now_s):
             self._refresh(now_s, effort)
         if has_lesson := self._learner.has_lesson(now_s):
-            if self._unread and (self._waiting or not self._receipts.has_beats):
+            if self._unread and (self._waiting or not self._receipts.are_frequent):
                 self._refresh(now_s, effort)
             self._has_learned |= self._learner.learn(self._calibration(now_s), now_s, effort)
         if (is_due or has_lesson) and self._test_sounds and self._evidence.stations["placed"].any():
