@@ -15,7 +15,7 @@ from soundfix.simulator.world import load_world
 
 
 def play(plan_path, seeds, days):
-    """Return figures over the shots of all the seeds. Ellipses are of those after the test sounds."""
+    """Return figures over the shots of all the seeds that came after the test sounds. Misses are of all lines."""
     rows, num_shots, num_lines, num_misses = [], 0, 0, 0
     for seed in seeds:
         with tempfile.TemporaryDirectory() as name:
@@ -26,12 +26,13 @@ def play(plan_path, seeds, days):
             timed_replay(folder / "reports.jsonl", folder / "result", *given)
             world = load_world(folder)
             score = score_result(world, folder / "result")
-        rows.append(shot_rows(world, score))
-        num_shots += np.count_nonzero(world.events["kind"] == world.roster.kinds.index["gunshot"])
+        own, kinds = shot_rows(world, score), np.array(world.roster.kinds.names)[world.events["kind"]]
+        rows.append(own[own["ready"]])
+        num_shots += np.count_nonzero(kinds[np.flatnonzero(kinds == "horn").max() :] == "gunshot")
         totals = line_totals(world, score)
         num_lines, num_misses = num_lines + totals["located_lines"], num_misses + totals["misses"]
     shots = np.concatenate(rows)
-    sizes_m = shots["final_major_m"][shots["ready"]]
+    sizes_m = shots["final_major_m"]
     return {
         "shots": num_shots,
         "heard": len(shots) / num_shots,

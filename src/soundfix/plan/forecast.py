@@ -22,7 +22,10 @@ FINEST_M = SIGMAS_95 * float(bias_sigma_m(USUAL_ACCURACY_M))
 
 _FADE_SHARE = 0.11  # Hearing fades over this share of the range.
 _DELIVERED = 0.93  # The share of detections that the radio delivers, and that are not echoes.
-_PATH_SIGMA_M = 6.0  # The error of an array's place and clock, and of the sound's way, along the path.
+# The error along a path. Most of it is the array's clock, which wanders between a quiet site's few sounds.
+# It is this where so many arrays hear a shot. Where fewer do, each sound teaches the clocks less.
+_PATH_SIGMA_M = 15.0
+_USUAL_HEARERS = 17.0
 _PATH_SIGMA_PER_M = 0.004  # Wind and temperature add this share of the range.
 _BEARING_SIGMA_RAD = math.radians(7.0)
 _MOST_HEARERS = 48
@@ -46,9 +49,10 @@ def forecast(arrays_m: Floats, places_m: Floats, range_m: float) -> Forecast:
     distances_m, nearest = KDTree(arrays_m).query(places_m, range(1, count + 1))
     distances_m = np.maximum(distances_m, 1.0)
     east, north = np.moveaxis((places_m[:, None] - arrays_m[nearest]) / distances_m[..., None], 2, 0)
-    along = 1 / (_PATH_SIGMA_M**2 + (_PATH_SIGMA_PER_M * distances_m) ** 2)
-    across = 1 / (_PATH_SIGMA_M**2 + (_BEARING_SIGMA_RAD * distances_m) ** 2)
     chances = _DELIVERED * expit((1 - distances_m / range_m) / _FADE_SHARE)
+    num_hearers = np.clip(chances.sum(axis=1, keepdims=True), 1.0, 2 * _USUAL_HEARERS)
+    along = 1 / (_PATH_SIGMA_M**2 * _USUAL_HEARERS / num_hearers + (_PATH_SIGMA_PER_M * distances_m) ** 2)
+    across = 1 / (_PATH_SIGMA_M**2 + (_BEARING_SIGMA_RAD * distances_m) ** 2)
     axes_m = np.empty((_NUM_DRAWS, len(places_m)))
     for axis_m in axes_m:
         hears = rng.random(chances.shape) < chances
