@@ -8,6 +8,9 @@ const CELLS_PER_RANGE = 6;
 // Arrays that span more cells than this, 100 km each way, are separate sites, with no ground between them.
 const MAX_OUTLINE_CELLS = 1e6;
 
+/** An unconfirmed array locates like a calibrated one, unless it has fallen quiet. */
+export const isInUse = ({ state, reason }) => state === "calibrated" || (state === "unconfirmed" && reason !== "quiet");
+
 /** Return how far the site reaches round each array, and its cells that have too few calibrated arrays within hearing. */
 export function coverageOf(arrays, rangeM) {
   const cellM = rangeM / CELLS_PER_RANGE;
@@ -36,7 +39,7 @@ function weakCells(arrays, cellM) {
     for (let column = Math.ceil(x - CELLS_PER_RANGE); column <= x + CELLS_PER_RANGE; column++) {
       for (let row = Math.ceil(y - CELLS_PER_RANGE); row <= y + CELLS_PER_RANGE; row++) {
         const [cells, cell] = [Math.hypot(column - x, row - y), key(column, row)];
-        if (cells <= CELLS_PER_RANGE && arrays[index].state === "calibrated")
+        if (cells <= CELLS_PER_RANGE && isInUse(arrays[index]))
           listeners.set(cell, (listeners.get(cell) ?? 0) + 1);
         if (cells <= CELLS_PER_RANGE / 2) site.set(cell, [column, row]);
       }

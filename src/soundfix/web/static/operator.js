@@ -3,7 +3,7 @@
 import { call, get, nowS } from "./api.js";
 import { ArrayList } from "./arrays.js";
 import { TOGETHER, describeChange, groupChanges } from "./changes.js";
-import { coverageOf } from "./coverage.js";
+import { coverageOf, isInUse } from "./coverage.js";
 import { byId, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
 import { EARTH, fromMetres, latLonOf, spaceOf } from "./map.js";
 import { Ties } from "./ties.js";
@@ -106,11 +106,13 @@ export class Operator {
   #figures(total) {
     const figure = (value, label) => element("div", "", element("b", "", value), element("small", "", label));
     const calibrated = this.placed.filter((array) => array.state === "calibrated");
-    const ellipseM = median(calibrated.map((array) => array.ellipse.semi_major_m));
+    const inUse = this.placed.filter((array) => array.state === "unconfirmed" && isInUse(array));
+    const ellipseM = median([...calibrated, ...inUse].map((array) => array.ellipse.semi_major_m));
     const figures = [
       figure(`${this.#condition.working}/${total}`, "calibrated and reporting"),
       figure(ellipseM === undefined ? "–" : metres(ellipseM), "median 95% ellipse"),
     ];
+    if (inUse.length) figures.splice(1, 0, figure(`${inUse.length}`, "more in use, not confirmed yet"));
     const compared = calibrated.filter(
       (array) => spaceOf(array) === this.overlay?.space && this.overlay.arrays.has(array.array),
     );
