@@ -1,6 +1,6 @@
 # Journal
 
-The [README](../README.md#known-issues) says which bugs are open.
+The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say which bugs are open.
 
 ## Design decisions
 
@@ -28,12 +28,15 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Ghosts in camps and among saws](crowds-and-vague-runs.md)
 - [How long to wait after the third report](deciding-sooner.md)
 - [Delivering alerts, and holding uplinks](delivery.md)
+- [From audio to reports](detector.md)
 - [Ellipses that hold](ellipses.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
 - [Where an untied fix's error and area come from](error-account.md)
 - [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
+- [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
 - [Fanning the feed out](fan-out.md)
 - [An independent check of the promises](fault-check.md)
+- [The first start, and compiling only what has changed](first-start.md)
 - [Honest ellipses on a slow, growing map](frontier-ellipses.md)
 - [Growing the map: from linked fragments to one frame](growing-the-map.md)
 - [Guarded records: tokens and repeats are judged in the ledger](guarded-records.md)
@@ -58,11 +61,14 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Telling an outage from a quiet forest](outage-or-silence.md)
 - [Spreading the locating](parts.md)
 - [Pages that agree with one another](pinned-pages.md)
+- [Planning a site from its boundary](planning.md)
 - [Parts of a site that stayed out of use](pockets-and-false-overlaps.md)
+- [Making quiet time cheap](quiet-time.md)
 - [Two real data sets](real-recordings.md)
 - [Rejoining: a member never votes from a disk that may be old](rejoining.md)
 - [What is owed a second look, and how the past is solved](reports-owed.md)
 - [Making every resend progress](resends.md)
+- [Making and scoring the reserve in parts](reserve.md)
 - [A cold start that survives the calibrator's restarts](restarts-in-a-cold-start.md)
 - [History by the best ties now known](restating.md)
 - [Rifles: cracks, and what a first line may claim](rifles.md)
@@ -70,6 +76,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [From 800 arrays to 20,000](scale.md)
 - [Scoring from the truth alone](scoring.md)
 - [Real forests in the second generator](second-generator.md)
+- [Sets of ties that many crews edit](sets-of-ties.md)
+- [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
@@ -80,10 +88,13 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [The store: one log of opaque records, on etcd](store.md)
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
+- [Waking a ranger, and telling of problems](telling-people.md)
 - [The service's share of the wait](the-wait.md)
 - [Thunder: a front that a bang must beat](thunder.md)
 - [Tied ellipses: too large on gentle ground, and one site that misses](tied-ellipses.md)
+- [Time as an interval](time-as-an-interval.md)
 - [What a token can learn, forge and fill](tokens-and-leaks.md)
+- [Trusting ties only as far as they were checked](trusting-ties.md)
 - [A location from two reports](two-reports.md)
 - [Ties in one plane, and the width of tied ellipses in hills](two-slopes.md)
 - [The two steps, the refinement, and what biased them](two-step-calibration.md)
@@ -91,6 +102,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [The scale that sound cannot check](unseen-scale.md)
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
 - [Odds that follow the weather](weather.md)
+- [Weighing what a reboot did](what-a-reboot-did.md)
+- [Recording what each tool was told](what-a-tool-was-told.md)
 - [A history is copied or replaced whole](whole-histories.md)
 - [The write path on small machines](write-path.md)
 
@@ -109,6 +122,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 ## Bugs
 
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
+- [After a kind was added to a table, new ties sent that kind's history](bugs/added-kind-sends-history.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
 - [A report that a token altered and brought first displaced the true one](bugs/altered-report-displaces-true-one.md)
 - [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
@@ -119,26 +133,31 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [The backlog of a boot inside an outage was never located](bugs/backlog-of-past-boot-lost.md)
 - [A backlog from clocks that start at 1970 was never located](bugs/backlog-of-unset-clocks-lost.md)
 - [Resending a backlog after 429 kept its arrays over their limit](bugs/backlog-resends-never-end.md)
+- [While the log was slow, a backlog got live batches refused](bugs/backlog-shuts-out-live.md)
 - [After a reboot, a backlog waited for some other sound](bugs/backlog-waits-after-reboot.md)
 - [A backup took a history that had been replaced](bugs/backup-copies-replaced-history.md)
 - [A backup of a ready node lacked acknowledged reports](bugs/backup-misses-acknowledged.md)
 - [A backup of the folder above a replica's data passed for whole](bugs/backup-of-data-folder-is-stale.md)
 - [A backup of a stopped replica was stale](bugs/backup-of-stopped-replica-is-stale.md)
 - [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
+- [A backup made a starting node exit](bugs/backup-stops-starting-node.md)
 - [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
 - [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
+- [Arrays that count each wake as a boot never calibrated](bugs/boot-rises-at-every-wake.md)
+- [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
 - [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
 - [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
-- [Arrays that were carried off and rebooted put shots at their old site (mostly fixed)](bugs/carried-off-and-rebooted.md)
+- [Arrays that were carried off and rebooted put shots at their old site](bugs/carried-off-and-rebooted.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
+- [After a silent night the air was taken to be as well known as the evening before](bugs/cold-night-ellipses-miss.md)
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
 - [A server clock that was put forward left shots dated early for days](bugs/corrected-server-clock-not-followed.md)
 - [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
@@ -153,6 +172,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [One damaged old block ended a single node's backups](bugs/damaged-block-ends-backups.md)
 - [A flipped bit in `uplinks.sqlite` stopped the node](bugs/damaged-hold-stops-node.md)
 - [Damage to an index hid an event from searches until the daily check](bugs/damaged-index-hides-event.md)
+- [Many dated ties that were worse than they claimed stalled the calibrator](bugs/dated-rough-ties-stall-calibrator.md)
 - [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
@@ -162,6 +182,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A False that the ranger had discarded landed later, and hid a confirmed shot](bugs/discarded-false-lands-later.md)
 - [A discarded False still landed, if the Confirmed came just before the tap](bugs/discarded-false-passes-unseen-confirm.md)
 - [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
+- [A double tap marked a real gunshot false](bugs/double-tap-marks-false.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
 - [After a power cut that cost one machine, a slow clock beat the right one](bugs/early-clock-wins-after-power-cut.md)
@@ -169,18 +190,26 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [EarthRanger kept a time that had been corrected](bugs/earthranger-keeps-wrong-time.md)
 - [An update changed an EarthRanger event's state](bugs/earthranger-update-changes-state.md)
 - [Echoes drew one shot of a volley 100 m from the others](bugs/echoes-draw-a-shot-away.md)
+- [Edits of the ties took away more than was meant, or refused the right tie (fixed)](bugs/edits-of-ties-took-too-much.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
+- [An export had more incidents than the page](bugs/export-differs-from-page.md)
 - [The export of a running saw had no verdict or note](bugs/export-drops-verdict.md)
 - [`export` gave up on a search that took over 5 s](bugs/export-gives-up-on-long-search.md)
 - [`export` could replace a good file with part of one](bugs/export-replaces-good-file.md)
 - [A slow answer left an EarthRanger event active](bugs/failed-update-leaves-event-active.md)
+- [A faint shot was merged into a louder one nearby (partly open)](bugs/faint-shot-merged-into-loud-one.md)
 - [Faint sounds took healthy arrays out of use](bugs/faint-sounds-unplace-sound-arrays.md)
+- [A False covered a shot that had reached the page but was not drawn yet](bugs/false-covers-undrawn-shot.md)
 - [A false mark hid a shot that the ranger had never seen](bugs/false-mark-hides-unseen-shot.md)
+- [A False on a withdrawn incident hid the shot that revived it](bugs/false-on-withdrawn-hides-new-shot.md)
 - [A restarted calibrator listed reboots that never happened](bugs/false-reboots-after-restart.md)
+- [A new array was recorded as turned, though nobody had touched it](bugs/false-turn-of-a-new-array.md)
 - [One tie at 0,0 crashed a surveyed site's calibrator for good](bugs/far-tie-crashes-survey.md)
 - [A withdrawal until the year 9999 crashed `withdraw` for good](bugs/far-until-breaks-withdraw.md)
 - [A backup from a machine with a fast clock could not be restored](bugs/fast-clock-backup-never-restores.md)
+- [A faulty hint, or firmware's way of printing, lost the whole report unseen](bugs/faulty-hint-loses-report.md)
 - [Corrected ties that moved four arrays or fewer were not sent to rangers' tools](bugs/few-corrected-ties-not-sent.md)
+- [Two or three new ties that shared a blunder outvoted eight right ones](bugs/few-new-ties-outvote-many.md)
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
@@ -198,6 +227,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [One world of islands has too many ghosts (open)](bugs/ghosts-on-islands.md)
 - [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
 - [After a restart, a tool for gunshots alone was sent a retraction of a live saw](bugs/gunshot-table-retracts-live-saw.md)
+- [A survey with half its names slipped a row put sounds hundreds of metres out](bugs/half-slipped-survey-guesses.md)
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
 - [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
@@ -210,6 +240,8 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [`init` left out the files that the settings name](bugs/init-leaves-out-https-files.md)
 - [An interrupted restore left neither history](bugs/interrupted-restore-empties-site.md)
 - [200,000 names with no place took the core to 2.6 GB](bugs/junk-names-fill-the-core.md)
+- [Keeping a trial as the real site shut out the real site's admins and rangers](bugs/kept-trial-drops-real-tokens.md)
+- [Keeping a trial as the real site undid the real site's withdrawals](bugs/kept-trial-undoes-real-withdrawals.md)
 - [A flipped bit in `epochs.key_frame` gave a wrong calibration](bugs/key-frame-bit-unseen.md)
 - [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
@@ -221,6 +253,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
 - [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
+- [A stall of the link to the broker lost uplinks that TCP would have brought](bugs/link-stall-loses-uplinks.md)
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](bugs/live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
@@ -239,23 +272,28 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
 - [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
+- [A moved array could be looked up only by its old tie, and silent ones were not listed](bugs/moved-array-shown-at-its-tie.md)
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
+- [Narrowing a table's `kinds` retracted a real saw](bugs/narrowed-kinds-retract-real-saw.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
 - [A new frame took its scale from air that another had measured long before](bugs/new-frame-borrows-stale-air.md)
 - [New labels turned a known kind into `other`](bugs/new-labels-crowd-out-known-kind.md)
 - [A new shot at the spot of a retracted incident reached the tools up to two minutes late](bugs/new-shot-after-retraction-alerts-late.md)
 - [New ties that moved only arrays which joined later were not sent](bugs/new-ties-not-sent-after-growth.md)
+- [A new token in a cold start threw away all that the calibrator had heard](bugs/new-token-restarts-cold-start.md)
 - [The next page of incidents held up every search after many revisions](bugs/next-page-slows-with-revisions.md)
 - [The way back from an upgrade ended in a traceback](bugs/no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
 - [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
+- [Ties from before and after a whole site was moved were averaged](bugs/old-and-new-ties-averaged.md)
 - [A disk that was copied just after a restore made its node exit after a later one](bugs/old-copy-of-restored-disk-exits.md)
 - [A drill's withdrawals, limits and revocations entered a real restore](bugs/old-drill-overrules-newer-backup.md)
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
 - [A site that 0.3.0 or 0.4.0 had restored was taken for a trial](bugs/old-release-history-taken-for-trial.md)
 - [Ellipses of a rehung site left out how far its arrays had been carried](bugs/old-ties-hold-rehung-site-too-tightly.md)
+- [A trial's revocation cut a real gateway off, one restore later](bugs/old-trial-cuts-gateway-off.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
 - [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
 - [The past was read with a line from the other side of a step](bugs/older-line-from-across-a-step.md)
@@ -266,11 +304,14 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](bugs/open-withdrawal-blinds-second-token.md)
 - [A node served another site's archive](bugs/other-sites-archive-accepted.md)
 - [Another site's disk led the log after a restart of all](bugs/other-sites-log-wins-restart.md)
+- [A second tab stayed signed in, and a note passed to the next ranger](bugs/other-tab-stays-signed-in.md)
+- [An older etcd could not join and did not say why, and a newer one filled the log](bugs/other-versions-of-etcd.md)
 - [Three nodes that ran out of file descriptors all set their archives aside](bugs/out-of-files-discards-archives.md)
 - [A core that had fallen behind marked an outage late](bugs/outage-marked-late-after-catching-up.md)
 - [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
 - [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
 - [Overlapping sweeps could starve an older debt](bugs/overlapping-sweeps-starve-a-debt.md)
+- [A ranger's own Seen let his late False overrule a Confirmed that he had not been shown](bugs/own-seen-lets-late-false-overrule.md)
 - [A False that waited overruled a later Confirmed, if the ranger had first tapped Confirmed](bugs/own-verdict-hides-rival.md)
 - [From after Until showed and exported the old span](bugs/page-backward-span.md)
 - [A page that was behind the feed said Live](bugs/page-behind-says-live.md)
@@ -284,7 +325,12 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A pasted token lost the feed, and an old link wiped a good token](bugs/page-token-slips.md)
 - [A paused calibrator kept its seat](bugs/paused-calibrator-not-replaced.md)
 - [A paused search process hung every search, and the alerts behind one](bugs/paused-historian-hangs-searches.md)
+- [A leader that woke from a pause changed an EarthRanger event's state](bugs/paused-leader-changes-event-state.md)
 - [A former leader overwrote a newer position](bugs/paused-leader-overwrites-earthranger.md)
+- [A standby that had been paused published a `delayed` line in a healthy region](bugs/paused-standby-publishes-pairs.md)
+- [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
+- [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
+- [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
@@ -294,13 +340,14 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A withdrawal that was cancelled within a second left shots retracted](bugs/quick-cancel-loses-copied-shots.md)
 - [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
 - [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
+- [A slight step back on a quiet site left hours of shots early](bugs/quiet-step-back-stays-early.md)
 - [A burst to several nodes passed a token's quota of names](bugs/quota-passed-by-a-burst.md)
 - [A node of 0.3.0 replaced an acknowledged mark](bugs/r1-old-node-overwrites-mark.md)
 - [Thunder and helicopters were put on the ground (partly open)](bugs/r10-aircraft-on-the-ground.md)
 - [On ridges and slopes, over 5% of ellipses missed](bugs/r11-r12-r22-steep-ground.md)
 - [Over 5% of one kind's ellipses missed, and rain made ghosts](bugs/r13-r18-r19-r21-r45-kinds-that-miss.md)
 - [R16, R35 and R36: slight steps, and the time of a quiet site (partly open)](bugs/r16-r35-r36-slight-steps-and-quiet-time.md)
-- [A noisy park of 20,000 arrays was torn, or stopped growing (not measured again)](bugs/r17-noisy-park.md)
+- [A noisy park of 20,000 arrays was torn, or stopped growing (fixed in a replay)](bugs/r17-noisy-park.md)
 - [A backup of a killed node lacked its last reports](bugs/r2-backup-of-killed-node.md)
 - [Faint sounds are lost in rain and on islands (partly open)](bugs/r20-r40-faint-sounds-are-lost.md)
 - [A start from a survey missed, with no directions or with wrong headings (fixed, but for recall)](bugs/r23-r24-survey-starts.md)
@@ -309,21 +356,21 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A bullet's cracks passed for a bang hundreds of metres from the muzzle (fixed, but for three lone cracks)](bugs/r28-cracks-without-a-blast.md)
 - [Young frames missed, above all when the calibrator restarted](bugs/r29-r31-young-frames-and-restarts.md)
 - [An uplink that was answered 202 was lost if its node stopped](bugs/r3-held-uplinks-only-in-memory.md)
-- [Among few ties, a wrong one drew the map aside unseen (fixed in part)](bugs/r30-few-ties.md)
+- [Among few ties, a wrong one drew the map aside unseen (covered up to 60 m)](bugs/r30-few-ties.md)
 - [Two lobes on a strip swing about it, or stay two frames (open; ellipses cover it)](bugs/r32-hinge.md)
-- [Without ties, a wrong scale made ellipses miss (fixed up to 6 °C; no fix beyond)](bugs/r33-untied-scale.md)
+- [Without ties, a wrong scale made ellipses miss (covered up to 15 °C)](bugs/r33-untied-scale.md)
 - [A moved array is trusted until it misses sounds, and slight changes go unrecorded (open)](bugs/r34-r38-slight-and-fresh-changes.md)
 - [R37: wild reports or a slow backlog could set the site's time](bugs/r37-slow-backlog-sets-site-time.md)
 - [Where sounds come eighteen times as thick, one in twenty is not located (open)](bugs/r39-crowd.md)
 - [R4: a backlog that drained at its own pace passed for a second device](bugs/r4-backlog-passes-for-a-namesake.md)
 - [A downpour in one district cost a chorus in another its faint shots (partly open)](bugs/r42-surges-in-two-districts.md)
-- [Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (no fix is possible)](bugs/r44-heights.md)
-- [During an upgrade, a node of an earlier release keeps that release's faults (cannot be fixed)](bugs/r46-r60-old-nodes-keep-their-faults.md)
+- [Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (now stated)](bugs/r44-heights.md)
+- [During an upgrade, a node of an earlier release kept that release's faults](bugs/r46-r60-old-nodes-keep-their-faults.md)
 - [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
-- [A device token may speak for any array until it is limited (open)](bugs/r48-any-token-any-array.md)
-- [A place that was learned from withdrawn reports stays](bugs/r48-place-from-withdrawn-reports.md)
+- [A device token could speak for any array without anyone choosing that](bugs/r48-any-token-any-array.md)
+- [A place that was learned from withdrawn reports stayed, unasked](bugs/r48-place-from-withdrawn-reports.md)
 - [An old copy can vote after a memory snapshot, or after `recover --without` (open)](bugs/r5-r6-an-old-copy-that-votes.md)
-- [Tokens can travel in clear, nodes' keys never lapse, and viewers see where arrays are dense (open)](bugs/r50-r51-exposure.md)
+- [Tokens travelled in clear unasked; nodes' keys never lapse, and viewers see where arrays are dense](bugs/r50-r51-exposure.md)
 - [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
 - [A client that was behind a busy feed never caught up](bugs/r53-feed-outruns-a-client.md)
 - [Slowness on sites far larger than Fernmoor (open)](bugs/r53-r60-sites-past-their-size.md)
@@ -332,7 +379,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Past its capacity a site stored almost nothing, and kept changing its leader](bugs/r57-overload-collapses-the-site.md)
 - [A running saw is located after 4 s, and 2 s are promised (open)](bugs/r62-saws-take-four-seconds.md)
 - [With eight ties, the median ellipse was over 15 m (regression fixed; open for vague ties)](bugs/r63-tied-ellipses-over-15-m.md)
-- [Without heartbeats, an outage of the whole site is not marked (open)](bugs/r64-whole-site-outage-unmarked.md)
+- [Without heartbeats, an outage of the whole site was not marked (now `unconfirmed`)](bugs/r64-whole-site-outage-unmarked.md)
 - [A cold start in birdsong leaves arrays on the rim unplaced (open)](bugs/r65-rim-in-birdsong.md)
 - [A standard client with no cursor missed lines](bugs/r67-standard-client-has-no-cursor.md)
 - [Damage to old history in a large archive was found late, or never](bugs/r7-old-damage-found-late.md)
@@ -349,12 +396,14 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
-- [A site that was rehung on nearby trees swung off its ties (mostly fixed)](bugs/rehung-on-nearby-trees.md)
+- [A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)](bugs/rehung-on-nearby-trees.md)
 - [Far shots from one side calibrated a rehung site at wrong places](bugs/rehung-site-misplaced-by-far-shots.md)
 - [After all arrays were rehung, the map turned away from its ties](bugs/rehung-site-turns-off-its-ties.md)
 - [A replica that rejoined waited for a silent peer, though a majority answered](bugs/rejoin-waits-for-silent-peer.md)
 - [After a restore, a removed replica took its vote back](bugs/removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](bugs/removed-replica-takes-its-vote-back.md)
+- [A renamed table neither corrected nor retracted what it had sent](bugs/renamed-table-amends-nothing.md)
+- [A renewed certificate was not used, and the old one expired](bugs/renewed-certificate-unused.md)
 - [With clocks at 1970, recognising one repeat read the whole history](bugs/repeat-lookup-reads-all-history.md)
 - [A repeated retraction resolved an event that rangers had reopened](bugs/repeat-resolves-reopened-event.md)
 - [A webhook kept the position of ties that were undone](bugs/repeated-opening-hides-undo.md)
@@ -366,6 +415,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
 - [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
 - [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
+- [A restart soon after a site had moved laid its two eras on top of each other (fixed)](bugs/restart-undoes-eras.md)
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
@@ -388,21 +438,24 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A restored site acknowledged reports while one disk had the only archive](bugs/restored-site-acknowledges-on-one-disk.md)
 - [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
 - [A surveyed site that was moved and surveyed again ignored the survey](bugs/resurvey-ignored.md)
-- [Taking one tie again unplaced every array that had none (mostly fixed)](bugs/retaken-tie-unplaces-the-rest.md)
+- [Taking one tie again unplaced every array that had none (fixed)](bugs/retaken-tie-unplaces-the-rest.md)
 - [Retired arrays kept `SoundfixArraysOutOfUse` firing](bugs/retired-arrays-hold-alert.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
 - [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
 - [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
+- [A machine that returned from a silent outage stopped the other two for up to 6 s](bugs/returning-machine-stalls-the-others.md)
 - [Retired names that returned to several nodes at once passed a token's quota](bugs/returning-names-pass-a-quota.md)
 - [A node that returned late after a lossy `recover --without` overwrote the only copy](bugs/returning-node-destroys-records.md)
 - [A node that came back after a lossy `recover --without` kept a history of its own](bugs/returning-node-diverges.md)
 - [One reused array kept a new district from calibrating](bugs/reused-array-blocks-new-district.md)
+- [Revoking a token dropped the held uplinks that had been answered 202](bugs/revocation-drops-held-uplinks.md)
 - [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
 - [A revoked token's feed went on for a quarter of a second](bugs/revoked-stream-lingers.md)
 - [An export outlived its token](bugs/revoked-token-keeps-exporting.md)
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
-- [After a power cut a rifle shot can stand twice (open)](bugs/rifle-after-power-cut-stands-twice.md)
+- [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
+- [Rounding decides some of the checker's verdicts (open)](bugs/rounding-decides-near-limits.md)
 - [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
 - [Two backups or exports to one name shared a draft](bugs/same-name-backups-spoil-file.md)
@@ -414,20 +467,25 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
+- [A ranger's mark overruled a verdict that he had not seen](bugs/seen-overrules-a-verdict.md)
 - [`Client.send` repeated a batch that could never arrive, and did not say so](bugs/send-never-ends-on-slow-link.md)
 - [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
 - [Send stored nothing, on a mark whose first try had landed](bugs/send-stores-nothing.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
+- [After one long slow spell, each short one passed for a step](bugs/short-spells-followed-after-one-long.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
 - [A cancelled withdrawal did not bring back a shot at the edge](bugs/shot-taken-for-an-aircraft.md)
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
+- [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now stated)](bugs/signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A slip in one district of a survey set the silent districts aside too](bugs/slip-sets-quiet-rows-aside.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
 - [A client that was behind never heard that a region was degraded](bugs/slow-client-misses-region-changes.md)
 - [A backlog that came while the service's clock was slow was never located](bugs/slow-clock-drops-backlog.md)
 - [A slow create landed after the retraction](bugs/slow-earthranger-keeps-ghost.md)
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
+- [The slowest arrays take over 20 s to return after a reboot (open)](bugs/slow-return-after-a-reboot.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
@@ -442,7 +500,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A step in an outage moved all that a stand-in had dated](bugs/step-in-an-outage-voids-a-stand-in.md)
 - [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
-- [Clock steps in a quiet forest misdated shots (partly open)](bugs/steps-in-a-quiet-forest.md)
+- [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
 - [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)
@@ -455,7 +513,10 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [A busy surveyed site ran full rounds every 1.5 s, not every 8](bugs/surveyed-site-runs-rounds-too-often.md)
 - [A fresh install stopped for a minute at its first calibrated report](bugs/sweep-compiled-while-leading.md)
 - [Two shots at nearly one spot ended as three events](bugs/sweep-leaves-a-third-event.md)
+- [With a table for each kind, one table retracted the other's live saw](bugs/table-per-kind-retracts-live-saw.md)
+- [No setting let an alert reach OpenTAKServer over TLS](bugs/tak-certificate-name.md)
 - [While copies flowed, each takeover swept every spared report again](bugs/takeover-owes-every-spared-report.md)
+- [A tap opened another row than the one that was read](bugs/tap-opens-another-row.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
 - [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
@@ -471,19 +532,24 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [After an upgrade from 0.4.0 a webhook ended 11-51 m from an incident's position](bugs/tools-keep-old-release-s-positions.md)
 - [A request that came as a node became ready was cut off, with a traceback](bugs/transport-closed-at-changeover.md)
 - [A trial whose nodes were written by hand got its tools back](bugs/trial-gets-its-tools-back.md)
+- [A trial kept the broker that an earlier restore had left waiting](bugs/trial-keeps-waiting-broker.md)
 - [A trial could not be kept from the real broker](bugs/trial-steals-real-uplinks.md)
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
 - [Two guns 200 m apart were merged as copies of one sound](bugs/two-guns-merged-as-copies.md)
+- [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)
 - [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
+- [An array was called calibrated at a wrong tie that no sound had checked (fixed)](bugs/unchecked-tie-called-calibrated.md)
 - [Undoing a restore read only one replica's log](bugs/undo-reads-one-log.md)
 - [A copy of the feed kept positions from ties that had been undone](bugs/undone-ties-not-restated.md)
 - [A report could be in two live events if its clock changed unannounced](bugs/unlisted-clock-change-doubles-reports.md)
 - [Another site's disk was not recognised if its archive was unreadable](bugs/unreadable-stranger-not-recognised.md)
+- [An untied site of 0.3.0 never sent EarthRanger or TAK its older shots](bugs/untied-030-site-never-sent.md)
+- [Every update wiped the details that rangers had filled in](bugs/update-wipes-rangers-details.md)
 - [On a site with a worker, an upgrade ended after a few seconds' silence](bugs/upgrade-ends-early-with-worker.md)
 - [An upgrade sent a tool that was added under 0.3.0 every incident from before it was added](bugs/upgrade-floods-earthranger.md)
 - [A rolling upgrade stopped all three nodes at once](bugs/upgrade-indexing-stops-site.md)
 - [On an upgraded site, clearing the ties and putting them back made deleted events again](bugs/upgraded-site-remakes-deleted-events.md)
-- [On a site upgraded from 0.4.0 before its first ties, TAK misses incidents over a day old (open)](bugs/upgraded-untied-site-tak-gets-nothing.md)
+- [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
@@ -500,6 +566,7 @@ The [README](../README.md#known-issues) says which bugs are open.
 - [Withdrawing a token whose reports a second token had also brought stalled every node (in part open)](bugs/withdrawal-of-long-overlap-stalls-site.md)
 - [A withdrawal opened incidents from before a tool was added](bugs/withdrawal-opens-old-incidents.md)
 - [Withdrawing one array retracted a saw that seven others heard](bugs/withdrawal-retracts-saws.md)
+- [A withdrawal that came from another log could skip the backup's own reports](bugs/withdrawal-skips-forked-reports.md)
 - [A withdrawal retracted shots of a week before, and blurred the rest](bugs/withdrawal-spoils-old-events.md)
 - [After a restart, a withdrawal made deleted EarthRanger events again and replaced rangers' titles](bugs/withdrawal-undoes-rangers-work.md)
 - [Withdrawn reports ended a retirement that came before their `since`](bugs/withdrawn-reports-end-retirement.md)
