@@ -15,7 +15,7 @@ from soundfix.simulator.world import load_world
 
 
 def play(plan_path, seeds, days):
-    """Return figures over the shots of all the seeds that came after the test sounds. Misses are of all lines."""
+    """Return figures over the shots that came after the test sounds. Misses are of all lines."""
     rows, num_shots, num_lines, num_misses = [], 0, 0, 0
     for seed in seeds:
         with tempfile.TemporaryDirectory() as name:

@@ -1,4 +1,4 @@
-"""Promises that are hard to keep, even on the true map. The README lists those that fail as known issues."""
+"""Promises that are hard to keep, even on the true map. docs/limits.md lists those that fail."""
 
 from dataclasses import replace
 

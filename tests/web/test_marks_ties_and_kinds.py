@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 import json
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,7 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.store.fix_sets import Register
 from soundfix.store.records import GuardedPut
 from tests.web.scripted import region
 
@@ -185,3 +187,20 @@ def test_a_mark_s_times_must_be_in_seconds(node, header, text):
     path, headers = f"/v1/incidents/{line.incident}/mark", {"Marked-At": "1799149999", header: text}
     refused = node.ask("PUT", path, '{"verdict":"false"}', headers=headers)
     assert (refused.status, "in seconds" in refused.json["error"]) == (400, True)
+
+
+def test_an_undo_that_another_change_overtakes_still_finds_its_set(node, monkeypatch):
+    version = node.ask("POST", "/v1/ties", ties_file("a1")).json["version"]
+    others, kept = [], Register.kept
+
+    def overtaken(self, settings, wanted):
+        """The set in force is replaced between the look for its copy and the look at the present one."""
+        if others or not threading.current_thread().name.startswith("asyncio"):
+            return kept(self, settings, wanted)
+        others.append("a2")
+        node.ask("POST", "/v1/ties", ties_file(*others))
+        return None
+
+    monkeypatch.setattr(Register, "kept", overtaken)
+    assert node.ask("POST", "/v1/ties/undo", json.dumps({"version": version})).status == 200
+    assert tied(node) == others == ["a2"]

@@ -5,8 +5,9 @@ edits never cross, and one takes away only what it names. A request that is repe
 """
 
 import asyncio
+import functools
 from collections.abc import Callable, Iterator, Sequence
-from typing import Generic, NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
@@ -18,6 +19,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.fix_sets import Difference, KeptSet, Register, Row, without
 from soundfix.store.records import PART_BYTES
 
+_Result = TypeVar("_Result")
 _encode = msgspec.msgpack.encode
 
 
@@ -113,7 +115,7 @@ class Fixes(Generic[Row]):
         """Take back the change that made a version, by default this author's last. Later changes stay."""
 
         def undone(old: FixSet[Row]) -> Edited[Row]:
-            change = self.to_undo(old.kept, by) if version is None else self._kept(version)
+            change = self._to_undo(old.kept, by) if version is None else self._kept(version)
             if change is None or change.undo is None:
                 raise InputError(f"there is no earlier set of {self._register.noun} of yours to go back to")
             before = self._kept(change.undo)
@@ -124,8 +126,11 @@ class Fixes(Generic[Row]):
 
         return await self._change(undone, by, None, caller)
 
-    def to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
+    async def to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
         """Return the last change that still stands, of this author or of an unknown one."""
+        return await self._steadily(functools.partial(self._to_undo, present, by), present.version)
+
+    def _to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
         undone, made = set[int](), present
         while made.undo is not None:
             if made.undoes is not None:
@@ -163,8 +168,17 @@ class Fixes(Generic[Row]):
                 return made._replace(changed=plan.new is not None if plan else made.kept.by == by)
             except _Unplanned:
                 old = register.in_force(self._settings)
-                plan = await asyncio.to_thread(self._plan, old, edit, seen)
+                plan = await self._steadily(functools.partial(self._plan, old, edit, seen), old.version)
                 await self._store(plan.blocks, caller)
+
+    async def _steadily(self, read: Callable[[], _Result], version: int) -> _Result:
+        """Read on a thread. A read that a change overtakes may miss the replaced set, and is repeated."""
+        while True:
+            try:
+                return await asyncio.to_thread(read)
+            except InputError:
+                if version == (version := self._register.version(self._settings)):
+                    raise
 
     def _plan(
         self, old: KeptSet[Row], edit: Callable[[FixSet[Row]], Edited[Row]], seen: int | None
