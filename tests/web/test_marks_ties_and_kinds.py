@@ -195,7 +195,7 @@ def test_an_undo_that_another_change_overtakes_still_finds_its_set(node, monkeyp
 
     def overtaken(self, settings, wanted):
         """The set in force is replaced between the look for its copy and the look at the present one."""
-        if others or not threading.current_thread().name.startswith("asyncio"):
+        if others or threading.current_thread() is node._thread:
             return kept(self, settings, wanted)
         others.append("a2")
         node.ask("POST", "/v1/ties", ties_file(*others))
