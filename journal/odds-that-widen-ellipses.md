@@ -14,6 +14,8 @@ Two sums over 24 neighbours were logged at every look, for 150 arrays.
 
 The first was tried first, from 4 nats. Ridges and blends raise it, so it grew the median ellipse of `mountains` 52002 from 39 to 46 m and of `camps` 52003 from 18 to 21 m, and it never saw a bend.
 The second is used, from 6.5 nats, and leaves both worlds as they were. The doubt is held for 100 reports, because clocks soon follow a slight fault and hide it.
+One array counts for at most 3 nats. Without that, single stepped or moved arrays widened whole districts, and took the median ellipse of `churn` 52003 from 14.9 to 15.2 m.
+The cap changed the shift, stretch and slit below by at most 0.1.
 
 Misses in a whole run of `bench.corrupted_feed`, in percent, on seeds 11 and 12. Recall was at least 99.9% throughout.
 

@@ -147,3 +147,10 @@ def test_only_the_arrays_round_a_slight_fault_are_under_suspicion():
     trials["fits"] &= np.random.default_rng(2).random(len(trials)) > np.where(inside[found.row], 0.25, 0.05)
     nats = Findings(trials, found.row, found.places_m, found.miss_weights).strain_nats()
     assert nats[np.abs(ARRAYS - MIDDLE) > 1600].max() < 5 and nats[inside].max() > 10
+
+
+def test_one_array_that_hears_everything_off_time_puts_no_district_under_suspicion():
+    found = lattice(whole)
+    trials = found.trials.copy()
+    trials["fits"] &= found.row != np.abs(ARRAYS - MIDDLE).argmin()
+    assert Findings(trials, found.row, found.places_m, found.miss_weights).strain_nats().max() < 5

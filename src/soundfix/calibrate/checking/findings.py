@@ -39,6 +39,7 @@ _WARP_ARRAYS, _WARPED_SHARE, _WARP_NATS = 24, 0.5, 10.0
 _MISPLACED_NATS = 8.0  # one trusted sound in some thousands is misplaced, so no one sound proves more
 _SHORT_PART = 0.65  # of the usual share on time; the rim of a wrong district hears no more
 _STRAINED_SHARES = (0.05, 0.2)  # off time where the map is right, and where it is 20 to 60 m out
+_ARRAY_NATS = 3.0  # one array says no more for a strain, since its own clock may have stepped
 _NUM_NEIGHBOURS = 6  # the ring round an array
 
 
@@ -162,7 +163,9 @@ class Findings:
         fits, tried = self.trials["fits"], self.trials["near"] & self.trials["heard"]
         usual, strained = _STRAINED_SHARES
         nats = np.log(np.where(fits, (1 - strained) / (1 - usual), strained / usual))
-        return self._nats_round(np.unique(self.row[tried & ~fits]), nats * tried)
+        own = np.bincount(self.row, nats * tried * self._weights)
+        shares = _ARRAY_NATS / own.clip(_ARRAY_NATS)
+        return self._nats_round(np.unique(self.row[tried & ~fits]), nats * tried * shares[self.row])
 
     def _nats_round(self, rows: Ints, nats: Floats) -> Floats:
         """Return, by placement, the evidence against the district round each of some rows; 0 elsewhere."""
