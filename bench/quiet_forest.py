@@ -13,6 +13,7 @@ import argparse
 import json
 import shlex
 import shutil
+import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -61,7 +62,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
     )
-    parser.add_argument("scenario", nargs="?", default="forest")
+    parser.add_argument("scenario", help="give it first; the default is forest")
     parser.add_argument("--seeds", type=int, default=4)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--generator", choices=[*GENERATORS, "both"], default="first")
@@ -70,7 +71,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--replay", default="", help="more options for replay; {world} is the world's folder")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, help="keep the worlds and results in this folder")
-    args, options = parser.parse_known_args()
+    # Otherwise the value of one of the generator's options would be taken for the scenario.
+    is_named = len(sys.argv) > 1 and not sys.argv[1].startswith("-")
+    args, options = parser.parse_known_args(([] if is_named else ["forest"]) + sys.argv[1:])
     options += ["--test-sounds", args.test_sounds]
     return args, options + (["--duration", str(args.days * DAY_S)] if args.days else [])
 
