@@ -29,7 +29,13 @@ CPU time is that of the whole `replay`, on a loaded machine.
 | The pace's budget of epochs | the world above | 5,686 epochs | 385; 67 to 101 a day after the horn walk |
 | Strides while a debt waits for its sweep | the world above, first 8 hours | 15,772 steps | 9,140 in all four days |
 | No judging of deafness in a calm, no `numpy.select`, no wake for a round without an epoch | `forest`, a map from ties | chores 5.7 s a week | 3.9 s |
-| Old lone strays are not swept | `year`, ten days with an array found turned | 57 s | see `docs/quiet-sites.md` |
+| Old lone strays are not swept | `year`, days 80 to 90 | 57 s | 42 s |
+| A later boot's clock is not bounded by its station's start | the same | 42 s | 22 s |
+| A sound must stand out of the site's usual strays to be a sign | 500 strays a day an array | never rested | rests; not timed alone |
+| The core's quick tick follows detections, not heartbeats, and the cheaper chores | a live node with heartbeats only | core 3.2% of a core | 0.7% |
+
+On four worlds with a map from sounds and a battery round, the pace changed the answers by no more than chance: 154 of 156 shots were
+located within 10 s with it, and 153 without. Those replays took 147 s in place of 967 s.
 
 ## Wrong guesses
 
@@ -40,8 +46,15 @@ CPU time is that of the whole `replay`, on a loaded machine.
   deadline ends the stride. A test replays an outage with and without strides, and found that.
 - That a lone reboot could always wait. After a power cut that would leave most of a site without clocks for 25 minutes, so a
   tenth of the arrays at once override the budget.
+- That a year would cost the same each month. A clock's row began at its station's start, weeks before its own boot. Each refit moved
+  that reading by seconds, the core took it for a mended clock, and it read months of reports again several times a week.
 
 ## What is left
+
+The year of seed 1000 ran evenly to day 342, and then spent over nine minutes just after a volley on day 343. The fortnight up to
+that moment, replayed alone, does not do so.
+
+A site with a map from sounds alone still costs about 20 s a day with daily reboots: most of it is the eager rounds after each sound.
 
 The aim of 0.5 s a day is met only with no map. With a map from ties, more than half of a day's time is the refitting of all clocks
 for each of about 45 epochs. Reading the JSON alone takes 0.1 s.

@@ -39,6 +39,8 @@ The rough area held the shot in all of 893 lines on 60 arrays, and in 343 of 354
 - That a burst needed no knowledge of the map. On a calibrated site the locator rightly withholds thunder, and a burst then
   announced it. Where eight hearers are well calibrated, the locator's silence now stands.
 - That thunder could be told by the number of hearers. A volley of six shots reaches as many, a few more with each shot.
+- That 20 strays a day was a safe first guess. An independent world (by a model) with 500 made three false lines in its first
+  13 minutes, and a core that had just restarted made one on a live site. The first guess is now the site's own mean, taken high.
 
 ## What is left
 
