@@ -3,6 +3,8 @@
 The Pittsburgh bench called the batch associator six times over, on a calibration that it built itself. No user could do that. And on three firing
 points that we do not have, release 0.3.0 was 1.25 times as far out as plain least squares, though it had won on our six.
 
+The survey's map has since become the [map from ties](starting-from-phone-fixes.md), which needs no true clocks.
+
 ## Where the survey goes in
 
 | Option | For | Against |
