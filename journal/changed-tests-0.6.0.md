@@ -1,0 +1,64 @@
+# Existing tests that were changed for 0.6.0
+
+This is an independent review, by a model that wrote none of the changes. It covers every test of 0.5.0 that was changed or deleted
+up to commit 565e1f2, and the changes to both generators, the scorer and `bench/promises`.
+
+No surviving test of the cluster under faults has an easier limit, timing, workload or seed. One expected failure of a restore was
+replaced by an easier test. Four tests of the answers ask less than they did, under the same promise.
+
+## The generators and the scorer
+
+Nothing was softened.
+
+| What | Check | Result |
+|---|---|---|
+| The first generator | All 26 scenarios of 0.5.0 were made by both releases, with seed 5 and 40 arrays. | Reports, ties and truth are the same bytes. The header gains `stray_hz`, which is 0. |
+| The second generator | Likewise for its 25. | Every file is the same. |
+| The scorer | Both releases scored the same results of `grove`, `churn` and `rain`. | All 83 to 91 old figures are equal. There are two new Musts, on the worst and the busiest area. The figures of regions were not compared, since 0.5.0 cannot read the state `unconfirmed`. |
+| `bench/promises` | The changes were read. | Every rule and bound is as it was. `--upgrade-from` is gone, as releases no longer run side by side. |
+
+## Easier, although the promise is the same
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cluster/test_other_machines.py`, a lost history that a fast clock began | The expected failure asked that the counters pass the lost ones. The new test asks only that a lost cursor is refused. | **Easier.** Release 0.5.0 passes the new test too. The old assertion still fails: the epoch falls by 863,999. So the limit remains, and no test records it. |
+| `site/test_copies.py`, each array lost one of two shots | Every array now has a heartbeat before and after. | Easier input. The old form still fails, so two such shots are still merged where no counter shows the gap. |
+| `site/test_copies.py`, detectors that are deaf for long | The calibration is given the dead time. | Easier input, and the old form still fails. Learning the dead time has a test of its own. |
+| `calibrate/test_map_evidence.py`, all arrays rehung one way | An untied move of 12 m became a tied one of 30 m. | Another case, which is judged more strictly. The untied one still fails, and no test records it. |
+| `site/test_any_order.py`, worlds 5 and 305 | They were expected failures. They now allow five and six shots to end over 1 s out, if their bounds hold the true time. | Easier for these two. But every line is now judged, where only the last ones were. |
+| `site/test_any_order.py`, every world | An even blend of two shots on top of each other no longer counts as invented. World 7 had begun to fail on a pair 19 m and 2 ms apart. | Easier, and changed after a failure, but sound. The scorer of 0.5.0 excuses such blends too, and each shot must still have one line at its place and time. |
+
+## Easier, because the promise changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `site/test_reachability.py`, an outage with no heartbeats; `site/test_site.py`, a quiet forest | The first asked for `degraded`, and failed. The second asked for `healthy`. Both now accept `unconfirmed`. | Right, since their reports are alike. A quiet forest must still never be `degraded`. |
+| `locate/test_hills.py`, a hovering helicopter | It had to get no line. It must now get lines, at the place below it. | The requirement is reversed. It is the price of locating a saw on a cliff, and it can bring a false alert. |
+| `calibrate/test_eras.py`, two tests | The later ties are marked `moved`. | Intended. The old form of the first fails. Unmarked ties have a new test, which asks that the ellipses hold. |
+| `calibrate/test_hard_ground.py`, `test_scale.py`, `test_limits.py` | Thermometers are 8 to 14 °C out, not 5. The allowance is 30 to 50 m, not 12 to 20. | Harder on misses and easier on size, as the new default is. |
+| `calibrate/solve/test_relief.py`, ground upside down | The expected failure is deleted. | No report shows the sign. A new test asks that such heights are marked `z_unsure`. |
+| `site/test_owed.py`, two tests | "No line" became "no located line". | Right, since an unplaced shot now gets a `delayed` line. |
+| `cluster/`, `web/test_senders.py`: five expected failures about a limit after a restore, a drill, any array, tokens in clear and unlearning | Each asked for the safe outcome with no word from the operator. Each now asks for a refusal until the operator chooses. | Sound. They still assert the old outcome once it is chosen, or that the unsafe one must be asked for. |
+| `cluster/test_upgrades.py`, `test_guarded_writes.py`, `test_withdrawals.py`, `calibrate/test_coarse_times.py` | The tests of running beside an old node are gone. | Right. New tests ask that an old node changes nothing, and that its last records still count. |
+| `cluster/test_backups.py`, a restore that is not told its kind | It no longer runs the commands that the refusal prints, nor looks for the tools' names there. | Slightly easier on the message. It still asks that nothing changes. |
+
+## As strict
+
+- **Restores, forks, salvage and etcd.** Most edits pass the new required choices, or follow renamed fields. The assertions are the same.
+- **Alerts.** The outbox was replaced, and so were the tests of its parts. The two random tests of failures keep their seeds and assertions.
+  Their stand-in now stores before it sends, as the courier does. One test takes 400 incidents a round for 100, and another 100 for 1,000.
+  The tests of upgrades moved to `test_earlier_releases.py`. The EarthRanger stand-in has gained a history, which this review did not compare with a real server's.
+- **Uplinks.** A held uplink of a revoked token is stored as withdrawn, and must still count nowhere.
+- **Ties and the page.** Forms that are now read are no longer expected to be refused. Selectors and routes follow the page.
+- `calibrate/test_survey_map.py` sends two heartbeats a boot for one, and `site/test_site.py` judges an outage's end before the reports stop.
+
+## Stricter
+
+- `cluster/test_salvage.py` allows no refusal, where it allowed six. `test_released_site.py` also opens a site and a backup of 0.5.0.
+- `calibrate/test_survey_headings.py` asks that a wrong heading becomes right, and `test_site_time.py` that a long lag moves no time.
+- About twenty expected failures are plain tests with their assertions kept, or tightened.
+
+## Verdicts that rest on luck
+
+- In `calibrate/test_checker.py`, the step of a fifth of a second with no receipts is a plain test now. Its author says that it passes by luck.
+- Three cases in that file are no longer strict expected failures, since they lie near their limit. They can now neither pass nor fail a run.
