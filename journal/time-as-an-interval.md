@@ -54,8 +54,14 @@ The third at first made and removed its pins in every round, because the check o
 
 Choosing each report's clock by how the sounds fit was not built. Worlds 5, 131, 165, 305 and 432 still end with one to five shots misdated, all within their bounds.
 
+## What is left
+
+[The manual](../docs/time.md#figures) has the figures on fresh seeds. An earlier hundred, 7000 to 7099, had six lines outside their bounds. Five were shots that vague clocks had let pass for a run,
+so a run's bounds now reach back to its first sound. With slow links, 7 worlds of 40 still have such lines. In the four whose stories were read, the link slowed in a silence of days, or soon after a reboot.
+An age can take a receipt back only as far as the one before it, which is the likely reason that two worlds miss with ages too. Neither was traced.
+
 ## Invented lines
 
 Release 0.5.0 invented 20 events on the way in those 120 worlds. Sixteen first lines of 116,000 were one report from each of three shots of the same second, mostly with good clocks.
 Thirteen of those had a semi-major of over 60 m, as have 1.1% of the true triples, so a wait for wide triples would remove most but not all. Only waiting for a fourth report would remove all,
-and that delays every event. The rest come in the first seconds of peak traffic after weeks of silence, while clocks are unsure by seconds. Neither was changed.
+and that delays every event. Most of the rest come in the first seconds of peak traffic after weeks of silence, while clocks are unsure by seconds. Neither was changed.

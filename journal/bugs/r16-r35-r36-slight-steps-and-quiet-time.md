@@ -23,3 +23,9 @@
   1002, 59 clocks were lost in rain. 80 s after it 32 were still missing, against 44 before. Their directions are used meanwhile.
   A clock that locks on the wrong shot of a volley after a silent day was not worked on. In three draws on `grove` none was out after 30 s.
 - R35. With a few sounds a day a time can still be a second out. `bench.slow_sites` was not run again.
+
+**Since release 0.5.0**
+
+- R35. A line's [bounds on its time](../time-as-an-interval.md) allow for that second. In three `forest` worlds none missed, and their median width was 1.1 to 2.3 s. Two live copies of a lone sound are now merged.
+- R16 is as it was. On seeds 8101 to 8106 of the benchmark above, 0.5 to 2.1% are left twice, against 0 to 0.6% in 0.5.0, and recall is 85 to 99.7%, against 89 to 100%.
+  Seed 8103 fell from 96 to 85%. It has the same recall with the new merging and pins switched off, and the cause was not traced.
