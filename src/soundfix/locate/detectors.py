@@ -55,9 +55,12 @@ def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
 def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
     """Keep a new report out of use if it is a retrigger, and likewise any of its own that overtook it."""
     listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
-    from_s, until_s = _window_s(scene, memory, heard)
+    # With no direction, a wall's echo passes for a habit, and a real onset after an echo for a retrigger.
+    from_s, until_s = _window_s(scene, memory, heard) if report["reliability"] > 0 else (0.0, 0.0)
     # A short gap alone is weak evidence in a surge, or with no direction against the array's own record.
-    weak = heard["surge_hz"] > _CHANCE_HZ or (report["reliability"] == 0 and has_shown(listener["chains"]))
+    weak = heard["surge_hz"] > _CHANCE_HZ or (
+        report["reliability"] == 0 and has_shown(listener["chains"]) and not listener["chains"]["window_s"][1]
+    )
     time_s, soon_s = heard["time_s"], 0.0 if weak else FASTEST_FIRE_S
     heard["retrigger"] = 0
     for place in heard_between(listener, time_s - max(until_s, soon_s), time_s + max(until_s, soon_s)):
