@@ -13,6 +13,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Audit: the code against its sources](audit.md)
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
+- [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Churn: noticing a change, and relearning](churn.md)
@@ -34,6 +35,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Where an untied fix's error and area come from](error-account.md)
 - [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
+- [Evidence that can be checked without the site](evidence.md)
 - [Fanning the feed out](fan-out.md)
 - [An independent check of the promises](fault-check.md)
 - [The first start, and compiling only what has changed](first-start.md)
@@ -46,12 +48,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
 - [The screen, as products of signatures](link-screen.md)
+- [The locator's speed](locator-speed.md)
 - [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
 - [The map page](map.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
 - [Mountains, slopes, warm boxes and mirrors](mountains.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
+- [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
@@ -71,6 +75,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Making and scoring the reserve in parts](reserve.md)
 - [A cold start that survives the calibrator's restarts](restarts-in-a-cold-start.md)
 - [History by the best ties now known](restating.md)
+- [Detectors that report a sound twice](retriggers.md)
 - [Rifles: cracks, and what a first line may claim](rifles.md)
 - [Small steps and wander: a race of filters](rival-clocks.md)
 - [From 800 arrays to 20,000](scale.md)
@@ -84,6 +89,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
+- [Locating a quiet forest's first shot from phone fixes](starting-from-phone-fixes.md)
 - [Splitting a solve into regions, and stitching them](stitching.md)
 - [The store: one log of opaque records, on etcd](store.md)
 - [Alerts to real TAK servers](tak-servers.md)
@@ -105,6 +111,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [Recording what each tool was told](what-a-tool-was-told.md)
 - [A history is copied or replaced whole](whole-histories.md)
+- [Ellipses where sounds crowd](worst-area.md)
 - [The write path on small machines](write-path.md)
 
 ## Work that was not shipped
@@ -190,14 +197,17 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [EarthRanger kept a time that had been corrected](bugs/earthranger-keeps-wrong-time.md)
 - [An update changed an EarthRanger event's state](bugs/earthranger-update-changes-state.md)
 - [Echoes drew one shot of a volley 100 m from the others](bugs/echoes-draw-a-shot-away.md)
+- [Among walls, real onsets were taken for retriggers](bugs/echoes-taken-for-retriggers.md)
 - [Edits of the ties took away more than was meant, or refused the right tie (fixed)](bugs/edits-of-ties-took-too-much.md)
+- [Ellipses missed where sounds crowd, and the average hid it](bugs/ellipses-miss-in-crowds.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
 - [An export had more incidents than the page](bugs/export-differs-from-page.md)
 - [The export of a running saw had no verdict or note](bugs/export-drops-verdict.md)
 - [`export` gave up on a search that took over 5 s](bugs/export-gives-up-on-long-search.md)
 - [`export` could replace a good file with part of one](bugs/export-replaces-good-file.md)
 - [A slow answer left an EarthRanger event active](bugs/failed-update-leaves-event-active.md)
-- [A faint shot was merged into a louder one nearby (partly open)](bugs/faint-shot-merged-into-loud-one.md)
+- [A faint saw over flat arrays was never located](bugs/faint-saw-learned-as-clutter.md)
+- [A faint shot was merged into a louder one nearby](bugs/faint-shot-merged-into-loud-one.md)
 - [Faint sounds took healthy arrays out of use](bugs/faint-sounds-unplace-sound-arrays.md)
 - [A False covered a shot that had reached the page but was not drawn yet](bugs/false-covers-undrawn-shot.md)
 - [A false mark hid a shot that the ranger had never seen](bugs/false-mark-hides-unseen-shot.md)
@@ -257,7 +267,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](bugs/live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
-- [Detectors that are deaf for long hide the second of two close shots (open)](bugs/long-dead-time-hides-a-shot.md)
+- [Detectors that are deaf for long hide the second of two close shots](bugs/long-dead-time-hides-a-shot.md)
 - [A reserve that was lost to damage did not count when it was sent again](bugs/lost-reserve-cannot-be-resent.md)
 - [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
 - [A very loud shot was published twice](bugs/loud-shot-published-twice.md)
@@ -292,6 +302,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
 - [A site that 0.3.0 or 0.4.0 had restored was taken for a trial](bugs/old-release-history-taken-for-trial.md)
+- [Old shots are read across a slight step when they are solved again (open)](bugs/old-shots-read-across-a-slight-step.md)
 - [Ellipses of a rehung site left out how far its arrays had been carried](bugs/old-ties-hold-rehung-site-too-tightly.md)
 - [A trial's revocation cut a real gateway off, one restore later](bugs/old-trial-cuts-gateway-off.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
@@ -363,7 +374,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [R37: wild reports or a slow backlog could set the site's time](bugs/r37-slow-backlog-sets-site-time.md)
 - [Where sounds come eighteen times as thick, one in twenty is not located (open)](bugs/r39-crowd.md)
 - [R4: a backlog that drained at its own pace passed for a second device](bugs/r4-backlog-passes-for-a-namesake.md)
-- [A downpour in one district cost a chorus in another its faint shots (partly open)](bugs/r42-surges-in-two-districts.md)
+- [A downpour in one district cost a chorus in another its faint shots](bugs/r42-surges-in-two-districts.md)
 - [Heights got worse in 0.4.0 (fixed), and flat arrays' may be upside down (now stated)](bugs/r44-heights.md)
 - [During an upgrade, a node of an earlier release kept that release's faults](bugs/r46-r60-old-nodes-keep-their-faults.md)
 - [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
@@ -441,6 +452,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Taking one tie again unplaced every array that had none (fixed)](bugs/retaken-tie-unplaces-the-rest.md)
 - [Retired arrays kept `SoundfixArraysOutOfUse` firing](bugs/retired-arrays-hold-alert.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
+- [A detector that fired twice made most sounds two events](bugs/retrigger-doubles-shots.md)
 - [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
 - [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
 - [A machine that returned from a silent outage stopped the other two for up to 6 s](bugs/returning-machine-stalls-the-others.md)
@@ -455,7 +467,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
-- [Rounding decides some of the checker's verdicts (open)](bugs/rounding-decides-near-limits.md)
+- [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
 - [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
 - [Two backups or exports to one name shared a draft](bugs/same-name-backups-spoil-file.md)
@@ -502,6 +514,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
+- [The backfill located strays as sounds on a quiet site](bugs/strays-located-on-a-quiet-site.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
 - [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)
 - [A surveyed site kept a clock row for every boot](bugs/survey-keeps-every-boot.md)
@@ -539,6 +552,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)
 - [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](bugs/unchecked-tie-called-calibrated.md)
+- [An undo of ties was refused as if its version did not exist](bugs/undo-misses-its-set.md)
 - [Undoing a restore read only one replica's log](bugs/undo-reads-one-log.md)
 - [A copy of the feed kept positions from ties that had been undone](bugs/undone-ties-not-restated.md)
 - [A report could be in two live events if its clock changed unannounced](bugs/unlisted-clock-change-doubles-reports.md)
@@ -552,11 +566,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
+- [A volley's shots were mixed while clocks were vague (fixed)](bugs/volleys-mixed-on-vague-clocks.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
-- [A well region is marked degraded among busy camps (open)](bugs/well-region-degraded-in-camps.md)
+- [A well region is marked degraded among busy camps](bugs/well-region-degraded-in-camps.md)
 - [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
 - [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
 - [A withdrawal retracted sounds that new ties had moved](bugs/withdrawal-after-new-ties-loses-shots.md)
@@ -576,5 +591,5 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A wrong clock let a restore overrule later history, or put cursors back](bugs/wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)
 - [A wrong count in one etcd database spoiled that member's log after a power cut](bugs/wrong-count-in-etcd.md)
-- [A slightly or smoothly wrong map is noticed late, or never (open)](bugs/wrong-map-noticed-late.md)
+- [A slightly or smoothly wrong map is noticed late, or never (partly fixed)](bugs/wrong-map-noticed-late.md)
 - [A trial in a yard kept the forest from calibrating](bugs/yard-trial-blocks-calibration.md)

@@ -16,3 +16,10 @@ def test_shots_that_a_step_back_made_pass_for_a_queue_weeks_ago_are_within_their
 
 def test_shots_of_the_four_seconds_that_the_clocks_showed_twice_stand_once_and_within_their_bounds():
     assert all(abs(time_s - 919) < 4 for time_s in assert_is_right(305, may_be_misdated=6))
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bugs/old-shots-read-across-a-slight-step.md"
+)
+def test_a_world_in_which_hundreds_of_shots_stay_doubled_ends_right():
+    assert_is_right(7190)
