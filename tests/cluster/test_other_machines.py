@@ -247,6 +247,14 @@ def test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were(apar
     assert state.revision_floor > seen.revision_floor
 
 
+@pytest.mark.xfail(strict=True, reason="with no disk of the first left, only clocks can order two restores")
+def test_the_epoch_passes_that_of_a_lost_history_that_a_fast_clock_began(one, monkeypatch):
+    seen = restore_by_a_fast_clock(one, one.dir, monkeypatch)
+    shutil.rmtree(one.n1)
+    soundfix(*one.restore)
+    assert history_of(one.n1).state.epoch > seen.epoch
+
+
 def is_refused(cursor, node_dir):
     """Whether the node would answer 410, even once it had published ten thousand lines."""
     state = history_of(node_dir).state

@@ -23,6 +23,7 @@ _WAITED_S = 0.9
 _WAKING_ODDS = 5.0
 # A quiet site has thousands of strays for each sound, and on vague clocks up to this many of them fit some
 # place. So few reports need these odds there, unless they follow a shot of a volley: see volleys.py.
+# A batch need not ask that, since it has the silence of the arrays between them: see site/listeners.py.
 _MOST_STRAYS = 7
 _LONE_ODDS = 9.0
 
@@ -33,7 +34,7 @@ def odds_to_publish(scene: Scene, memory: Memory, track: Record) -> float:
     if is_next_shot(memory, track):
         # The odds take each repeat for likely, and do not count how well the gaps agree.
         return float(options["closing_odds"])
-    if track["gap_s"] == math.inf and track["count"] <= _MOST_STRAYS:
+    if desk["streaming"] and track["gap_s"] == math.inf and track["count"] <= _MOST_STRAYS:
         return _LONE_ODDS
     if count_aimed(memory, track) < FEWEST_AIMED:
         return _odds_on_times_alone(options, desk, track)
