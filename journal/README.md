@@ -159,6 +159,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
 - [Arrays that were carried off and rebooted put shots at their old site](bugs/carried-off-and-rebooted.md)
+- [On busy ground, chance pairs of reports were learned as retriggers](bugs/chance-chains-taken-for-retriggers.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)

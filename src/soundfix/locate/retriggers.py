@@ -38,9 +38,9 @@ _ENOUGH_CHAINS = 16
 # Each of these is a least number of chains with one gap, and their least share of all the array's.
 # The first shows an array that retriggers on most sounds. The second shows one that does so only on some,
 # such as the loudest. The third is enough at a gap that is known already, from it or from another array.
-_USUAL = (4, 0.4)
-_OCCASIONAL = (8, 0.0)
-_KNOWN = (2, 0.08)
+_USUAL = (10, 0.5)
+_OCCASIONAL = (10, 0.0)
+_KNOWN = (4, 0.12)
 # For the last two, they must also be this many times as many as those with other gaps within this ratio.
 _PEAK = 3
 _BESIDE_RATIO = 2.0
