@@ -18,7 +18,7 @@ import zstandard
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
-from soundfix.site.repeats import Repeats
+from soundfix.site.storage.repeats import Repeats
 from soundfix.store.archive import CHUNK_REPORTS, Archive
 from soundfix.store.archive_events import revisions_of
 from soundfix.store.archive_files import check_archive

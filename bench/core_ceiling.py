@@ -26,9 +26,9 @@ from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.scoring.waits import third_report_s
 from soundfix.simulator.truth import load_world, true_calibration
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.parts import MOST_PARTS, Parts
+from soundfix.site.parts.parts import MOST_PARTS, Parts
 from soundfix.site.site import Site
+from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
 from soundfix.store.records import encode_steps
 

@@ -14,9 +14,9 @@ from scipy import linalg
 
 from bench.alternatives.stitchers import written_out
 from bench.geometry_problem import align, errors, spoiled, true_problem
-from soundfix.calibrate.publishing.georeference import georeference
+from soundfix.calibrate.georeference.georeference import georeference
 from soundfix.calibrate.solve.problem import Problem, Uncertainty
-from soundfix.calibrate.solve.steps import calibrate
+from soundfix.calibrate.solve.stages import calibrate
 from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.solve.uncertainty import (
     NUM_SAMPLES,

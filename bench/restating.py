@@ -24,10 +24,10 @@ from soundfix.model.calibration import Frame
 from soundfix.simulator.scoring.alignment import offsets_on_earth, outside
 from soundfix.simulator.scoring.feed import ellipse_row
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import restating
+from soundfix.site.epochs import restating
+from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
-from soundfix.site.restating import LEAST_SHARED, Passage, Survey
 from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
@@ -101,7 +101,10 @@ def judge(world, lines):
 
 
 def restated(world, epochs, lines):
-    surveys, index = {number: Survey(each) for number, each in epochs.items()}, world.roster.arrays.index
+    surveys, index = (
+        {number: EpochPlacements(each) for number, each in epochs.items()},
+        world.roster.arrays.index,
+    )
     sources = {(line.solved_epoch, line.frame) for line in lines}
     passages = {
         (epoch, frame): Passage(surveys[epoch], frame, surveys[max(epochs)]) for epoch, frame in sources

@@ -95,7 +95,7 @@ def replay_world(folder: Path, restart_hours: float | None, separate: bool) -> N
     with ExitStack() as stack, redirect_stdout(io.StringIO()):
         stack.enter_context(patch.object(Calibrator, "run", run_for_a_while))
         if separate:
-            stack.enter_context(patch("soundfix.calibrate.tracking.together._SLOW_REPORTS_HZ", 0.0))
+            stack.enter_context(patch("soundfix.calibrate.clocks.filters.joint_filter._SLOW_REPORTS_HZ", 0.0))
         words = [str(folder / "reports.jsonl"), f"--out={folder / 'result'}", "--workers=1"]
         replay.main(words, standalone_mode=False)
 

@@ -17,7 +17,7 @@ from scipy.spatial import KDTree
 from bench.alternatives.stitchers import Joint, Overlapping, Unstitched, by_similarity_fits
 from bench.geometry_problem import align, errors, spoiled, true_problem
 from soundfix.calibrate.solve.problem import Problem
-from soundfix.calibrate.solve.steps import refine, refine_system
+from soundfix.calibrate.solve.stages import refine, refine_system
 from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.solve.uncertainty import smoother
 from soundfix.calibrate.workers import InProcess

@@ -92,7 +92,7 @@ Seconds to 90% in one frame, with the calibrator alone, on seeds 1000 to 1002 of
 | `camps` | 312, 247, 292; 254, 314, 242 | 302, 251, 269; 290, 305, 259 |
 | `quiet` | 559, 495, 530; 546, 501, 703 | the same |
 
-Laying a linked frame over the *same arrays* of a known one stays in `growing/found.py`. It is a closed-form fit with no sounds, and it runs
+Laying a linked frame over the *same arrays* of a known one stays in `mapping/initializer.py`. It is a closed-form fit with no sounds, and it runs
 up to twenty times in a cold start of `camps`, on fragments whose unplaced arrays could not stand as a frame. Doing without it was not tried.
 
 ## No wait by size

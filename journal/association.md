@@ -44,7 +44,7 @@ published twice. No one strength of the cap suits both kinds of site. With the c
 
 So `walls` is a miss. We tried to learn the strength, from thinly heard sounds that start just as a louder one reaches their place.
 It never moved: only about a third of the images that a batch keeps are on time to 25 ms, which is too few to tell from chance.
-What cured it was remembering bearings instead of crags (`locate/strays.py`). Each array keeps a histogram of the reports that
+What cured it was remembering bearings instead of crags (`locate/clutter/strays.py`). Each array keeps a histogram of the reports that
 ended in no sound, and a report's clutter, its echoes and its likeness to an image are scaled by that. On `walls` 1, with and
 without it and all else the same: twins 0.39% against 1.60%, twins left 0.07% against 0.79%, ghosts 0.13% against 0.53%. It took
 no time from the wait, and it cut ghosts on `fernmoor` by a fifth.
@@ -58,11 +58,11 @@ with the new report, which gave 55,000-80,000 with much the same answers.
 Dropping starts below a fixed merit was faster still (82,000) and cut ghosts by a third or more. We did not keep it: merit is in units
 of the clutter rate, and on the second generator's `grove` 3 the same cut raised the p99 wait from 375 to 580 ms.
 
-Ranking starts by rough odds (`locate/merit.py`) later made such a cut safe, at 0.03: the odds include the rate of sounds.
+Ranking starts by rough odds (`locate/associate/merit.py`) later made such a cut safe, at 0.03: the odds include the rate of sounds.
 
 A profile then put 36% of the time in a function that does next to nothing. It was pushing arguments: Numba spreads a named tuple
 over a call, seven words for each array, and the scene and the memory are a hundred. Passing them by pointer
-(`locate/reference.py`) took `fernmoor` from 34,000 to 71,000 reports/s on a busy machine. We had tried the same thing
+(`locate/kernels/reference.py`) took `fernmoor` from 34,000 to 71,000 reports/s on a busy machine. We had tried the same thing
 earlier, seen 5% and thrown it away; presumably the compiler was then dropping most of the arguments. It does not shorten compiling.
 With the wider search, speed is about what it was (77,000-103,000 against 78,000-86,000, run alternately). With times only it is half.
 

@@ -49,7 +49,7 @@ Each rule alone, on those three worlds and `camps` 11, added to a wait of 4 log 
 | And no revision for a fourth report unless the fix moves | 0.31 | 0.84 |
 
 The false runs appeared only under the service's own calibration, at a camp on the edge. A run's beams make faint bangs fail, which
-leaves it more reports, so it fed itself for two minutes at a time. With the rule in `runs/volley.py`, 2005 has no run lines where it
+leaves it more reports, so it fed itself for two minutes at a time. With the rule in `sustained/volley.py`, 2005 has no run lines where it
 had 38, and its recall from three arrays rose from 98.8% to 99.3%.
 
 ## Vague runs

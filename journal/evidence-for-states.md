@@ -8,9 +8,9 @@ stand-in clocks had all been withheld stayed `healthy` with no line at all, and 
 
 | What | Evidence that is asked for | Code |
 |---|---|---|
-| An array delivers | Its heartbeats; or a report within five of the gaps that a random moment falls in, from 20 s to an hour; and the same of the whole site's reports together | `site/reachability.py` |
-| A region works | Most arrays deliver, have clocks that read them, and have not been off for long since a sound bore them out | `site/regions.py` |
-| An array is in its place | It has not missed 14 nats' worth of distinct spots since it last heard a sound | `calibrate/checking/confirmation.py` |
+| An array delivers | Its heartbeats; or a report within five of the gaps that a random moment falls in, from 20 s to an hour; and the same of the whole site's reports together | `site/health/reachability.py` |
+| A region works | Most arrays deliver, have clocks that read them, and have not been off for long since a sound bore them out | `site/health/regions.py` |
+| An array is in its place | It has not missed 14 nats' worth of distinct spots since it last heard a sound | `calibrate/validate/confirmation.py` |
 
 ## Options
 

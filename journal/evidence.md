@@ -6,7 +6,7 @@ none of 94 positions.
 **The file.** It is HTML with the facts embedded as JSON. The signature covers the file's bytes and not only the JSON, since a reader sees the HTML.
 Nothing may follow the signature's line, because a browser would show it.
 
-**The second solver.** `site/refit.py` could have solved the file's reports with the locator's own kernels. That was not built. It needs a minute of compiling on
+**The second solver.** `site/feed/refit.py` could have solved the file's reports with the locator's own kernels. That was not built. It needs a minute of compiling on
 the checker's machine, and it would tie every old file to the tables of a later release. It would also show only that the program agrees with itself.
 A plain fit with SciPy reads a few named numbers instead. Its cost is that it does not agree exactly:
 

@@ -60,4 +60,4 @@ The aim of 0.5 s a day is met only with no map. With a map from ties, more than 
 for each of about 45 epochs. Reading the JSON alone takes 0.1 s.
 
 A second look showed that the stall is not of one day. After about day 340 the backfill reads the whole year again after nearly every epoch, for 10 s each time.
-`_fewer` in `site/doubts.py` is the suspect, but that is not confirmed.
+`_fewer` in `site/backfill/unread_reports.py` is the suspect, but that is not confirmed.

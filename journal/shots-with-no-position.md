@@ -7,8 +7,8 @@ only for pairs of reports in a degraded region, and the locator made those, so t
 
 ## The design
 
-The leader looks for bursts in the receipts alone (`site/bursts.py`), and writes a `delayed` line that holds the burst's reports
-(`site/unplaced.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
+The leader looks for bursts in the receipts alone (`site/feed/bursts.py`), and writes a `delayed` line that holds the burst's reports
+(`site/feed/unplaced.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
 new mechanism, and a new leader does not tell of it twice.
 
 | Choice | Why |

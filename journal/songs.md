@@ -29,7 +29,7 @@ That two songs were blended: that makes ghosts, which were 0.1% of events, and n
 | Keep thin choruses out of the calibration's clutter | Not built. A mild surge is also how a clutter that was learned too low gets corrected. |
 | Ask log odds of 8 of every line in a chorus | Not built. It would withhold about 85% of songs. The first birds, which no surge shows, would then be most of what is left. |
 | Withhold a line that a pair and a stranger explain better | Worked out on recorded lines. It took out a seventh of the songs, a quarter of those with strangers and 3 of 27 ghosts, and cost up to 0.5% of real sounds. |
-| **Weigh the song's readings on each line's own reports** | Chosen: `locate/songs.py`. |
+| **Weigh the song's readings on each line's own reports** | Chosen: `locate/clutter/songs.py`. |
 
 ## The readings
 

@@ -15,7 +15,7 @@ the end state. Judging every line of release 0.5.0 in 120 of its worlds (seeds 6
 
 The reports of one sound share their clocks' error, so the second closest bounds among them hold for all. The closest alone could be a stray's.
 
-A backlog is located before its arrays deliver live again, so its first lines are as wide as the outage. `site/narrowing.py` publishes each once more when that has happened.
+A backlog is located before its arrays deliver live again, so its first lines are as wide as the outage. `site/dating/narrowing.py` publishes each once more when that has happened.
 
 ## What failed
 

@@ -3,7 +3,7 @@
 **Problem.** Release 0.5.0 gave every rebooted array one doubt, of 20° on its heading. That is too little for arrays that are hung back facing any way, which located
 0 of 60 shots. It is too much for arrays that nobody touched: loose bearings let a rifle's cracks and echoes make a second event, and let arrays that were carried off fit their old site by chance.
 
-**Decision.** Keep two questions apart, and answer each with the evidence that bears on it (`calibrate/checking/reboots.py`, `bearings.py`).
+**Decision.** Keep two questions apart, and answer each with the evidence that bears on it (`calibrate/validate/reboots.py`, `bearings.py`).
 
 - *Which way do they face?* Lone sounds are placed by times alone. Each bearing then adds its likelihood under "untouched", "rehung" and "any way".
 - *Is the layout the old one?* Bearings that point anywhere cannot tell a turn from a move. Times can: a stand-in clock is equally wrong for all of an array's sounds, and a wrong place is not.

@@ -13,16 +13,17 @@ LAYERS = [
     "cluster", "evidence", "store", "formats",
     "site", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip
-# Within a layer, from the top down. Its other modules stand above these.
+# Within a layer, from the top down. Its other modules stand above these. Folders on one line are level.
 INNER_LAYERS = {
     "cluster": ["roles", "quorum", "serving", "files", "children", "helpers", "vitals", "tasks", "errors"],
     "calibrate": [
-        "publishing",
-        "joining",
-        "mending",
-        "growing",
-        "tracking",
-        "state",
+        "epochs",
+        "georeference",
+        "merge",
+        "repair clocks/repair",
+        "mapping clocks/site_time",
+        "tracking clocks/filters",
+        "state clocks/receipts",
         "link",
         "resect",
         "solve",
@@ -79,12 +80,12 @@ def test_imports_point_downward(layer):
 
 @pytest.mark.parametrize("layer", INNER_LAYERS)
 def test_imports_within_a_layer_point_downward(layer):
-    depths = {part: depth for depth, part in enumerate(INNER_LAYERS[layer], 1)}
+    depths = {part: depth for depth, level in enumerate(INNER_LAYERS[layer], 1) for part in level.split()}
     wrong = [
         (path.name, name)
         for part, depth in depths.items()
         for path, name in imports(f"{layer}/{part}")
-        if name[:2] == ["soundfix", layer] and depths.get(name[2], 0) < depth
+        if name[:2] == ["soundfix", layer] and depths.get("/".join(name[2:4]), depths.get(name[2], 0)) < depth
     ]
     assert wrong == []
 

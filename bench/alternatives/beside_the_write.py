@@ -17,7 +17,7 @@ from soundfix.cluster.roles import core
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.messages import Heard
 from soundfix.cluster.serving.seats import Tenure
-from soundfix.site.repeats import REPEAT
+from soundfix.site.storage.repeats import REPEAT
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.records import LEADER, Feed, Record, Reports, unpack_rows
 

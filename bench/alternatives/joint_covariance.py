@@ -16,7 +16,7 @@ from scipy.spatial import KDTree
 from bench.geometry_problem import spoiled, true_problem
 from soundfix.calibrate.solve import uncertainty
 from soundfix.calibrate.solve.problem import Problem
-from soundfix.calibrate.solve.steps import calibrate
+from soundfix.calibrate.solve.stages import calibrate
 from soundfix.calibrate.solve.system import System, split
 from soundfix.model.arrays import Floats
 from soundfix.simulator.truth import load_world

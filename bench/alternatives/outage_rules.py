@@ -9,11 +9,11 @@ from unittest.mock import patch
 import numpy as np
 
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import reachability
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.reachability import Reachability
+from soundfix.site.health import reachability
+from soundfix.site.health.reachability import Reachability
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
+from soundfix.site.storage.memory import MemoryHistory
 
 TIMEOUT_S = 20.0  # the longest that still marks an outage within 30 s
 STEP_S = 1.0

@@ -12,7 +12,7 @@ from soundfix.calibrate.solve.gauge import transformed
 from soundfix.calibrate.solve.measurement import AIR_SIZE, HEIGHT, NODE_SIZE, OFFSET
 from soundfix.calibrate.solve.problem import Problem
 from soundfix.calibrate.solve.region import Region
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.system import System, split
 from soundfix.model.arrays import Floats, Mask
 

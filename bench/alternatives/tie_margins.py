@@ -8,7 +8,7 @@ import numpy as np
 from scipy import stats
 from scipy.special import softmax
 
-from soundfix.calibrate.publishing.georeference import MARGIN
+from soundfix.calibrate.georeference.georeference import MARGIN
 from soundfix.model.location import SIGMAS_95
 
 NUM_SITES, NUM_FIXES, NUM_TIES, HALF_SIDE_M = 10_000, 120, 8, 1700.0

@@ -18,12 +18,12 @@ import numpy as np
 from bench.core_ceiling import Never, answers
 from soundfix.simulator.scoring.waits import third_report_s
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.arbiter import Arbiter
 from soundfix.site.chair import Chair
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.parts import Parts
+from soundfix.site.feed.arbiter import Arbiter
+from soundfix.site.parts.parts import Parts
 from soundfix.site.site import Site
 from soundfix.site.speaker import Answer, Call
+from soundfix.site.storage.memory import MemoryHistory
 from soundfix.store.records import encode_steps
 
 NAMES, STEP_S, SETTLED_S, LOST_S, DURATION_S = "abcde", 0.01, 12.0, 25.0, 40.0

@@ -18,7 +18,7 @@ from gtsam.symbol_shorthand import L, X
 
 from bench.geometry_problem import errors, spoiled, true_problem
 from soundfix.calibrate.solve.problem import Problem
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.simulator.truth import World, load_world
 

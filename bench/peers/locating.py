@@ -19,12 +19,12 @@ import numba
 import numpy as np
 
 from bench.locator import AIR_S, learned_calibration, with_air
-from soundfix.locate.ellipse import honest_covariance
-from soundfix.locate.fuse import fit, start_among, weigh_members
-from soundfix.locate.intake import read
-from soundfix.locate.memory import MAX_MEMBERS, Memory, empty_memory, with_room
+from soundfix.locate.associate.intake import read
+from soundfix.locate.fit.ellipse import honest_covariance
+from soundfix.locate.fit.fuse import fit, start_among, weigh_members
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.scene import Scene, lay_out
+from soundfix.locate.state.memory import MAX_MEMBERS, Memory, empty_memory, with_room
+from soundfix.locate.state.scene import Scene, lay_out
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import Calibration, ClockIndex
 from soundfix.simulator.truth import World, load_world

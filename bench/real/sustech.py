@@ -15,7 +15,7 @@ from scipy.spatial.transform import Rotation
 
 from bench.geometry_problem import align
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
-from soundfix.calibrate.solve.steps import calibrate, refine
+from soundfix.calibrate.solve.stages import calibrate, refine
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.model.arrays import Floats
 

@@ -5,7 +5,7 @@
   if the grid was laid out in the same order, and 2 to 5 if it was shuffled or only half was moved.
 - **Cause.** A rebooted array gets a stand-in clock at its old place, and a heading that is doubted by 20°. With such errors some of a shot's hearers always fit
   somewhere, and on a like grid most of their times do. The odds counted the reports that fit, and nothing counted those that pointed elsewhere.
-- **Fix.** `locate/stand_ins.py`: a fix that rests on such arrays needs about three that point at it for each that reported then and does not. It keeps no state, so it
+- **Fix.** `locate/associate/receipt_clocks.py`: a fix that rests on such arrays needs about three that point at it for each that reported then and does not. It keeps no state, so it
   holds for the first shot, in the backfill and in the calibrator's own hearings.
 
 | Shots with a line at the old site, or located where nothing moved | Before | After |
@@ -26,7 +26,7 @@
 
 The rest were worse than they seemed: a quiet site needs about a hundred shots to be placed again, and each had its chance.
 
-- **Fix.** `checking/bearings.py` places the sounds of arrays with stand-ins by their times alone, and keeps for each array the log-likelihood ratio that its bearings
+- **Fix.** `validate/bearings.py` places the sounds of arrays with stand-ins by their times alone, and keeps for each array the log-likelihood ratio that its bearings
   point at them. Where that is against, the stand-ins are left out of the epoch. One shot with seven hearers that bears them out brings them back, and the backfill locates what is owed.
 - **Why silence is still no evidence.** Only a sound that is located counts, and only reports that are 4 s from their array's others and less than 45° steep.
   That leaves out rain, saws, thunder and busy sites, which were why the second option above lost.

@@ -5,6 +5,6 @@
   as healthy.
 - **Cause.** Arrays with the same shift acquitted each other, so their new delay was taken as usual, although the live
   locator cannot use reports that late.
-- **Fix.** `mending/steps.py` no longer lets them, and takes a long delay that stays the same for a step.
+- **Fix.** `clocks/repair/clock_steps.py` no longer lets them, and takes a long delay that stays the same for a step.
 - **Test.** `tests/calibrate/test_clock_runs.py`:
   `test_a_step_back_in_a_lull_is_found_although_many_arrays_have_no_place_and_sounds_repeat`.

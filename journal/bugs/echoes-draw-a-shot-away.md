@@ -9,7 +9,7 @@
   service. The bad shots are all among a site's first nine, before it has learned its laws. In a volley, one or two echoes at
   near sensors and the true times of far ones fit a wrong place, which a robust fit never leaves.
 - **Fix.** A track with under two directions is also started at the spots of the sounds just before and after it, and the
-  better one stands (`locate/spots.py`). On those 860 shots the RMS fell from 10.9 m to 5.1 m, against 5.3 m for plain least
+  better one stands (`locate/associate/spots.py`). On those 860 shots the RMS fell from 10.9 m to 5.1 m, against 5.3 m for plain least
   squares, and misses from 1.0% to none. Trying it only when a track closes gave 7.1 m. On 860 more that were not looked at,
   it fell from 12.5 m to 7.9 m, against 6.7 m, with 2 shots over 15 m in place of 10. A site's very first volley can still go
   wrong as a whole. On three simulated groves with no directions, misses and recall are no worse.

@@ -14,5 +14,5 @@
   | That, with no bearing learned | 29 |
 
   So the first guess, that learned clutter was the cause, was only a part of it.
-- **Fix.** The last row, but only bearings that cross their neighbours' are unlearned (`locate/runs/faint.py`). The whole service now locates 32 of the 33. On a hand-made site it is 20 of 20, against 13.
+- **Fix.** The last row, but only bearings that cross their neighbours' are unlearned (`locate/sustained/faint.py`). The whole service now locates 32 of the 33. On a hand-made site it is 20 of 20, against 13.
 - **Test.** `tests/locate/test_faint_runs.py`.

@@ -9,7 +9,7 @@
   Events of different kinds are no copies.
 - **Wrong at first.** Without asking that most of the first event be kept, two events that each mixed both shots could no longer be put right.
 - **Then.** Two sounds of one kind were still merged if each array's radio lost one, or its detector was deaf for one. They now stay two if the counters skip just where the
-  other report would be, more often than they skip elsewhere, or if only arrays beyond the first sound's heard the second, within the dead time (`site/unreported.py`).
+  other report would be, more often than they skip elsewhere, or if only arrays beyond the first sound's heard the second, within the dead time (`site/backfill/unreported.py`).
   An array with no other report or heartbeat within a minute shows no skip.
 - **Test.** `test_a_second_look_does_not_swap_a_faint_sounds_reports_into_a_loud_one` in `tests/site/test_arbiter.py`. In `tests/site/test_copies.py`,
   `test_a_gunshot_is_no_copy_of_a_sound_of_another_kind` and the three after it.

@@ -3,7 +3,7 @@
 - **Found by:** An independent test of field conditions (by a model).
 - **How it showed:** All 30 arrays of a tied site were carried 50 m east. The crew took the eight ties again, with their times, and kept the old ones. 96 to 100% of later ellipses missed.
 - **Cause:** No sound shows such a move, so the frame has the new places on top of the old. One fit took all 16 ties, and either averaged them or set the new ones aside.
-- **Fix:** `publishing/eras.py` seeks dates across which the ties' distances fit the map badly, and fits each side alone. The sides stay apart only if they differ by a sure shift and no turn.
+- **Fix:** `georeference/eras.py` seeks dates across which the ties' distances fit the map badly, and fits each side alone. The sides stay apart only if they differ by a sure shift and no turn.
   A placement follows the ties of its own era. One that stood through two follows the later, and its ellipse covers the earlier. Restating moves a sound with the placements that stood at its time.
 
 | Through `replay`: misses of the last sounds; median semi-major | Before | After |

@@ -4,7 +4,7 @@
 - **How it showed.** All 30 tied arrays were rebooted and rehung on nearby trees. With moves of 15 m on each axis, one world in five had 89 misses in 198. With 8 m it had 86 in 202.
 - **Causes.** The maps from before and after share no sound, and are laid together as if the moves cancelled out. In that world their mean was 7 m, which the ties' error did not include.
   And an array that had turned got a new placement with its old position and sigma, half a metre, until the next solve.
-- **Fix.** `publishing/carrying.py` finds each time that lies in the gaps of most arrays. It adds the error of the mean move, turn and stretch to the side that lacks the ties.
+- **Fix.** `georeference/carrying.py` finds each time that lies in the gaps of most arrays. It adds the error of the mean move, turn and stretch to the side that lacks the ties.
   A turned array's position has a sigma of at least 6 m until it is solved (`state/rehanging.py`). Both only widen.
 
 | Misses of the last 200 sounds; median semi-major | 15 m, seed 2 | 8 m, seed 2, 400 sounds | 8 m, seed 12, 400 sounds | Same trees |

@@ -2,7 +2,7 @@
 
 - **Found by** the project's test of troubles in any order (seed 323).
 - **How it showed.** All clocks stepped back 2.2 s, which was mended. A day and a half later a withdrawal was cancelled. Nine shots from just after the step came back twice, once 2.2 s early.
-- **Cause.** `site/hindsight.py` gives a vague row the line of any older row that agrees within their errors. By then the error was over 2.2 s,
+- **Cause.** `site/backfill/past_calibration.py` gives a vague row the line of any older row that agrees within their errors. By then the error was over 2.2 s,
   so the older rows from both sides of the step agreed, and whichever came last was taken.
 - **Fix.** If one of them begins where today's row does, only that is taken.
 - **Wrong guess.** That the nearest line is the right one, and that a line which is nearer to another of today's rows is not. After weeks a row is minutes out

@@ -11,7 +11,7 @@
 - **Cause.** An array's only delivery since a reboot passed for live, and gave it a stand-in. That clock then found the same report prompt, and so outvoted the
   clocks that knew better. A report that no clock read got a pin, even if its array sets its clock at each boot and that said it was late.
 - **Fix.** A queue holds up all that passes through it. A lead that is not yet steady is not live if most reports that came with it from nearby were late, by clocks that rest on other
-  deliveries (`mending/queues.py`). Its stand-in is withdrawn, and its reports stay owed. A clock that is set at each boot has a say in whether a lone sound came promptly.
+  deliveries (`clocks/repair/queues.py`). Its stand-in is withdrawn, and its reports stay owed. A clock that is set at each boot has a say in whether a lone sound came promptly.
 
 | Of 16 shots, 8 of them queued: misdated, doubled, not located | Before | After |
 |---|---|---|

@@ -7,7 +7,7 @@
 - **Cause.** Two reports of an aircraft and a stranger can fit a place on the ground. The guard against that counted the
   neighbours whose loose reports of the last 3 s were parallel to a member's. It ignored elevation, rays that meet nearer
   than a kilometre, and reports that other chance tracks held. It asked for four, however short a time had been heard.
-- **Fix.** `locate/aircraft.py` replaces both counts by the odds on a steady source along a member's ray, aloft or beyond the
+- **Fix.** `locate/sources/aircraft.py` replaces both counts by the odds on a steady source along a member's ray, aloft or beyond the
   bang. A weak bang must beat them. These seeds were not tuned on:
 
   | | Lines before | Missed by over 500 m | Lines now | Missed by over 500 m |

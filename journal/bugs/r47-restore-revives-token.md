@@ -9,7 +9,7 @@
 - **Test:** `test_no_token_that_can_read_returns_unless_an_archive_shows_that_it_may` in
   `tests/cluster/test_restoring.py`.
 - **Second fix:** If no disk survives, the restore's inputs are the same whether or not a gateway was limited after the backup. So a real restore
-  now refuses until the operator has given such changes, and the word that there were no others (`cluster/later_changes.py`). Withholding device tokens lost,
+  now refuses until the operator has given such changes, and the word that there were no others (`cluster/backup/later_changes.py`). Withholding device tokens lost,
   since it cuts every gateway off, and radio servers do not resend. So did limiting each to the arrays that it had reported for, which is no closer to the
   unknown limit. A copy of the limits beside the keys would be on the same disk.
 - **Its test:** `test_a_restore_with_no_archive_left_needs_the_changes_since_or_the_word_that_there_were_none` in `tests/cluster/test_lineage.py`.

@@ -5,7 +5,7 @@
 - **Cause.** A solve holds the old placements, which have the ties, and the new ones. An array that happened to be turned by under 6° kept its placement, so one pose had
   hundreds of reports from both times, and turned the whole new map by its own few degrees. Against that, only pairs of placements under 10 m apart were held together,
   and tightly. Once the map had swung, other pairs lay so close by chance, and made its ellipses small again.
-- **Fix.** Where most of a frame's arrays have new placements, each pose keeps only the reports on one side of its reboot (`growing/posing.py`). Pairs up to 80 m apart
+- **Fix.** Where most of a frame's arrays have new placements, each pose keeps only the reports on one side of its reboot (`mapping/build_problem.py`). Pairs up to 80 m apart
   are held together, as loosely as they scatter (`solve/priors.py`).
 
 | Of the last 200 sounds, seeds 1 to 5 | Misses | Median error, m | Median semi-major, m |

@@ -6,7 +6,7 @@
   on a bare hill among the arrays.
 - **Cause.** Only the sort `ALOFT` could be far from the plane through the arrays. That evidence was counted again at every
   fit, so it outweighed standing still. So did a saw's being louder than its label's bangs.
-- **Fix.** The sorts on the ground take the heavy-tailed prior of `locate/hills.py` ([the options](../hills.md)). And a run that
+- **Fix.** The sorts on the ground take the heavy-tailed prior of `locate/fit/hills.py` ([the options](../hills.md)). And a run that
   has stayed put where a hill could be, for longer than an aircraft would, is no aircraft. All 10 saws are now located.
 - **Cliffs.** That fix stopped at 35°. There is now [no limit of slope](../hills.md#no-limit-of-slope). A helicopter that hovers has the rays of a saw on a
   cliff, so it gets lines at the place below it.

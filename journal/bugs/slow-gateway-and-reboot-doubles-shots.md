@@ -7,7 +7,7 @@
   its own copy of every sound, and found true clocks from those copies. Beyond 4 s the search for a clock also missed the right
   one. And while the site's spread of delays was growing, a lone sound's receipts could make a few slow arrays seem to have
   stepped, if the others' lateness was just within the tolerance.
-- **Fix:** Each array's last three delays by a sharp clock are kept (`state/links.py`). If they are alike and over 0.5 s from
+- **Fix:** Each array's last three delays by a sharp clock are kept (`clocks/receipts/radio_delay.py`). If they are alike and over 0.5 s from
   the usual, that lag is allowed for when a lost clock is read from receipts. It may have ended with the power cut, so a stand-in is
   unsure by half of it, and the search tries with it and without. No shot is now doubled or misdated with lags of 1, 2, 5 and
   15 s, whether the lag stays or ends. A lag needs three sounds to show.

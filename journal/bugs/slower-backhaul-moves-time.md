@@ -12,7 +12,7 @@
   229 were, and in release 0.4.0, 122.
 - **Cause.** The check of the site's time believed any lag that it saw twice. Since 58ecfc8 it mended that as a step of all the clocks from its
   first moment, so the shots before the check were made wrong too.
-- **Fix, for arrays with regular heartbeats** (`growing/lag_cause.py`).
+- **Fix, for arrays with regular heartbeats** (`clocks/site_time/lag_cause.py`).
   - If most arrays' heartbeats kept their period through the start of a lag of under 4 s, their clocks did not step. The link gets an hour, and the lag is followed from then on.
   - Any other sudden lag is a step from its start, as before.
   - Clocks that stepped by over 20 s in the last day are checked as soon as their leads have moved, and not at the next ten minutes.
@@ -36,8 +36,8 @@
   A restart ends the hour early, and a link that is slower after an outage which lost heartbeats gets no hour. A step back within a slow spell left up to 11 shots doubled.
 - **An earlier fix was undone, but for its second rule.** After a server's clock was put forward by 3 s, it left shots [early for days](corrected-server-clock-not-followed.md). The rest of this file is of that fix.
 - **What was tried.** A shared link slows down far more often than all clocks step back, so a step now needs evidence.
-  - A lag of under 4 s that has risen faster than crystals can drift is put down to the link (`growing/upkeep.py`). Drift on top of it is still followed.
-  - Heartbeats give new evidence (`state/jumps.py`). Their timer runs on through a step, so one gap seems short by just as much as the reports have
+  - A lag of under 4 s that has risen faster than crystals can drift is put down to the link (`mapping/solve_scheduler.py`). Drift on top of it is still followed.
+  - Heartbeats give new evidence (`clocks/receipts/jumps.py`). Their timer runs on through a step, so one gap seems short by just as much as the reports have
     become late. A slower link leaves the gaps as they were. Such a step is mended within about a period, where it took up to eleven minutes.
   - If three clocks in four have stepped in the last day, they share an unsteady time source, and a lag is believed as before. Without this, world 10 of
     `tests/site/test_any_order.py` had 448 shots 1.8 s early.

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.calibrate.driving import Drive, calibrated
 from tests.calibrate.plain import START_S, Plain
 

@@ -5,8 +5,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from soundfix.calibrate.joining import aligner, merge
-from soundfix.calibrate.joining.aligner import Aligner, Unaligned
+from soundfix.calibrate.merge import aligner, merge
+from soundfix.calibrate.merge.aligner import Aligner, Unaligned
 from soundfix.calibrate.resect.case import Guess
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.calibration import ClockIndex, State
@@ -27,7 +27,7 @@ def two_parts(half_gap_m):
 
 def test_frames_are_joined_across_a_gap():
     world, drive = two_parts(150)
-    assert len(drive.until(130).calibrator._chart.frames()) == 2
+    assert len(drive.until(130).calibrator._working_map.frames()) == 2
     last = drive.until(400).last
     assert len(last.frames) == 1
     assert np.abs(errors_m(world, last)).max() < 20
@@ -43,20 +43,20 @@ def unjoined():
 
 def aligned(change_landmarks):
     calibrator = unjoined()[1]
-    (host, guest), merger = calibrator._chart.frames()[:2], calibrator._merger
+    (host, guest), merger = calibrator._working_map.frames()[:2], calibrator._merger
     landmarks = change_landmarks(merger._evidence.landmarks.copy(), guest)
-    aligner = Aligner(guest, host, calibrator._chart, calibrator._intake, landmarks, Effort())
+    aligner = Aligner(guest, host, calibrator._working_map, calibrator._intake, landmarks, Effort())
     return aligner.align(aligner.timed(guest), aligner.timed(host))
 
 
 def test_an_alignment_gives_the_motion_and_the_lag():
     (world, calibrator), found = unjoined(), aligned(lambda landmarks, _: landmarks).alignment
-    chart = copy.deepcopy(calibrator._chart)
-    host, guest = chart.frames()[:2]
-    chart.transform(guest, found.motion)
-    chart.shift_time(guest, found.shift_s)
-    both = chart.snapshot()
-    both.arrays["state"][np.isin(chart.frame_of_arrays(), [host, guest])] = State.CALIBRATED
+    working_map = copy.deepcopy(calibrator._working_map)
+    host, guest = working_map.frames()[:2]
+    working_map.transform(guest, found.motion)
+    working_map.shift_time(guest, found.shift_s)
+    both = working_map.snapshot()
+    both.arrays["state"][np.isin(working_map.frame_of_arrays(), [host, guest])] = State.CALIBRATED
     assert np.abs(errors_m(world, both)).max() < 15
     late = after(world, world.reports, calibrated(both), 380) & (
         world.reports["received_s"] < world.header.start + 400
@@ -76,12 +76,18 @@ def test_frames_that_share_no_sound_are_not_aligned(later_s):
 
 def test_one_shared_spot_gives_no_alignment():
     world, calibrator = unjoined()
-    chart, arrays = calibrator._chart, np.flatnonzero(calibrator._chart.arrays["placement"] >= 0)
+    working_map, arrays = (
+        calibrator._working_map,
+        np.flatnonzero(calibrator._working_map.arrays["placement"] >= 0),
+    )
     nearest = arrays[np.argsort(np.abs(true_xy(world, arrays) - true_xy(world, arrays).mean()))]
 
     def near_the_gap(landmarks, guest):
-        array = nearest[chart.frame_of_arrays()[nearest] == guest][0]
-        away_m = landmarks["position_m"] - chart.placements["position_m"][chart.arrays["placement"][array]]
+        array = nearest[working_map.frame_of_arrays()[nearest] == guest][0]
+        away_m = (
+            landmarks["position_m"]
+            - working_map.placements["position_m"][working_map.arrays["placement"][array]]
+        )
         return landmarks[(landmarks["frame"] == guest) & (np.linalg.norm(away_m, axis=1) < 60)]
 
     assert isinstance(aligned(near_the_gap), Unaligned)
@@ -159,8 +165,8 @@ def test_two_probes_with_one_score_are_no_fault(monkeypatch):
 
     monkeypatch.setattr(Aligner, "_place", place)
     calibrator = unjoined()[1]
-    (host, guest), landmarks = calibrator._chart.frames()[:2], calibrator._merger._evidence.landmarks
-    twice = Aligner(guest, host, calibrator._chart, calibrator._intake, landmarks, Effort())._proposals(
+    (host, guest), landmarks = calibrator._working_map.frames()[:2], calibrator._merger._evidence.landmarks
+    twice = Aligner(guest, host, calibrator._working_map, calibrator._intake, landmarks, Effort())._proposals(
         [0, 0]
     )
     assert [probe for probe, _ in twice] == [0]

@@ -86,8 +86,8 @@ def test_the_same_reports_give_the_same_bytes_and_published_epochs_never_change(
 
 def solved_now(drive):
     """Solves fall due by the number of reports, so two runs' last solves have not heard the same sounds."""
-    for sheet in drive.calibrator._chart.sheets:
-        sheet.refined_reports = 0.0
+    for frame_state in drive.calibrator._working_map.frame_states:
+        frame_state.refined_reports = 0.0
     return drive.until(drive.now_s + 20).last
 
 

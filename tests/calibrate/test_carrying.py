@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.publishing.tying import Tying
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.georeference.tying import Tying
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import GAP, PLACEMENT, REGION, Calibration, Frame
 from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
@@ -34,11 +34,11 @@ def rehung(seed, sigma_m=15.0, apart_s=0.0, num_moved=NUM_ARRAYS, tied=(0,)):
     regions = np.zeros(1, REGION)
     regions["speed_mps"] = 343.0
     frames = (Frame("f1", scale_sigma=0.002),)
-    chart = Chart.resume(Calibration(frames, regions, placements=placements, gaps=gaps))
-    chart.know_arrays(NUM_ARRAYS)
-    chart.gaps.heard_s[:] = np.inf
+    working_map = WorkingMap.resume(Calibration(frames, regions, placements=placements, gaps=gaps))
+    working_map.know_arrays(NUM_ARRAYS)
+    working_map.gaps.heard_s[:] = np.inf
     lon, lat = projection((10.0, 20.0))(*true_m.T, inverse=True)
-    tying = Tying(chart, roster, (), 0.0)
+    tying = Tying(working_map, roster, (), 0.0)
     tying.set_ties(
         [
             Tie(f"a{array}", lat[row], lon[row], 3.0, REHUNG_S + (2 * side - 1) * 2 * GAP_S)
@@ -46,7 +46,7 @@ def rehung(seed, sigma_m=15.0, apart_s=0.0, num_moved=NUM_ARRAYS, tied=(0,)):
             for array, row in enumerate(side * NUM_ARRAYS + arrays[:NUM_TIES])
         ]
     )
-    found = tying.apply(chart.placements["shown"])
+    found = tying.apply(working_map.placements["shown"])
     true_m = np.column_stack(projection(found.frames[0].origin_lat_lon)(lon, lat))
     errors_m = found.placements["position_m"][:, :2] - true_m
     covariances_m2 = found.placements["shared_covariance_m2"]

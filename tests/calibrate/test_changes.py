@@ -5,11 +5,11 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.state.changes import ChangeLog
-from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.driving import Drive, after, calibrated, central, grove, present, true_xy
 from tests.calibrate.plain import Plain
@@ -78,11 +78,11 @@ def test_a_name_that_two_devices_share_is_named_and_has_no_place(same_boot, from
 
 
 def shared_names(reports):
-    chart = Chart()
-    intake = Intake(chart)
+    working_map = WorkingMap()
+    intake = Intake(working_map)
     intake.observe(reports)
     intake.bar_shared_names(0.0)
-    return np.flatnonzero(chart.arrays["reason"] == Reason.SHARED_NAME).tolist()
+    return np.flatnonzero(working_map.arrays["reason"] == Reason.SHARED_NAME).tolist()
 
 
 @pytest.mark.parametrize("pace", [0.5, 1.3, 10.0])
@@ -140,9 +140,9 @@ def test_a_new_placement_that_faces_far_from_right_is_corrected_and_no_turn_is_r
     drive = Drive(plain)
     while not drive.epochs or len(calibrated(drive.last)) < 20:
         drive.until(drive.now_s + 1)
-    chart, arrays = drive.calibrator._chart, calibrated(drive.last)
+    working_map, arrays = drive.calibrator._working_map, calibrated(drive.last)
     array = arrays[present(drive.last, arrays)["num_observations"].argmin()]
-    axes = chart.placements["frame_from_array"][chart.arrays["placement"][array]]
+    axes = working_map.placements["frame_from_array"][working_map.arrays["placement"][array]]
     right = axes.copy()
     axes[:] = Rotation.from_euler("x", 53, degrees=True).as_matrix() @ right
     found = drive.until(200).last

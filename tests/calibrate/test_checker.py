@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
-from soundfix.calibrate.mending.mend import Mender
+from soundfix.calibrate.repair.mend import Mender
 from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
 from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT

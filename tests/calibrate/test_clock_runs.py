@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.mending.past_runs import PastRuns
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.clocks.repair.clock_segments import PastRuns
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import Reason, State
 from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world
@@ -57,9 +57,9 @@ def test_a_slow_backlog_of_the_former_boot_is_no_reboot_and_keeps_its_clock():
 def test_a_restarted_calibrator_finds_no_reboots_in_what_came_before_a_counter_was_reset():
     reports = Troubles(grove()).reboot(-60, HALF, boots=5).reboot(150, HALF, boots=-5).reports
     before = Drive(grove(), reports).until(230).last
-    intake = Intake(chart := Chart.resume(before))
+    intake = Intake(working_map := WorkingMap.resume(before))
     intake.observe(reports[reports["received_s"] < grove().header.start + 230])
-    assert num_reboots(chart.changes.table) == num_reboots(before.changes) >= 28
+    assert num_reboots(working_map.changes.table) == num_reboots(before.changes) >= 28
 
 
 def test_a_boot_number_that_recurs_has_a_clock_for_each_run_and_its_misreading_is_recorded():
@@ -171,9 +171,9 @@ def test_reports_that_have_outlived_their_clocks_are_not_dated_afresh():
     troubles = Troubles(world := grove()).reboot(240)
     drive = Drive(world, troubles.reports).until(420)
     later_s = world.header.start + 40 * 86_400.0
-    chart = Chart.resume(drive.last)
-    chart.drop(np.zeros(len(chart.placements), bool), later_s)
-    num_kept = len(chart.clocks)
-    (intake := Intake(chart)).observe(troubles.reports)
-    PastRuns(chart, intake).seek(later_s, Effort())
-    assert len(chart.clocks) == num_kept < len(drive.last.clocks)
+    working_map = WorkingMap.resume(drive.last)
+    working_map.drop(np.zeros(len(working_map.placements), bool), later_s)
+    num_kept = len(working_map.clocks)
+    (intake := Intake(working_map)).observe(troubles.reports)
+    PastRuns(working_map, intake).seek(later_s, Effort())
+    assert len(working_map.clocks) == num_kept < len(drive.last.clocks)

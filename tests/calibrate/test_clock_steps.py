@@ -9,9 +9,9 @@ from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import CLOCK, ClockIndex, Reason, State
 from soundfix.model.report import REPORT
-from soundfix.site.history import Batch
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Inline, calibrate, replay
+from soundfix.site.storage.history import Batch
 from tests.calibrate.driving import Drive, after, central, grove
 from tests.calibrate.test_mend import CHANGE_S, clock_errors_s, spoiled
 from tests.site.feed_rules import check_order

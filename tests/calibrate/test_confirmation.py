@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.model.calibration import State
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.calibrate.driving import Drive
 from tests.calibrate.plain import START_S, Plain
 

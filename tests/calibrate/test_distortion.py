@@ -1,7 +1,7 @@
 import numpy as np
 
-from soundfix.calibrate.publishing.distortion import possible_distortion
-from soundfix.calibrate.publishing.unfolding import unfolded_m2
+from soundfix.calibrate.georeference.distortion import possible_distortion
+from soundfix.calibrate.georeference.unfolding import unfolded_m2
 from soundfix.model.calibration import PLACEMENT
 from soundfix.model.measurement import Sensing
 

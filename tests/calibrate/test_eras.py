@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.publishing.swaps import unswapped
-from soundfix.calibrate.publishing.tying import Tying
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.georeference.swaps import unswapped
+from soundfix.calibrate.georeference.tying import Tying
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import GAP, PLACEMENT, REGION, Calibration, Frame
 from soundfix.model.earth import projection
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
 from soundfix.model.tie import SWAPPED, Tie
-from soundfix.site.restating import Passage, Survey
+from soundfix.site.epochs.restating import EpochPlacements, Passage
 from tests.calibrate.driving import Drive, present
 from tests.calibrate.plain import Plain
 
@@ -39,10 +39,10 @@ class Carried:
         regions = np.zeros(1, REGION)
         regions["speed_mps"] = 343.0
         frames = (Frame("f1", scale_sigma=0.002),)
-        self.chart = Chart.resume(Calibration(frames, regions, placements=placements, gaps=gaps))
-        self.chart.know_arrays(NUM_ARRAYS)
-        self.chart.gaps.heard_s[:] = np.inf
-        self.tying = Tying(self.chart, self.roster, (), 0.0)
+        self.working_map = WorkingMap.resume(Calibration(frames, regions, placements=placements, gaps=gaps))
+        self.working_map.know_arrays(NUM_ARRAYS)
+        self.working_map.gaps.heard_s[:] = np.inf
+        self.tying = Tying(self.working_map, self.roster, (), 0.0)
 
     def ties(self, day, arrays=range(8), wrong_m=0.0, moved=False):
         places_m = self.places_m[arrays] + self.shifts_m[day] + wrong_m
@@ -56,7 +56,7 @@ class Carried:
 
     def publish(self, ties, *now_s):
         self.tying.set_ties(ties)
-        found = self.tying.apply(self.chart.placements["shown"], *now_s)
+        found = self.tying.apply(self.working_map.placements["shown"], *now_s)
         return Calibration(
             found.frames, found.regions, placements=found.placements, rejected_ties=found.rejected
         )
@@ -193,7 +193,9 @@ def test_ties_that_are_taken_again_on_the_same_spots_narrow_the_ellipses(num_tur
 def test_new_ties_take_the_sounds_since_the_move_along_and_leave_the_earlier(day):
     site = Carried([0, 45])
     before = site.publish(old := site.ties(0))
-    passage = Passage(Survey(before), before.frames[0].name, Survey(site.publish(old + site.ties(1))))
+    passage = Passage(
+        EpochPlacements(before), before.frames[0].name, EpochPlacements(site.publish(old + site.ties(1)))
+    )
     time_s = START_S + (day + 0.1) * DAY_S
     for x, y, _ in before.placements["position_m"].tolist():
         place = {

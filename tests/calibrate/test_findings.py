@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.checking.bodies import rigid_bodies
-from soundfix.calibrate.checking.findings import Findings
-from soundfix.calibrate.checking.trials import TRIAL, Window
-from soundfix.calibrate.state.chart import PLACED
-from soundfix.calibrate.state.evidence import KEPT_REPORT, KEPT_SOUND, Evidence
+from soundfix.calibrate.state.sound_reservoir import KEPT_REPORT, KEPT_SOUND, SoundReservoir
+from soundfix.calibrate.state.working_map import PLACED
+from soundfix.calibrate.validate.bodies import rigid_bodies
+from soundfix.calibrate.validate.findings import Findings
+from soundfix.calibrate.validate.trials import TRIAL, Window
 
 SIDE, SPACING_M, EARSHOT_M, NEAR_M = 20, 270.0, 600.0, 420.0
 ARRAYS = (SPACING_M * (np.arange(SIDE)[:, None] + 1j * np.arange(SIDE))).ravel()
@@ -128,7 +128,7 @@ def test_a_window_keeps_the_newest_sounds_of_each_array_however_old():
 def test_two_bodies_are_one_if_three_spots_hold_them_or_only_silence_parts_them(
     num_spots, apart_m, proven, num_bodies
 ):
-    placements, evidence = np.zeros(8, PLACED), Evidence()
+    placements, evidence = np.zeros(8, PLACED), SoundReservoir()
     placements["id"], placements["position_m"][4:, 0] = np.arange(8), apart_m
     hearers = [range(4)] * 3 + [range(4, 8)] * 3 + [range(2, 6)] * 5 * num_spots
     evidence.sounds = np.zeros(len(hearers), KEPT_SOUND)

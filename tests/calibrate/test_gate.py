@@ -7,7 +7,7 @@ import numpy as np
 from soundfix.calibrate.state.gate import count_spots
 from soundfix.model.calibration import State
 from soundfix.simulator.truth import make_world
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
 from tests.calibrate.test_mend import CHANGE_S, _settled, spoiled
 
@@ -40,8 +40,8 @@ def test_among_busy_camps_every_array_is_inside_its_ellipse_or_near_its_place():
 
 def test_a_provisional_placement_in_the_wrong_place_is_corrected_before_it_is_confirmed():
     drive, (array,) = copy.deepcopy(_settled()), central(grove(), 1)
-    chart, true_m = drive.calibrator._chart, present(drive.last, array)["position_m"]
-    placement = chart.placements[chart.arrays["placement"][array]]
+    working_map, true_m = drive.calibrator._working_map, present(drive.last, array)["position_m"]
+    placement = working_map.placements[working_map.arrays["placement"][array]]
     placement["position_m"] += [60.0, -50.0, 0.0]
     placement["provisional"], placement["num_observations"] = True, 12
     for _, found in drive.until(CHANGE_S + 120).epochs:

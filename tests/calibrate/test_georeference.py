@@ -3,8 +3,8 @@ import pyproj
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.publishing.distortion import share_left
-from soundfix.calibrate.publishing.georeference import georeference
+from soundfix.calibrate.georeference.distortion import share_left
+from soundfix.calibrate.georeference.georeference import georeference
 from soundfix.model.earth import projection
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie

@@ -9,7 +9,7 @@ from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import Calibration, are_mirrored, has_heading
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.calibrate.driving import Drive
 from tests.calibrate.plain import Plain
 from tests.calibrate.test_survey_contest import survey

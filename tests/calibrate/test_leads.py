@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import REPORT
 
 NOW_S = 1.8e9
@@ -23,7 +23,7 @@ def live(made_s, offset_s=0.0, boot=1):
 
 def leads_s(*parts):
     """The array's live lead after each delivery, or NaN."""
-    intake, reports, found = Intake(Chart()), np.concatenate(parts).astype(REPORT), []
+    intake, reports, found = Intake(WorkingMap()), np.concatenate(parts).astype(REPORT), []
     reports = reports[np.argsort(reports["received_s"], kind="stable")]
     reports["id"] = reports["seq"] = np.arange(len(reports))
     for row in range(len(reports)):

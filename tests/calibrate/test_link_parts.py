@@ -6,9 +6,9 @@ import pytest
 from soundfix.calibrate.link import graph, screen
 from soundfix.calibrate.link.bind import BINDING_NATS, LIKELY_NATS, SURE_NATS, bind
 from soundfix.calibrate.link.fit import refit_links
-from soundfix.calibrate.link.link import BASE_Y, HEADING, LINK, UNKNOWNS, Hearing, ends_of, reread
+from soundfix.calibrate.link.link import BASE_Y, HEADING, LINK, UNKNOWNS, RangeAndNoise, ends_of, reread
+from soundfix.calibrate.link.pose_graph import Sketch, sketch, slit_candidates
 from soundfix.calibrate.link.streams import MIN_REPORTS, PICK, Picks, make_streams, starts_of
-from soundfix.calibrate.link.survey import Sketch, sketch, slit_candidates
 from soundfix.calibrate.link.triangles import misclosures
 from soundfix.model.report import REPORT
 
@@ -91,7 +91,7 @@ def evidence_of_twins(reports):
     both["array"][1::2] = 1
     link = np.zeros(1, LINK)
     link["second"] = 2
-    return refit_links(make_streams(both, map)[1], link, Hearing(), map)[0]["evidence"][0]
+    return refit_links(make_streams(both, map)[1], link, RangeAndNoise(), map)[0]["evidence"][0]
 
 
 def test_a_hundred_sounds_from_one_spot_weigh_as_a_few():

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.state.chart import TRACKED
-from soundfix.calibrate.state.links import Links
+from soundfix.calibrate.clocks.receipts.radio_delay import Links
+from soundfix.calibrate.state.working_map import TRACKED
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import joined
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.pins import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
@@ -132,7 +132,7 @@ def test_an_uplink_that_sends_batches_is_no_step(arrays):
 def test_a_restarted_calibrator_still_knows_the_radio():
     drive = Drive(WORLD).until(240)
     block = pack_calibration(drive.last, None)
-    radio = Chart.resume(unpack_calibration(block, unpack_tables([block], {}))).radio
+    radio = WorkingMap.resume(unpack_calibration(block, unpack_tables([block], {}))).radio
     delays_s = WORLD.reports["received_s"] - WORLD.origins["time_s"]
     assert radio.sigma_s == pytest.approx(np.ptp(np.quantile(delays_s, [0.25, 0.75])), abs=0.05)
 

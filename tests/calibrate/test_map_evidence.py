@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.checking.trials import hold_trials
-from soundfix.calibrate.mending.mend import Mender
+from soundfix.calibrate.repair.mend import Mender
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.validate.trials import hold_trials
 from soundfix.model.calibration import Reason
 from soundfix.model.earth import projection
 from soundfix.model.tie import Tie
@@ -218,10 +218,10 @@ def test_faint_sounds_take_no_array_out_of_use():
 
 def test_among_faint_sounds_only_the_loud_ones_test_the_map():
     plain = calibrated_plain()
-    chart, count = plain.drive(CALIBRATED_S).calibrator._chart, len(plain.reports)
+    working_map, count = plain.drive(CALIBRATED_S).calibrator._working_map, len(plain.reports)
     plain.sounds(LATER_S, LATER_S + 400, 2.5, kind=OTHER, half_range_m=175)
     plain.shots(LATER_S, 3, 30.0)
-    heard = Hearing.of(plain.reports[count:], chart, Effort())
-    trials = hold_trials(heard, heard.trusted(), chart)
+    heard = Association.of(plain.reports[count:], working_map, Effort())
+    trials = hold_trials(heard, heard.trusted(), working_map)
     hearers = np.bincount(trials["sound"], trials["heard"])
     assert len(heard.trusted().sounds) > 15 and len(hearers) >= 3 and hearers.min() >= 5

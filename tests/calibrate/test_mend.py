@@ -14,7 +14,7 @@ from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.world import load_world
-from soundfix.site.epoch import Epoch
+from soundfix.site.epochs.epoch import Epoch
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
 
 CHANGE_S = 240.0
@@ -175,8 +175,8 @@ def test_a_moved_array_gets_a_new_placement_and_its_tie_stays_behind():
 
 def test_a_young_placement_that_was_never_right_is_corrected_and_no_move_is_recorded():
     drive, (array,) = copy.deepcopy(_settled()), central(grove(), 1)
-    chart, true_m = drive.calibrator._chart, present(drive.last, array)["position_m"]
-    placement = chart.placements[chart.arrays["placement"][array]]
+    working_map, true_m = drive.calibrator._working_map, present(drive.last, array)["position_m"]
+    placement = working_map.placements[working_map.arrays["placement"][array]]
     placement["position_m"] += [90.0, 60.0, 0.0]
     placement["num_observations"] = 9
     last = drive.until(CHANGE_S + 60).last

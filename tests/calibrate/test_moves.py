@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.mending import audit
+from soundfix.calibrate.repair import audit
 from soundfix.model.calibration import Reason
 from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
-from soundfix.site.restating import Passage, Survey
+from soundfix.site.epochs.restating import EpochPlacements, Passage
 from tests.calibrate.driving import after, calibrated, central, errors_m, grove, present
 from tests.calibrate.test_mend import CHANGE_S, spoiled
 
@@ -52,5 +52,5 @@ def test_a_whole_site_that_is_put_down_elsewhere_keeps_its_old_map_and_gets_a_ne
     last = drive.until(CHANGE_S + 400).last
     assert len(calibrated(last)) > 50 and np.abs(errors_m(there, last, scaled=True)).max() < 25
     assert (present(last, calibrated(last))["from_s"] > here.header.start + CHANGE_S - 60).all()
-    ((frame, from_m, to_m),) = Passage(Survey(before), "f1", Survey(last)).pairs()
+    ((frame, from_m, to_m),) = Passage(EpochPlacements(before), "f1", EpochPlacements(last)).pairs()
     assert frame.name == "f1" and len(to_m) > 50 and np.abs(from_m - to_m).max() < 5

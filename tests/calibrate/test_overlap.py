@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.joining.overlap import shared_places_m
+from soundfix.calibrate.merge.overlap import shared_places_m
 from soundfix.calibrate.resect.case import LANDMARK
-from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.state.sim3 import Sim3
 
-GUEST_FROM_HOST = Motion(1.0, Rotation.from_rotvec([0.02, 0, 2.0]).as_matrix(), np.array([500.0, -900, 7]))
+GUEST_FROM_HOST = Sim3(1.0, Rotation.from_rotvec([0.02, 0, 2.0]).as_matrix(), np.array([500.0, -900, 7]))
 
 
 def sounds(rng, count=1500):

@@ -4,22 +4,22 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.growing.found import Founder
-from soundfix.calibrate.growing.scale import assumed_speed
+from soundfix.calibrate.clocks.filters.receipts import reset_clocks
+from soundfix.calibrate.epochs.publish import Publisher
+from soundfix.calibrate.georeference.pairing import AMBIGUOUS, UNCONFIRMED
+from soundfix.calibrate.mapping.initializer import Initializer
+from soundfix.calibrate.mapping.scale import assumed_speed
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.publishing.pairing import AMBIGUOUS, UNCONFIRMED
-from soundfix.calibrate.publishing.publish import Publisher
-from soundfix.calibrate.state.chart import PLACED, TRACKED, WEATHER, Chart, Sheet
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.tracking.receipts import reset_clocks
+from soundfix.calibrate.state.working_map import PLACED, TRACKED, WEATHER, FrameState, WorkingMap
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason
 from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tie import Tie
-from soundfix.site.calibration_lines import calibration_lines
-from soundfix.site.restating import Passage, Survey
+from soundfix.site.epochs.calibration_lines import calibration_lines
+from soundfix.site.epochs.restating import EpochPlacements, Passage
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 
 START_S, LAST_HEARD_S, HEARD_AGAIN_S = 1.8e9, 1.8e9 + 1000, 1.8e9 + 5000
@@ -36,26 +36,26 @@ def tie(array, xy_m, time_s=None, accuracy_m=4.0):
 
 
 class Site:
-    """A chart that is changed by hand, and its publisher. Frames have the axes of the true ground."""
+    """A working map that is changed by hand, and its publisher. Frames have the axes of the true ground."""
 
     def __init__(self, previous=None):
         self.roster, self.last = Roster(), previous or Calibration()
         for array in ALL:
             self.roster.arrays.add(f"a{array}")
-        self.chart = Chart.resume(self.last)
-        self.chart.know_arrays(len(ALL))
-        self.chart.arrays["boot"] = self.chart.arrays["boot"].clip(0)
+        self.working_map = WorkingMap.resume(self.last)
+        self.working_map.know_arrays(len(ALL))
+        self.working_map.arrays["boot"] = self.working_map.arrays["boot"].clip(0)
         self.publisher = Publisher(
-            self.chart, Intake(self.chart), self.roster, self.last, CalibratorOptions()
+            self.working_map, Intake(self.working_map), self.roster, self.last, CalibratorOptions()
         )
         if previous is None:
             self.put(ALL, PLACES_M, self.new_frame())
-            self.chart.gaps.confirm(ALL, np.full(len(ALL), LAST_HEARD_S))
+            self.working_map.gaps.confirm(ALL, np.full(len(ALL), LAST_HEARD_S))
 
     def new_frame(self):
         air = np.zeros(1, WEATHER)
         air["speed_mps"] = 343.0
-        return self.chart.add_frame(Sheet(0.002), air)
+        return self.working_map.add_frame(FrameState(0.002), air)
 
     def put(self, arrays, xy_m, region, from_s=-np.inf, headings_rad=0.0):
         placed, clocks = np.zeros(len(arrays), PLACED), np.zeros(len(arrays), TRACKED)
@@ -68,23 +68,26 @@ class Site:
         placed["position_m"][:, 0], placed["position_m"][:, 1] = np.real(xy_m), np.imag(xy_m)
         placed["frame_from_array"] = Rotation.from_euler("z", np.reshape(headings_rad, (-1, 1))).as_matrix()
         placed["shown"], placed["sensing"], placed["position_sigma_m"] = True, Sensing.FULL, 1.0
-        clocks["array"], clocks["boot"] = arrays, self.chart.arrays["boot"][arrays]
+        clocks["array"], clocks["boot"] = arrays, self.working_map.arrays["boot"][arrays]
         clocks["from_array_time_s"], clocks["reference_array_time_s"] = -np.inf, START_S
-        self.chart.place(placed)
-        self.chart.start_clocks(clocks)
-        self.chart.confine_clocks()
+        self.working_map.place(placed)
+        self.working_map.start_clocks(clocks)
+        self.working_map.confine_clocks()
 
     def reboot(self, array, time_s):
-        self.chart.changes.add(array, Reason.REBOOTED, time_s)
-        self.chart.arrays[["boot", "clock", "reason"]][array] = 1, NO_ROW, Reason.REBOOTED
+        self.working_map.changes.add(array, Reason.REBOOTED, time_s)
+        self.working_map.arrays[["boot", "clock", "reason"]][array] = 1, NO_ROW, Reason.REBOOTED
 
     def leave(self, arrays):
-        self.chart.unplace(arrays, LAST_HEARD_S, 0, Reason.MOVED)
-        self.chart.arrays["last_received_s"] = HEARD_AGAIN_S
+        self.working_map.unplace(arrays, LAST_HEARD_S, 0, Reason.MOVED)
+        self.working_map.arrays["last_received_s"] = HEARD_AGAIN_S
 
     def publish(self, ties=()):
         self.publisher.set_ties(ties)
-        found = self.publisher.publish(HEARD_AGAIN_S, np.zeros(len(self.chart.placements), bool)) or self.last
+        found = (
+            self.publisher.publish(HEARD_AGAIN_S, np.zeros(len(self.working_map.placements), bool))
+            or self.last
+        )
         block = pack_calibration(found, None)
         self.last = unpack_calibration(block, unpack_tables([block], {}))
         return self.last
@@ -155,7 +158,7 @@ def test_a_fix_taken_before_a_moved_array_reports_leaves_a_site_of_two_ties_tied
 def test_a_restart_does_not_take_a_heartbeat_for_a_sound_that_bears_a_held_tie_out():
     site, beat = Site(), np.zeros(1, REPORT)
     beat["array"], beat["array_time_s"], beat["received_s"] = 9, HEARD_AGAIN_S, HEARD_AGAIN_S
-    reset_clocks(beat, site.chart)
+    reset_clocks(beat, site.working_map)
     ties = [tie(0, PLACES_M[0]), tie(9, PLACES_M[9]), tie(9, CARRIED_M, IN_GAP_S)]
     for _ in range(3):
         found = site.publish(ties)
@@ -184,11 +187,11 @@ def test_a_site_that_is_put_down_elsewhere_keeps_its_old_map_with_its_ties(times
     before = site.publish(ties[:4])
     site.leave(ALL)
     site = Site(site.publish(ties[:4]))
-    site.chart.arrays["last_received_s"] = HEARD_AGAIN_S
+    site.working_map.arrays["last_received_s"] = HEARD_AGAIN_S
     site.put(ALL, there_m, site.new_frame(), headings_rad=rng.uniform(0, 6, len(ALL)))
     found = site.publish(ties)
     assert causes(found) == [] and errors_m(found, slice(None), np.append(PLACES_M, there_m)).max() < 1
-    ((frame, from_m, to_m),) = Passage(Survey(before), "f1", Survey(found)).pairs()
+    ((frame, from_m, to_m),) = Passage(EpochPlacements(before), "f1", EpochPlacements(found)).pairs()
     assert frame.name == "f1" and np.abs(from_m - to_m).max() < 1
     reports = np.zeros(2, REPORT)
     reports["array_time_s"] = reports["received_s"] = START_S, HEARD_AGAIN_S
@@ -211,16 +214,16 @@ def test_a_successor_that_comes_to_nothing_leaves_the_next_no_earlier_a_start():
     site.leave(ALL)
     for _ in range(2):
         site.put(ALL, PLACES_M + 3000, site.new_frame())
-        assert (site.chart.placements["from_s"][-len(ALL) :] == LAST_HEARD_S).all()
-        site.chart.drop(np.ones(len(site.chart.placements), bool), HEARD_AGAIN_S)
+        assert (site.working_map.placements["from_s"][-len(ALL) :] == LAST_HEARD_S).all()
+        site.working_map.drop(np.ones(len(site.working_map.placements), bool), HEARD_AGAIN_S)
 
 
 def test_names_of_frames_and_regions_that_are_gone_are_not_given_again_after_a_restart():
     site = Site()
-    site.chart.drop(ALL >= 6, START_S)
+    site.working_map.drop(ALL >= 6, START_S)
     site.put(ALL[6:], PLACES_M[6:], site.new_frame())
     assert [frame.name for frame in site.publish().frames] == ["f1", "f2"]
-    site.chart.drop(ALL >= 6, START_S)
+    site.working_map.drop(ALL >= 6, START_S)
     site = Site(site.publish())
     site.put(ALL[6:], PLACES_M[6:], site.new_frame())
     found = site.publish()
@@ -243,10 +246,10 @@ def test_each_tie_of_an_array_has_its_own_state():
 
 def test_a_tie_that_claims_no_error_at_all_is_used_like_any_other():
     site = Site()
-    site.chart.placements["position_sigma_m"] = 0.0
+    site.working_map.placements["position_sigma_m"] = 0.0
     found = site.publish([tie(array, PLACES_M[array], accuracy_m=1e-300) for array in (0, 2, 9, 11)])
     assert causes(found) == [] and errors_m(found, ALL, PLACES_M).max() < 1
-    assert (site.chart.placements["tie_sigma_m"][[0, 2, 9, 11]] > 1e-3).all()
+    assert (site.working_map.placements["tie_sigma_m"][[0, 2, 9, 11]] > 1e-3).all()
 
 
 def test_an_epoch_records_how_far_its_frame_has_ever_strayed_under_one_name():
@@ -258,7 +261,7 @@ def test_an_epoch_records_how_far_its_frame_has_ever_strayed_under_one_name():
 
 
 def test_a_new_frame_borrows_the_air_only_of_one_that_has_heard_a_sound_lately():
-    chart = Site().chart
-    founder = Founder(chart, Intake(chart), CalibratorOptions(), InProcess())
-    assert founder._speed(LAST_HEARD_S + 600)[1] < 0.006
-    assert founder._speed(LAST_HEARD_S + 86_400) == assumed_speed(CalibratorOptions())
+    working_map = Site().working_map
+    initializer = Initializer(working_map, Intake(working_map), CalibratorOptions(), InProcess())
+    assert initializer._speed(LAST_HEARD_S + 600)[1] < 0.006
+    assert initializer._speed(LAST_HEARD_S + 86_400) == assumed_speed(CalibratorOptions())

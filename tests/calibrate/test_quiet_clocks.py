@@ -6,13 +6,13 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
-from soundfix.calibrate.growing.upkeep import Upkeep
-from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.evidence import Evidence
+from soundfix.calibrate.clocks.filters.receipts import read_receipts
+from soundfix.calibrate.clocks.receipts.radio import Radio
+from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
+from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.radio import Radio
-from soundfix.calibrate.tracking.receipts import read_receipts
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import ClockIndex
 from soundfix.simulator.truth import make_world, true_calibration
 
@@ -25,9 +25,9 @@ def quiet_world():
     return make_world("grove", 1, duration_s=8 * DAY_S, events_per_array_s=1 / HOUR_S / 60, heartbeat_s=0.0)
 
 
-def upkeep_of(chart, intake):
-    evidence = Evidence()
-    return Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
+def upkeep_of(working_map, intake):
+    evidence = SoundReservoir()
+    return SolveScheduler(working_map, intake, evidence, Amender(working_map, evidence).step_clocks)
 
 
 def chart_at_the_start(world, drift_error, drift_sigma):
@@ -43,32 +43,32 @@ def chart_at_the_start(world, drift_error, drift_sigma):
     clocks["drift"] += drift_error
     clocks["offset_sigma_s"], clocks["drift_sigma"] = 0.002, drift_sigma
     true.arrays["clock"] = np.arange(len(clocks))
-    chart = Chart.resume(replace(true, clocks=clocks))
-    chart.radio.learn(world.reports["received_s"] - world.origins["time_s"])
-    return chart
+    working_map = WorkingMap.resume(replace(true, clocks=clocks))
+    working_map.radio.learn(world.reports["received_s"] - world.origins["time_s"])
+    return working_map
 
 
-def hourly_errors_s(world, reports, chart, look):
+def hourly_errors_s(world, reports, working_map, look):
     """Return the error of each report's site time, as read before `look` is given its hour's reports."""
     times_s = world.header.start + np.arange(HOUR_S, 8 * DAY_S, HOUR_S)
     hours, read_s = np.split(reports, np.searchsorted(reports["received_s"], times_s)), []
     for time_s, hour in zip(times_s, hours, strict=False):
-        read_s.append(ClockIndex(chart.snapshot().clocks).read(hour)[1])
+        read_s.append(ClockIndex(working_map.snapshot().clocks).read(hour)[1])
         look(hour, time_s)
     read_s = np.concatenate(read_s)
     return np.abs(read_s - world.origins["time_s"][: len(read_s)])
 
 
 def errors_with_checks_s(reports, drift_error):
-    chart = chart_at_the_start(quiet_world(), drift_error, 1e-7)
-    intake = Intake(chart)
-    upkeep = upkeep_of(chart, intake)
+    working_map = chart_at_the_start(quiet_world(), drift_error, 1e-7)
+    intake = Intake(working_map)
+    solve_scheduler = upkeep_of(working_map, intake)
 
     def look(hour, time_s):
         intake.observe(hour)
-        upkeep.check_clocks(time_s)
+        solve_scheduler.check_clocks(time_s)
 
-    return hourly_errors_s(quiet_world(), reports, chart, look)
+    return hourly_errors_s(quiet_world(), reports, working_map, look)
 
 
 def test_a_drift_that_all_crystals_share_does_not_carry_the_site_clock_off():
@@ -86,12 +86,12 @@ def test_a_quiet_days_backlog_does_not_move_the_site_clock():
 
 def test_receipts_teach_a_clock_its_rate():
     world = quiet_world()
-    chart = chart_at_the_start(world, 1e-5, 1e-5)
-    true = chart.clocks["drift"] - 1e-5
+    working_map = chart_at_the_start(world, 1e-5, 1e-5)
+    true = working_map.clocks["drift"] - 1e-5
     hourly_errors_s(
-        world, world.reports, chart, lambda hour, _: len(hour) and read_receipts(hour, chart, 6.0)
+        world, world.reports, working_map, lambda hour, _: len(hour) and read_receipts(hour, working_map, 6.0)
     )
-    assert np.median(np.abs(chart.clocks["drift"] - true)) < 3e-6
+    assert np.median(np.abs(working_map.clocks["drift"] - true)) < 3e-6
 
 
 def test_a_radio_is_not_judged_by_its_first_few_reports():
@@ -104,25 +104,27 @@ def test_a_radio_is_not_judged_by_its_first_few_reports():
 
 def test_the_stragglers_that_end_a_busy_spell_do_not_move_the_site_clock_hours_later():
     world = make_world("grove", 1, duration_s=100.0)
-    chart, reports = chart_at_the_start(world, 0.0, 1e-7), world.reports.copy()
+    working_map, reports = chart_at_the_start(world, 0.0, 1e-7), world.reports.copy()
     reports["received_s"][-60:] += 0.4
-    intake = Intake(chart)
-    upkeep, end_s = upkeep_of(chart, intake), reports["received_s"][-1]
+    intake = Intake(working_map)
+    solve_scheduler, end_s = upkeep_of(working_map, intake), reports["received_s"][-1]
     intake.observe(reports[:-600])
-    assert not upkeep.check_clocks(reports["received_s"][-600])
+    assert not solve_scheduler.check_clocks(reports["received_s"][-600])
     intake.observe(reports[-600:])
-    assert not any(upkeep.check_clocks(end_s + hours * HOUR_S) for hours in range(5))
+    assert not any(solve_scheduler.check_clocks(end_s + hours * HOUR_S) for hours in range(5))
 
 
 def test_a_site_that_restarts_every_two_hours_still_checks_its_time():
     """Left alone, it would end 5.5 s out."""
     world = quiet_world()
-    chart = chart_at_the_start(world, 8e-6, 1e-7)
+    working_map = chart_at_the_start(world, 8e-6, 1e-7)
 
     def look(hour, time_s):
         if round((time_s - world.header.start) / HOUR_S) % 2:
             sent = world.reports[world.reports["received_s"] < time_s]
-            (intake := Intake(chart)).observe(sent[-Calibrator.memory_reports(chart.snapshot()) :])
-            upkeep_of(chart, intake).check_clocks(time_s)
+            (intake := Intake(working_map)).observe(
+                sent[-Calibrator.memory_reports(working_map.snapshot()) :]
+            )
+            upkeep_of(working_map, intake).check_clocks(time_s)
 
-    assert np.quantile(hourly_errors_s(world, world.reports, chart, look), 0.9) < 1.0
+    assert np.quantile(hourly_errors_s(world, world.reports, working_map, look), 0.9) < 1.0

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.checking.bearings import SIGHTING, measure_axes
 from soundfix.calibrate.state.rehanging import turn_rad
+from soundfix.calibrate.validate.bearings import SIGHTING, measure_axes
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.calibration import MIRROR, PLACEMENT, UNKNOWN_HEADING_RAD, Handling

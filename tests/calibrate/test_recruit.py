@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.growing import found, survey
 from soundfix.calibrate.link import link_arrays
-from soundfix.calibrate.mending import amend
+from soundfix.calibrate.mapping import initializer, reassociate
+from soundfix.calibrate.repair import amend
 from soundfix.simulator.truth import make_world
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
@@ -15,7 +15,7 @@ def grown_from_the_middle(world, reports, monkeypatch, end_s):
     def link_seed(reports, *given, **named):
         return link_arrays(reports[np.isin(reports["array"], seed)], *given, **named)
 
-    monkeypatch.setattr(found, "link_arrays", link_seed)
+    monkeypatch.setattr(initializer, "link_arrays", link_seed)
     return Drive(world, reports).until(end_s).last
 
 
@@ -75,9 +75,9 @@ def test_newcomers_that_are_many_but_a_small_share_of_the_site_do_not_wait_for_a
     monkeypatch.setattr(amend, "admit", lambda *_: None)
     # As on a vast site: it is never young or cheap to solve, and no share of it is reached.
     for name in ("_NEWCOMER_SHARE", "_WEAK_SHARE", "_WAITING_SHARE"):
-        monkeypatch.setattr(survey, name, 1.0)
+        monkeypatch.setattr(reassociate, name, 1.0)
     for name in ("_YOUNG_REPORTS", "_CHEAP_FRAME_ARRAYS", "_MANY_WAITING"):
-        monkeypatch.setattr(survey, name, 0)
+        monkeypatch.setattr(reassociate, name, 0)
     world, (late,) = grove(), central(grove(), 1)
     reports = world.reports[(world.reports["array"] != late) | after(world, world.reports, [late], 110)]
     drive = Drive(world, reports).until(200)

@@ -1,11 +1,11 @@
 import numpy as np
 
-from soundfix.calibrate.growing import refine
+from soundfix.calibrate.mapping import refine
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.state.chart import PLACED
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.gate import is_stiff
-from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.state.sim3 import Sim3
+from soundfix.calibrate.state.working_map import PLACED
 from soundfix.model.calibration import ClockIndex
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
@@ -39,13 +39,13 @@ def test_a_reboot_is_mended_and_published_while_a_solve_runs_aside(monkeypatch):
 
 def speed_change_in_a_solve_mps(seam_error_m):
     drive = Drive(grove()).until(150)
-    chart = drive.calibrator._chart
-    (frame,), x_m = chart.frames(), chart.placements["position_m"][:, 0]
-    guest = chart.placements["withheld"] = x_m > np.quantile(x_m, 0.6)
+    working_map = drive.calibrator._working_map
+    (frame,), x_m = working_map.frames(), working_map.placements["position_m"][:, 0]
+    guest = working_map.placements["withheld"] = x_m > np.quantile(x_m, 0.6)
     x_m[guest] -= seam_error_m
-    before_mps = chart.speed_mps(frame)
+    before_mps = working_map.speed_mps(frame)
     drive.calibrator._refiner.refine(frame, grove().header.start + drive.now_s, Effort())
-    return chart.speed_mps(frame) - before_mps
+    return working_map.speed_mps(frame) - before_mps
 
 
 def test_a_frame_that_was_laid_wrongly_at_a_seam_leaves_the_size_and_the_speed_of_sound_alone():
@@ -58,12 +58,12 @@ def test_with_no_thermometer_a_frame_whose_first_size_was_wrong_returns_to_the_a
     reports = grove().reports.copy()
     reports["temperature_c"] = np.nan
     drive = Drive(grove(), reports, options=CalibratorOptions(speed_of_sound_mps=340.0)).until(150)
-    chart, refiner = drive.calibrator._chart, drive.calibrator._refiner
-    (frame,) = chart.frames()
-    chart.transform(frame, Motion(0.96))
-    refiner._evidence.transform(frame, Motion(0.96))
+    working_map, refiner = drive.calibrator._working_map, drive.calibrator._refiner
+    (frame,) = working_map.frames()
+    working_map.transform(frame, Sim3(0.96))
+    refiner._evidence.transform(frame, Sim3(0.96))
     refiner.refine(frame, grove().header.start + drive.now_s, Effort())
-    assert abs(chart.speed_mps(frame) - 340) < 1
+    assert abs(working_map.speed_mps(frame) - 340) < 1
 
 
 def test_a_hinge_that_the_whole_map_shares_keeps_no_array_from_being_shown():

@@ -5,9 +5,9 @@ import functools
 import numpy as np
 import pytest
 
-from soundfix.calibrate.checking.findings import Banks
-from soundfix.calibrate.checking.ridges import Verdict, examine
 from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.validate.findings import Banks
+from soundfix.calibrate.validate.ridges import Verdict, examine
 from tests.calibrate.driving import Drive
 from tests.calibrate.test_checker import START_S, calibrated_site
 
@@ -24,10 +24,10 @@ def running_calibrator():
 @pytest.mark.parametrize("seed", [28, 111, 463])
 def test_a_chance_alignment_that_fits_no_better_than_the_map_is_no_crack(seed):
     calibrator, rng = running_calibrator(), np.random.default_rng(seed)
-    chart, intake = calibrator._chart, calibrator._intake
-    xy_m = chart.placements["position_m"][:, :2] @ [1, 1j]
+    working_map, intake = calibrator._working_map, calibrator._intake
+    xy_m = working_map.placements["position_m"][:, :2] @ [1, 1j]
     xy_m = (xy_m - rng.choice(xy_m)) * np.exp(2j * np.pi * rng.random())
     rows = np.argsort(np.abs(xy_m))
     banks = Banks(rows[xy_m[rows].real > 0][:9], rows[xy_m[rows].real <= 0][:20])
     first_id = intake.first_id_after(calibrated_site()[0].header.start + NOW_S - rng.uniform(6, 25))
-    assert examine(banks, first_id, chart, intake, Effort(len(chart.arrays))) == Verdict.RIDGE
+    assert examine(banks, first_id, working_map, intake, Effort(len(working_map.arrays))) == Verdict.RIDGE

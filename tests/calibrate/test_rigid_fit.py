@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.joining.rigid_fit import Alignment, Witness, fit_rigidly
+from soundfix.calibrate.merge.rigid_fit import Alignment, Witness, fit_rigidly
 from soundfix.calibrate.resect.case import HEARD, LANDMARK, Case, Guess, sigmas
-from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.state.sim3 import Sim3
 
 SPEED_MPS, LAG_S = 340.0, 0.2
 PRIOR, BLUR = sigmas(300.0, 25.0, 0.03, 1.0, 0.2, 1e-5), sigmas(40.0, 10.0, 0.03, 0.08, 0.05, 1e-5)
@@ -14,7 +14,7 @@ def turn(heading_rad):
     return Rotation.from_rotvec([0, 0, heading_rad]).as_matrix()
 
 
-HOST_FROM_GUEST = Motion(1.0, turn(2.0), np.array([900.0, -400.0, 5.0]))
+HOST_FROM_GUEST = Sim3(1.0, turn(2.0), np.array([900.0, -400.0, 5.0]))
 
 
 def witness(rng, of_guest, own_sigma_m):
@@ -48,7 +48,7 @@ def fit_from(heading_rad, shift_m, own_sigma_m=0.5, late_s=0.05):
     rng = np.random.default_rng(0)
     witnesses = [witness(rng, of_guest, own_sigma_m) for of_guest in (True, True, False, False)]
     rotation = turn(heading_rad)
-    start = Motion(1.0, rotation @ HOST_FROM_GUEST.rotation, rotation @ HOST_FROM_GUEST.shift_m + shift_m)
+    start = Sim3(1.0, rotation @ HOST_FROM_GUEST.rotation, rotation @ HOST_FROM_GUEST.shift_m + shift_m)
     return fit_rigidly(witnesses, Alignment(start, LAG_S + late_s), np.zeros(3), PRIOR, BLUR)
 
 

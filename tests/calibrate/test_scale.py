@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.growing.scale import measure_scale, on_the_earth
+from soundfix.calibrate.mapping.scale import measure_scale, on_the_earth
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.acoustics import dry_speed_mps, humidity_sigma
 from soundfix.model.location import SIGMAS_95

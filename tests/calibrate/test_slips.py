@@ -8,7 +8,7 @@ from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.tied.neighbours import slipped_run
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import Calibration
-from soundfix.site.epoch import Epoch
+from soundfix.site.epochs.epoch import Epoch
 from tests.calibrate.driving import Drive, calibrated
 from tests.calibrate.plain import START_S, Plain
 from tests.calibrate.test_survey_contest import survey

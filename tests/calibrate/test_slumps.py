@@ -2,15 +2,15 @@ import numpy as np
 import pytest
 
 from bench.corruptions import corrupted, resume
-from soundfix.calibrate.checking.slumps import Slumps
-from soundfix.calibrate.checking.trials import TRIAL
+from soundfix.calibrate.validate.hit_rate_cusum import HitRateCusum
+from soundfix.calibrate.validate.trials import TRIAL
 from soundfix.model.calibration import ClockIndex, Reason
 from tests.calibrate.driving import Drive, after, calibrated
 from tests.calibrate.test_checker import START_S, calibrated_site, faults, fewest_in_use
 
 
 def test_a_slump_is_found_in_its_own_region_and_dated():
-    rng, slumps, found = np.random.default_rng(0), Slumps(), []
+    rng, slumps, found = np.random.default_rng(0), HitRateCusum(), []
     for start_s in range(0, 616, 8):
         trials, regions = np.zeros(400, TRIAL), rng.integers(2, size=400)
         trials["near"], trials["time_s"] = True, start_s + np.linspace(0, 8, 400, endpoint=False)

@@ -11,7 +11,7 @@ from soundfix.model.calibration import Calibration, ClockIndex, State
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tie import Tie
-from soundfix.site.restating import Passage, Survey, has_moved
+from soundfix.site.epochs.restating import EpochPlacements, Passage, has_moved
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.test_places import ALL, PLACES_M, START_S, Site, causes, errors_m, tie
 
@@ -58,7 +58,7 @@ class Surveyed:
 
 def from_sounds(arrays, ties=SURVEY, places_m=PLACES_M):
     site = Site()
-    site.chart.drop(np.ones(len(ALL), bool), START_S)
+    site.working_map.drop(np.ones(len(ALL), bool), START_S)
     site.put(arrays, places_m[arrays], 0)
     return site.publish(ties)
 
@@ -70,7 +70,7 @@ def restated_m(before, after, time_s):
     line = Location(
         cursor="", epoch=1, event="e1", revision=1, status="located", published=time_s, time=time_s, **place
     )
-    passage = Passage(Survey(before), line.frame, Survey(after))
+    passage = Passage(EpochPlacements(before), line.frame, EpochPlacements(after))
     found = passage.restate(line, ALL.tolist()) if len(passage) else line
     return complex(found.x - x, found.y - y)
 
@@ -97,7 +97,7 @@ def test_sounds_between_a_move_and_its_ties_go_with_the_arrays_that_heard_them()
         site.run(SURVEY + [tie(array, PLACES_M[array] + 300, MOVED_S) for array in ALL]),
     )
     assert restated_m(before, found, MOVED_S + 1) == pytest.approx(300, abs=1)
-    assert has_moved(Survey(before), Survey(found))
+    assert has_moved(EpochPlacements(before), EpochPlacements(found))
 
 
 def test_one_more_fix_of_the_same_place_is_no_move():

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.publishing.tying import Tying
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.georeference.tying import Tying
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import PLACEMENT, REGION, Calibration, Frame
 from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
@@ -26,12 +26,14 @@ def eastern_covariance_m2(heading_rad, swing, ties_west_of_m):
     placements["until_s"] = np.inf
     regions = np.zeros(1, REGION)
     regions["speed_mps"] = 343.0
-    chart = Chart.resume(Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements))
+    working_map = WorkingMap.resume(
+        Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements)
+    )
     lon, lat = projection((10.0, 20.0))(*true_m[:, :2].T, inverse=True)
     rows = np.flatnonzero(true_m[:, 0] < ties_west_of_m)[:NUM_TIES]
-    tying = Tying(chart, roster, (), 0.0)
+    tying = Tying(working_map, roster, (), 0.0)
     tying.set_ties([Tie(f"a{row}", lat[row], lon[row], 3.0) for row in rows])
-    tied = tying.apply(chart.placements["shown"])
+    tied = tying.apply(working_map.placements["shown"])
     assert tied.frames[0].origin_lat_lon
     assert not tied.rejected
     return tied.placements["shared_covariance_m2"][true_m[:, 0].argmax()]
@@ -63,12 +65,15 @@ def bent_site(num_ties, bend_m, claim_m=6.0):
     placements["until_s"], placements["bending_covariance_m2"] = np.inf, 5.0**2 * np.eye(2)
     regions = np.zeros(1, REGION)
     regions["speed_mps"] = 343.0
-    chart = Chart.resume(Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements))
+    working_map = WorkingMap.resume(
+        Calibration((Frame("f1", scale_sigma=0.002),), regions, placements=placements)
+    )
     lon, lat = projection((10.0, 20.0))(*(true_m + rng.normal(0, 6 / 1.51, true_m.shape)).T, inverse=True)
-    tying = Tying(chart, roster, (), 0.0)
+    tying = Tying(working_map, roster, (), 0.0)
     tying.set_ties([Tie(f"a{row}", lat[row], lon[row], claim_m) for row in range(num_ties)])
     return (
-        np.median(tying.apply(chart.placements["shown"]).placements["shared_covariance_m2"][:, 0, 0]) ** 0.5
+        np.median(tying.apply(working_map.placements["shown"]).placements["shared_covariance_m2"][:, 0, 0])
+        ** 0.5
     )
 
 
@@ -92,13 +97,13 @@ def islands(*counts):
     regions = np.zeros(len(counts), REGION)
     regions["frame"], regions["speed_mps"] = range(len(counts)), 343.0
     frames = tuple(Frame(f"f{frame}", scale_sigma=0.002) for frame in range(len(counts)))
-    chart = Chart.resume(Calibration(frames, regions, placements=placements))
+    working_map = WorkingMap.resume(Calibration(frames, regions, placements=placements))
     x_m, y_m, _ = placements["position_m"].T
     lon, lat = projection((10.0, 20.0))(x_m + 4000 * placements["region"], y_m, inverse=True)
     rows = [40 * frame + k for frame, count in enumerate(counts) for k in range(count)]
-    tying = Tying(chart, roster, (), 0.0)
+    tying = Tying(working_map, roster, (), 0.0)
     tying.set_ties([Tie(f"a{row}", lat[row], lon[row], 5.0) for row in rows])
-    tied = tying.apply(chart.placements["shown"])
+    tied = tying.apply(working_map.placements["shown"])
     major_m2 = np.linalg.eigvalsh(tied.placements["shared_covariance_m2"])[:, 1]
     return tied.frames, np.median(major_m2.reshape(-1, 40), axis=1) ** 0.5
 

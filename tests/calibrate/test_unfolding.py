@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.publishing.unfolding import unfolded_m2
-from soundfix.calibrate.state.motion import Motion
+from soundfix.calibrate.georeference.unfolding import unfolded_m2
+from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.model.calibration import PLACEMENT
 from soundfix.model.location import SIGMAS_95
 
@@ -41,7 +41,7 @@ def test_chance_leans_cost_most_arrays_nothing():
 def test_a_crest_shift_turns_with_its_frame():
     placements = np.zeros(1, PLACEMENT)
     placements["crest_shift_m"] = 20, 0
-    turned = Motion(rotation=Rotation.from_rotvec([0, 0, np.pi / 2]).as_matrix()).placements(placements)
+    turned = Sim3(rotation=Rotation.from_rotvec([0, 0, np.pi / 2]).as_matrix()).placements(placements)
     assert unfolded_m2(turned, 0.0)[0] == pytest.approx(np.diag([60, 460]), abs=1e-3)
 
 

@@ -3,20 +3,20 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.working_map import WorkingMap
 from tests.calibrate.test_map_evidence import LATER_S, calibrated_plain
 from tests.locate.forest import CHAINSAW
 
 
 @pytest.fixture
 def quiet():
-    """Return a plain with no reports yet to come, and its chart after hours of silence."""
+    """Return a plain with no reports yet to come, and its working map after hours of silence."""
     plain = calibrated_plain()
-    chart = Chart.resume(plain.drive(LATER_S).last)
-    chart.clocks["offset_sigma_s"] = 0.1
-    return plain, chart
+    working_map = WorkingMap.resume(plain.drive(LATER_S).last)
+    working_map.clocks["offset_sigma_s"] = 0.1
+    return plain, working_map
 
 
 def saw(plain, since_s, place):
@@ -29,12 +29,12 @@ def saw(plain, since_s, place):
     plain.places = everywhere
 
 
-def hear(plain, chart, add):
+def hear(plain, working_map, add):
     """Return how many sounds it would learn from, in 30 hearings of a source at as many places."""
     count = len(plain.reports)
     for turn in range(30):
         add(plain, LATER_S + 60 * turn, plain.rng.uniform(-500, 500, 2) @ [1, 1j])
-    return len(Hearing.of(plain.reports[count:], chart, Effort()).trusted().sounds)
+    return len(Association.of(plain.reports[count:], working_map, Effort()).trusted().sounds)
 
 
 def test_no_clock_is_learned_from_a_running_saw(quiet):

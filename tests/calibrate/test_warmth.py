@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from bench.third_world import Switches, write_world
-from soundfix.calibrate.growing.warmth import with_local_speeds
-from soundfix.calibrate.state.evidence import KEPT_REPORT, KEPT_SOUND
+from soundfix.calibrate.mapping.warmth import with_local_speeds
+from soundfix.calibrate.state.sound_reservoir import KEPT_REPORT, KEPT_SOUND
 from soundfix.model.acoustics import dry_speed_mps
 from soundfix.simulator.truth import load_world
 from tests.calibrate.driving import Drive, errors_m

@@ -8,7 +8,7 @@ from soundfix.cli.large_replay import is_worth_sharing
 from soundfix.cli.main import main
 from soundfix.model.calibration import State
 from soundfix.model.report import REPORT, Roster
-from soundfix.site import backfill
+from soundfix.site.backfill import backfill
 from soundfix.site.recording import Recording
 
 

@@ -9,12 +9,12 @@ import msgspec
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.cluster.backup.restore_settings import tokens_in_force
+from soundfix.cluster.backup.stopped import read_survivors
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, NodeSettings, render_settings
-from soundfix.cluster.outlasting import tokens_in_force
 from soundfix.cluster.ports import private_ports
-from soundfix.cluster.stopped import read_survivors
 from soundfix.store.records import Put, encode_entry, encode_record
 from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
 from soundfix.store.sqlite_log import SqliteLog

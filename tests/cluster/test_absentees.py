@@ -5,7 +5,7 @@ import itertools
 import msgspec
 import pytest
 
-from soundfix.calibrate.growing.found import Founder
+from soundfix.calibrate.mapping.initializer import Initializer
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.serving import census
@@ -73,7 +73,7 @@ def test_a_cold_start_goes_on_from_all_that_arrays_said_before_they_lapsed(site,
     # The last few sounds bring the arrays back, and are far too few for a map.
     first, last = reports[:-300], reports[-300:]
     with monkeypatch.context() as lapsing:
-        lapsing.setattr(Founder, "link", lambda *_: [])  # no map yet, so the names can lapse
+        lapsing.setattr(Initializer, "link", lambda *_: [])  # no map yet, so the names can lapse
         site.send(first, site.old)
         cluster.until(lambda: site.hosts and len(site.listed) == 56)
         if cause == "revocation":

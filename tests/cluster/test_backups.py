@@ -10,10 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from soundfix.cluster import backups
+from soundfix.cluster.backup import backups
+from soundfix.cluster.backup.flushing import answer_flushes
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.flushing import answer_flushes
 from soundfix.cluster.serving import archiver
 from soundfix.cluster.tasks import running
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive, read_state

@@ -11,8 +11,10 @@ from soundfix.compiler.cache import is_cached
 from soundfix.site.warm import ENTRY_POINTS
 
 STEPS = """
-from soundfix.locate.kernel import kernel
+from collections import namedtuple
+from soundfix.locate.kernels.kernel import kernel
 SCALE = 2
+Given = Before = namedtuple("Before", "x")
 
 @kernel
 def inner(x):
@@ -21,21 +23,26 @@ def inner(x):
 """
 ENTRY = """
 from soundfix.model.jit import compiled
-from steps import inner
+from steps import Given, inner
 
 @compiled
-def outer(x):
-    return inner(x)
+def outer(given):
+    return inner(given.x)
 
-print(outer(10), "loaded" if outer.stats.cache_hits else "compiled")
+print(outer(Given(10)), "loaded" if outer.stats.cache_hits else "compiled")
 """
 
 
 @pytest.mark.parametrize(
     ("old", "new", "then"),
-    [("A comment.", "Another.\n", "21 loaded"), ("+ 1", "+ 5", "25 compiled"), ("= 2", "= 3", "31 compiled")],
+    [
+        ("A comment.", "Another.\n", "21 loaded"),
+        ("+ 1", "+ 5", "25 compiled"),
+        ("= 2", "= 3", "31 compiled"),
+        ("Before", "After", "21 compiled"),
+    ],
 )
-def test_a_change_in_a_called_kernel_or_its_constant_is_noticed_and_a_comment_is_not(
+def test_a_change_in_a_kernel_a_constant_or_an_arguments_class_is_noticed_and_a_comment_is_not(
     tmp_path, old, new, then
 ):
     def run(steps):

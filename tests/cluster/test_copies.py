@@ -12,7 +12,7 @@ import pytest
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Exclude, Prepare, Spare
 from soundfix.model.calibration import Calibration
-from soundfix.site.withdrawals import Withdrawals, Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawals, Withdrawn
 from soundfix.store.archive import CHUNK_REPORTS
 from soundfix.store.recent import RecentCopies
 from soundfix.store.senders import REVOKED, Sender
@@ -331,7 +331,7 @@ def test_what_comes_while_the_nodes_read_ahead_counts_as_it_would_have(cluster, 
         await service.withdraw(None, "a1", 0.0, 1.0, "Ada", places="keep")
         assert len(service.census.withdrawals) == 1
 
-    monkeypatch.setattr("soundfix.cluster.serving.sparing._SLICE_CHUNKS", 1)
+    monkeypatch.setattr("soundfix.cluster.serving.withdrawal_exemptions._SLICE_CHUNKS", 1)
     monkeypatch.setattr("soundfix.cluster.serving.census._BETWEEN_SLICES_S", 2.0)
     service, reports = (node := cluster.nodes[0]).service, numbered(9000)
     bring(cluster, ROGUE, reports)
@@ -358,7 +358,7 @@ def copies_read_at_once(monkeypatch, cluster):
 
     counts, read = Counter(), RecentCopies.of
     monkeypatch.setattr(RecentCopies, "of", note)
-    monkeypatch.setattr("soundfix.cluster.serving.sparing._SLICE_CHUNKS", 1)
+    monkeypatch.setattr("soundfix.cluster.serving.withdrawal_exemptions._SLICE_CHUNKS", 1)
     monkeypatch.setattr("soundfix.cluster.serving.census._BETWEEN_SLICES_S", 0.5)
     for sender in (ROGUE, HONEST):
         bring(cluster, sender, numbered(9000))

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from soundfix.cluster.backup.restore_settings import tokens_in_force
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
@@ -18,7 +19,6 @@ from soundfix.cluster.files.origin import (
     note_resumption,
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.outlasting import tokens_in_force
 from soundfix.formats.ties import parse_ties
 from soundfix.store.archive_files import read_state
 from soundfix.store.fix_sets import TIES

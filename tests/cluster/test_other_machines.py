@@ -19,19 +19,20 @@ import pytest
 from msgspec.structs import replace
 
 from soundfix.cli import node as node_command
-from soundfix.cluster import backups, recovery, stopped
+from soundfix.cluster import recovery
+from soundfix.cluster.backup import backups, stopped
+from soundfix.cluster.backup.restore_peers import FolderHistories
+from soundfix.cluster.backup.stopped import WITHHELD_PREFIX
 from soundfix.cluster.files import origin
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, Origin, Untried, load_origin
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.heeding import FolderHistories
 from soundfix.cluster.quorum.backing import Replicated, open_backing
 from soundfix.cluster.quorum.channel import Peers, answering
 from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.quorum.rejoin import Holding, Wait, choose_origin
 from soundfix.cluster.serving.feed import CursorGone, FeedTail
-from soundfix.cluster.stopped import WITHHELD_PREFIX
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing

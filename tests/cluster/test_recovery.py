@@ -6,12 +6,12 @@ import contextlib
 import aiohttp
 import pytest
 
+from soundfix.cluster.backup.restoring import begin_from_archive
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_origin
 from soundfix.cluster.files.settings import LOOPBACK, NodeSettings, Settings
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum import channel
-from soundfix.cluster.restoring import begin_from_archive
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.model.errors import InputError

@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from soundfix.cluster.backup.stopped import read_set_aside, read_survivors
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import (
@@ -29,7 +30,6 @@ from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
-from soundfix.cluster.stopped import read_set_aside, read_survivors
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive

@@ -14,10 +14,10 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from soundfix.cluster import restoring
+from soundfix.cluster.backup import restoring
+from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.connections import Port
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
-from soundfix.cluster.later_changes import LaterChanges
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving.seats import Tenure
@@ -25,7 +25,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tie import Tie
-from soundfix.site.backfill import Backfill
+from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive

@@ -7,7 +7,7 @@ import numpy as np
 from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster, tabulate
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.store.ledgers import report
 from tests.web.locating import NAMES, calibration
 

@@ -20,8 +20,8 @@ from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving import feed
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.history import Revision
-from soundfix.site.parts import Parts
+from soundfix.site.parts.parts import Parts
+from soundfix.site.storage.history import Revision
 from soundfix.store.records import LEADER, decode_location
 from tests.cluster.simulation import Cluster
 from tests.site.feed_rules import check_order

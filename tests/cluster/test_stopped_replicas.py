@@ -9,13 +9,13 @@ import uvloop
 from msgspec.structs import replace
 
 from bench.replicas import replicas
-from soundfix.cluster.backups import back_up
+from soundfix.cluster.backup.backups import back_up
+from soundfix.cluster.backup.later_changes import LaterChanges
+from soundfix.cluster.backup.restoring import begin_from_archive, restore
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried, declare_origin, load_origin, load_untried
 from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
-from soundfix.cluster.later_changes import LaterChanges
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
-from soundfix.cluster.restoring import begin_from_archive, restore
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
 from soundfix.store.archive_writer import create_archive

@@ -13,7 +13,7 @@ from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State, has_heading
 from soundfix.model.report import Report, Roster
 from soundfix.model.tie import Tie
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import CALIBRATOR, CalibrationPart, Put
 from soundfix.store.settings import TIES_KEY

@@ -19,7 +19,7 @@ from soundfix.connectors.alert import Alert, Memo, Undelivered
 from soundfix.connectors.assembly import open_tables
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.told import Place, Records
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.incidents import summarise
 from tests.connectors.tools import KEY, EarthRanger, Receiver, Tak, loopback_identity
 from tests.web.scripted import Author, Node, degrees, wait_for
 

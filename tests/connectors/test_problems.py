@@ -16,7 +16,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from soundfix.cli.main import main
-from soundfix.cluster.backups import BACKUP_MARK_FILE
+from soundfix.cluster.backup.backups import BACKUP_MARK_FILE
 from soundfix.cluster.files.settings import (
     HttpSettings,
     MqttSettings,

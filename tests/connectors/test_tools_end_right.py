@@ -11,7 +11,7 @@ from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.connectors import http, outbox, webhook
 from soundfix.connectors.alert import Alert, Undelivered
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.incidents import summarise
 from tests.connectors.test_alerts import count, open_tool, site, until_placed  # noqa: F401
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Author, wait_for

@@ -9,7 +9,7 @@ from pyproj import Proj
 from shapely import Point, bounds, from_geojson, get_parts
 
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, flatten
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.incidents import summarise
 from tests.web.scripted import Author
 
 AWKWARD = '=HYPERLINK("x"), <b>&\x01\n"é"'

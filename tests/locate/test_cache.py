@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from soundfix.locate.cache import LINE_BYTES, offset_of
-from soundfix.locate.heard import HEARD
-from soundfix.locate.memory import LISTENER, RECENT, empty_memory, heard_between, note_heard, with_room
+from soundfix.locate.kernels.cache import LINE_BYTES, offset_of
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.scene import MAX_NEAR, find_near, lay_out
+from soundfix.locate.state.heard import HEARD
+from soundfix.locate.state.memory import LISTENER, RECENT, empty_memory, heard_between, note_heard, with_room
+from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
 
 from .forest import START_S, changed, forest
 

@@ -3,12 +3,12 @@ import pytest
 
 from bench.locator import figures, judge, learned_calibration, stream
 from soundfix.locate.batch import associate
-from soundfix.locate.bullets import aim_shot, stand_for
-from soundfix.locate.cracks import has_rifles
 from soundfix.locate.locator import Locator
-from soundfix.locate.memory import SHOT_STATE, STAND_IN, TRACK, empty_memory
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.scene import lay_out
+from soundfix.locate.sources.bullets import aim_shot, stand_for
+from soundfix.locate.sources.cracks import has_rifles
+from soundfix.locate.state.memory import SHOT_STATE, STAND_IN, TRACK, empty_memory
+from soundfix.locate.state.scene import lay_out
 from soundfix.simulator.laws import CRACK
 from soundfix.simulator.truth import make_world
 
@@ -51,7 +51,7 @@ def test_the_shed_point_moves_with_the_shot_as_its_slopes_say():
     scene, memory, muzzle = lay_out(SITE, [0], LocatorOptions()), empty_memory(True), np.zeros(1, TRACK)[0]
     muzzle["covariance"], muzzle["speed_mps"] = np.eye(4), SPEED_MPS
     aim_shot(scene, memory, muzzle, 0.4)
-    shot, source = memory.desk["shot"], memory.drafts[STAND_IN]["source"]
+    shot, source = memory.scratch["shot"], memory.drafts[STAND_IN]["source"]
     shot["state"][5] = 0.1
     for place in ({"x_m": 400.0, "y_m": 420.0, "z_m": 30.0}, {"x_m": 600.0, "y_m": 50.0, "z_m": -20.0}):
         assert stand_for(memory, place, True) > 100
@@ -175,4 +175,4 @@ def test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_mu
 def test_one_bullet_is_enough_for_a_site_to_expect_more():
     locator = after_shots_with_no_bullet()
     play(locator, numbered(*hear_rifle(0.0)))
-    assert has_rifles(locator._memory.desk, locator._memory.heard[1]["family"])
+    assert has_rifles(locator._memory.scratch, locator._memory.heard[1]["family"])

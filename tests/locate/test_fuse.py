@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from scipy.optimize import least_squares
 
-from soundfix.locate.fuse import fit, fold_in, remove_member, start_among
-from soundfix.locate.intake import read
-from soundfix.locate.measure import compare, held_out
-from soundfix.locate.memory import MAX_MEMBERS, empty_memory, with_room
+from soundfix.locate.associate.intake import read
+from soundfix.locate.associate.starts import cross_rays, cross_times, directions_agree
+from soundfix.locate.fit.fuse import fit, fold_in, remove_member, start_among
+from soundfix.locate.fit.measure import compare, held_out
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.scene import MAX_NEAR, find_near, lay_out
-from soundfix.locate.starts import cross_rays, cross_times, directions_agree
+from soundfix.locate.state.memory import MAX_MEMBERS, empty_memory, with_room
+from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
 from soundfix.model.calibration import ClockIndex
 from tests.locate.forest import SPEED_MPS, START_S, changed, forest, hear
 

@@ -10,9 +10,9 @@ from bench.odds import calm_calibration, figures, phases
 from bench.second_world.folder import write_world
 from bench.second_world.scenarios import SCENARIOS
 from bench.second_world.world import generate
+from soundfix.locate.clutter.rain import UNKNOWN, count_missing
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.rain import UNKNOWN, count_missing
 from soundfix.model.noise import RANGE_KNOTS
 from soundfix.simulator.truth import load_world
 from tests.locate.forest import GUNSHOT, START_S, changed, error_m, hear, numbered, play, standing
@@ -44,7 +44,7 @@ def test_a_detector_that_sends_reliability_in_steps_makes_its_reports_look_no_mo
         locator, sent = Locator(site), reports.copy()
         sent["reliability"] = np.round(steps * sent["reliability"]) / steps
         play(locator, sent)
-        heard = locator._memory.heard[1000 : locator._memory.desk["last_heard"]]
+        heard = locator._memory.heard[1000 : locator._memory.scratch["last_heard"]]
         log_chances.append(np.log(heard["cue_chance"]).mean())
     assert np.isfinite(log_chances).all()
     assert log_chances[1] == pytest.approx(log_chances[0], abs=0.2)

@@ -7,10 +7,10 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
-from soundfix.locate.memory import MAX_MEMBERS
 from soundfix.locate.proposal import Sort
-from soundfix.locate.runs.handover import NO_RUNS
-from soundfix.locate.runs.lines import at_worse_end
+from soundfix.locate.state.memory import MAX_MEMBERS
+from soundfix.locate.sustained.handover import NO_RUNS
+from soundfix.locate.sustained.lines import at_worse_end
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from tests.locate.forest import (

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from soundfix.locate.clutter.clutter_features import is_surging
+from soundfix.locate.clutter.singers import chorus
 from soundfix.locate.locator import Locator
-from soundfix.locate.marks import is_surging
-from soundfix.locate.singers import chorus
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.noise import RANGE_KNOTS
 from soundfix.model.report import REPORT
@@ -125,8 +125,8 @@ def test_a_chorus_that_the_calibration_takes_for_usual_clutter_stays_a_chorus():
         locator.step(reports, START_S + until_s)
         scene, memory = locator._scene, locator._memory
         track = memory.drafts[0]
-        track["count"], track["members"][0] = 1, memory.desk["last_heard"]
-        return is_surging(scene, memory.desk), chorus(scene, memory, track)
+        track["count"], track["members"][0] = 1, memory.scratch["last_heard"]
+        return is_surging(scene, memory.scratch), chorus(scene, memory, track)
 
     locator = Locator(SITE)
     assert chorus_after(0.05, 0, 80, singing=True) == (True, 1)

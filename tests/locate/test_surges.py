@@ -90,7 +90,7 @@ def test_the_search_keeps_to_its_budget_and_a_swamped_district_costs_another_not
     proposals = play(locator, numbered(blinded(drops(10, 0, 15, WEST[:48])), *shots))
     assert locator.ignored()["unsearched"] > 1000
     earned = options.search_work_hz * 200 / len(EVERY_ARRAY) * 48 * 15
-    assert locator._memory.desk["total_work"] < 1.5 * earned
+    assert locator._memory.scratch["total_work"] < 1.5 * earned
 
     def eastern(proposals):
         return [

@@ -7,10 +7,10 @@ import numpy as np
 
 from soundfix.model.calibration import ARRAY
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Names, Roster
-from soundfix.site.memory import MemoryHistory
+from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.storage.memory import MemoryHistory
 from tests.locate.forest import RADIO_S, START_S, forest, hear, numbered
 from tests.site.feed_rules import check_order
 

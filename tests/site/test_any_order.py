@@ -11,8 +11,8 @@ from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model import earth
 from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
-from soundfix.site.regions import UNPLACED
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn, without_withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn, without_withdrawn
+from soundfix.site.health.regions import UNPLACED
 from tests.locate.forest import SPEED_MPS, START_S
 from tests.site import troubles
 from tests.site.feed_rules import check_order

@@ -6,15 +6,15 @@ from msgspec.structs import replace
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import REGION, Calibration, Frame
 from soundfix.model.report import REPORT, Names, Roster
-from soundfix.site.arbiter import Arbiter
-from soundfix.site.epoch import Epoch
-from soundfix.site.history import Batch
-from soundfix.site.incidents import summarise
-from soundfix.site.labels import Labels
-from soundfix.site.live_spans import LiveSpans
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.pen import Pen
-from soundfix.site.published import Published
+from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.arbiter import Arbiter
+from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.incidents import summarise
+from soundfix.site.feed.published import Published
+from soundfix.site.storage.history import Batch
+from soundfix.site.storage.labels import Labels
+from soundfix.site.storage.memory import MemoryHistory
 from tests.site.feed_rules import check_order
 
 EPOCH = Epoch(1, Calibration(frames=(Frame("f1", (54.0, -2.0)),), regions=np.zeros(1, REGION)))
@@ -42,19 +42,21 @@ class Desk:
     def replace(self, **head):
         published = Published(self.history)
         labels, spans = Labels(self.roster, self.history), LiveSpans(self.roster, {})
-        self.pen = Pen(replace(self.history.head(), **head), self.roster, labels, spans, published)
-        self.pen.epoch = 1
+        self.feed_writer = FeedWriter(
+            replace(self.history.head(), **head), self.roster, labels, spans, published
+        )
+        self.feed_writer.epoch = 1
         self.arbiter = Arbiter(
-            published, self.pen, lambda ids, _: (sound(0, ids), EPOCH) if len(ids) >= 3 else None
+            published, self.feed_writer, lambda ids, _: (sound(0, ids), EPOCH) if len(ids) >= 3 else None
         )
 
     def run(self, verb, *proposals, now_s=101.0):
         """Return the event's order of appearance, the status and the reports of each new line."""
-        self.pen.advance(now_s)
+        self.feed_writer.advance(now_s)
         for proposal in proposals:
             getattr(self.arbiter, verb)(proposal, EPOCH)
-        lines, self.pen.written = self.pen.written, []
-        self.history.commit(Batch(1, self.pen.now_s, lines))
+        lines, self.feed_writer.written = self.feed_writer.written, []
+        self.history.commit(Batch(1, self.feed_writer.now_s, lines))
         self.feed += lines
         events = list(check_order(self.feed))
         return [(events.index(line.location.event), line.location.status, line.report_ids) for line in lines]

@@ -9,7 +9,7 @@ from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.scoring.alignment import outside
 from soundfix.simulator.scoring.feed import ellipse_row
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.calibration_lines import calibration_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 
 
 @pytest.fixture(scope="module")

@@ -13,8 +13,8 @@ from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site import crews
 from soundfix.site.chair import Chair
-from soundfix.site.epoch import Epoch
-from soundfix.site.parts import Parts
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.parts.parts import Parts
 from soundfix.site.speaker import Progress, Speaker
 from tests.site.test_parts import assert_as_good
 from tests.site.test_site import Run

@@ -8,8 +8,8 @@ import pytest
 
 from soundfix.model.location import Ellipse
 from soundfix.model.tables import ranks
-from soundfix.site.copies import find_copies
-from soundfix.site.history import Revision
+from soundfix.site.backfill.copies import find_copies
+from soundfix.site.storage.history import Revision
 from tests.locate.forest import START_S, blinded, changed, hear, numbered
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
 

@@ -6,8 +6,8 @@ import pytest
 from soundfix.locate.proposal import Proposal
 from soundfix.model.location import RegionState
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.deafness import Deafness
-from soundfix.site.epoch import Epoch
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.deafness import Deafness
 
 
 @pytest.fixture(scope="module")

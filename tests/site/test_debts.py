@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from soundfix.site.debts import Debtors
+from soundfix.site.backfill.backfill_queue import Debtors
 
 
 def sweeps(usable_from_s, end_s):

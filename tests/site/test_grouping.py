@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from soundfix.locate.proposal import Fix, Proposal, Sort
 from soundfix.simulator.truth import make_world
-from soundfix.site.grouping import Incidents
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.grouping import Incidents
+from soundfix.site.feed.incidents import summarise
 from tests.site.test_arbiter import CHAINSAW, GUNSHOT, Desk, sound
 from tests.site.test_lasting import stretch
 from tests.site.test_site import Run

@@ -7,10 +7,10 @@ import pytest
 
 from soundfix.locate.proposal import Sort
 from soundfix.simulator.truth import make_world
-from soundfix.site.epoch import Epoch
-from soundfix.site.incidents import summarise
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.refit import refit
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.incidents import summarise
+from soundfix.site.feed.refit import refit
+from soundfix.site.storage.memory import MemoryHistory
 from tests.locate.forest import drone, forest
 from tests.simulator.trial import run_trial
 from tests.site.feed_rules import check_order

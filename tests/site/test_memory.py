@@ -1,7 +1,7 @@
 import numpy as np
 
 from soundfix.model.report import REPORT
-from soundfix.site.memory import MemoryHistory
+from soundfix.site.storage.memory import MemoryHistory
 
 
 def test_reports_around_agrees_with_a_scan_of_what_has_been_received():

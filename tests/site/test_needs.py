@@ -14,8 +14,8 @@ from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration,
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
-from soundfix.site.epoch import Epoch
-from soundfix.site.needs import find_needs
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.needs import find_needs
 from soundfix.web.needs import is_news
 from tests.cluster.conftest import site  # noqa: F401
 from tests.cluster.sites import eventually

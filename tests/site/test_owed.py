@@ -9,12 +9,12 @@ import pytest
 from soundfix.cluster.roles import history as roles
 from soundfix.model.calibration import Frame
 from soundfix.model.tables import joined
-from soundfix.site import backfill
-from soundfix.site.doubts import Doubts, find_doubts
-from soundfix.site.epoch import Epoch
+from soundfix.site.backfill import backfill
+from soundfix.site.backfill.second_look import look_again
+from soundfix.site.backfill.unread_reports import UnreadReports, find_doubts
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.leader import Checkpoint
 from soundfix.site.replay import Inline
-from soundfix.site.second_look import look_again
 from tests.locate.forest import START_S, changed, drone, hear, numbered
 from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
 
@@ -141,7 +141,7 @@ def test_a_backfill_that_is_held_goes_on_by_itself(monkeypatch):
 def test_an_array_that_claims_ever_new_boots_has_few_doubts_and_loses_none():
     reports, epoch = shots(*range(100), count=1), Epoch(1, GROVE)
     reports["array"], reports["boot"] = 0, np.arange(1, 101)
-    doubts = Doubts(find_doubts(reports, epoch))
+    doubts = UnreadReports(find_doubts(reports, epoch))
     assert not doubts.lift(epoch, leapt=False) and len(doubts.outstanding()) <= 16
     assert not doubts.lift(Epoch(2, GROVE), leapt=False)
     ((doubt, _),) = doubts.lift(Epoch(3, changed(GROVE, "clocks", boot=7)), leapt=False)

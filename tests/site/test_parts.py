@@ -9,11 +9,11 @@ import pytest
 
 from soundfix.model.calibration import NO_ROW, Frame
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.cuts import divide, spread
-from soundfix.site.epoch import Epoch
-from soundfix.site.layouts import Layouts
-from soundfix.site.parts import Parts
-from soundfix.site.reachability import Reachability
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.reachability import Reachability
+from soundfix.site.parts.cuts import divide, spread
+from soundfix.site.parts.layouts import Layouts
+from soundfix.site.parts.parts import Parts
 from tests.site.test_site import Run
 
 DURATION_S = 90

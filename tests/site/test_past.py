@@ -10,10 +10,10 @@ import pytest
 from soundfix.locate.proposal import Sort
 from soundfix.model.calibration import CHANGE, Frame, Reason
 from soundfix.model.tables import joined
-from soundfix.site.backfill import Backfill
-from soundfix.site.hindsight import as_of
-from soundfix.site.second_look import look_round
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.backfill.backfill import Backfill
+from soundfix.site.backfill.past_calibration import as_of
+from soundfix.site.backfill.second_look import look_round
+from soundfix.site.feed.withdrawals import Withdrawn
 from tests.locate.forest import START_S, changed, drone, hear
 from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 
@@ -251,7 +251,7 @@ def test_a_withdrawal_loses_no_shot_though_the_look_round_it_fails(monkeypatch, 
         return look_round(*arguments)
 
     tries, reports = itertools.count(), shots(10)
-    monkeypatch.setattr("soundfix.site.corrections.look_round", unlucky)
+    monkeypatch.setattr("soundfix.site.backfill.corrections.look_round", unlucky)
     stage = Stage(reports)
     stage.until(60)
     (before,) = stage.standing()

@@ -12,7 +12,8 @@ from soundfix.calibrate.signs import SIGN, Sign, Signs
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.simulator.truth import make_world
-from soundfix.site import backfill, replay
+from soundfix.site import replay
+from soundfix.site.backfill import backfill
 from soundfix.site.site import Site
 from tests.locate.forest import START_S, numbered
 from tests.simulator.trial import replay_and_score, run_trial

@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import calm_part
 from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Proposal
 from soundfix.model.location import RegionState
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.deafness import Deafness
-from soundfix.site.epoch import Epoch
-from soundfix.site.parts import Parts
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.deafness import Deafness
+from soundfix.site.parts.parts import Parts
 from tests.simulator.trial import run_trial
 from tests.site.test_site import Run
 
@@ -58,7 +58,7 @@ def test_noise_laws_are_learned_from_calm_weather_alone(wet):
     def share_kept(from_s):
         reports = world.reports[(from_s < received_s) & (received_s < from_s + 20)]
         found = associate(reports, calibration)
-        kept = calm_part(Hearing(reports, found.matches, found.sounds), Chart.resume(calibration))
+        kept = calm_part(Association(reports, found.matches, found.sounds), WorkingMap.resume(calibration))
         return len(kept.reports) / len(reports)
 
     assert share_kept(burst.since - 30) == 1

@@ -7,8 +7,8 @@ from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.model.calibration import Calibration
 from soundfix.model.noise import Noise
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.site.epoch import Epoch
-from soundfix.site.reachability import Reachability
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.reachability import Reachability
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from tests.locate.forest import START_S, changed, hear, numbered

@@ -4,9 +4,9 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.epoch import Epoch
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.refit import refit
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.refit import refit
+from soundfix.site.storage.memory import MemoryHistory
 
 
 def test_a_refit_finds_what_the_whole_calibration_does():

@@ -11,12 +11,13 @@ from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import NO_ROW, Frame
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import leader, second_look
-from soundfix.site.epoch import Epoch
-from soundfix.site.memory import MemoryHistory
-from soundfix.site.outages import Outages
+from soundfix.site import leader
+from soundfix.site.backfill import second_look
+from soundfix.site.dating.outages import Outages
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
+from soundfix.site.storage.memory import MemoryHistory
 from tests.site.feed_rules import check_order
 
 STEP_S = 0.1

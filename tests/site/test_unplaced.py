@@ -10,7 +10,7 @@ from soundfix.model import earth
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.tie import Tie
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.incidents import summarise
 from soundfix.store.queries import holds
 from tests.cluster.conftest import site  # noqa: F401
 from tests.cluster.sites import eventually

@@ -7,8 +7,8 @@ import numpy as np
 
 from soundfix.model.calibration import CLOCK
 from soundfix.simulator.truth import make_world
-from soundfix.site.epoch import Epoch
-from soundfix.site.regions import Regions
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.regions import Regions
 from tests.cli.test_survey import rows, run, surveyed_world
 from tests.simulator.trial import replay_and_score
 from tests.web.maps import NAMES, Axes, calibration

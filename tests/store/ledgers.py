@@ -4,8 +4,8 @@ import numpy as np
 
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Report
-from soundfix.site.history import Batch, Revision
-from soundfix.site.repeats import NEW, UNSURE
+from soundfix.site.storage.history import Batch, Revision
+from soundfix.site.storage.repeats import NEW, UNSURE
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration

@@ -10,8 +10,8 @@ import pytest
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import Ellipse
 from soundfix.model.report import REPORT
-from soundfix.site.history import Batch, Revision
-from soundfix.site.repeats import NEW, Repeats
+from soundfix.site.storage.history import Batch, Revision
+from soundfix.site.storage.repeats import NEW, Repeats
 from soundfix.store import ledger
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import MAX_RECORD_BYTES

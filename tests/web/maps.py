@@ -9,7 +9,7 @@ import numpy as np
 
 from soundfix.model import calibration as model
 from soundfix.model.location import Ellipse
-from soundfix.site.epoch import geolocate
+from soundfix.site.epochs.epoch import geolocate
 from tests.web.scripted import ORIGIN, region
 
 GRID_M = np.array([complex(x, y) for x in range(0, 1001, 250) for y in range(0, 1001, 250)])

@@ -24,7 +24,7 @@ from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.location import Ellipse, Location, RegionState
-from soundfix.site.history import Batch, Revision
+from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.records import encode_steps
 from soundfix.store.settings import hash_token

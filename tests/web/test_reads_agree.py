@@ -12,8 +12,8 @@ import pytest
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.messages import Decided
 from soundfix.model.ids import make_id
-from soundfix.site.history import Batch, Revision
-from soundfix.site.incidents import summarise
+from soundfix.site.feed.incidents import summarise
+from soundfix.site.storage.history import Batch, Revision
 from soundfix.store import pinning
 from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_incidents

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.restating import judge, retie, shifted
-from soundfix.calibrate.publishing.straying import Straying
+from soundfix.calibrate.epochs.straying import Straying
 from soundfix.connectors.earthranger import event_id
 from soundfix.model.location import SIGMAS_95, Location
 from soundfix.simulator.truth import make_world

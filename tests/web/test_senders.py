@@ -229,7 +229,7 @@ def test_an_event_that_stands_without_a_withdrawn_array_is_located_again_without
 
 
 def test_the_backfill_leaves_withdrawn_reports_out_until_the_withdrawal_is_cancelled(tmp_path, monkeypatch):
-    monkeypatch.setattr("soundfix.site.debts._LULL_S", 0.0)
+    monkeypatch.setattr("soundfix.site.backfill.backfill_queue._LULL_S", 0.0)
     with LocatingNode(tmp_path) as node:
         rogue = issue(node)
         node.send(heartbeats(time_s=1e3), rogue["token"])

@@ -15,29 +15,29 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.calibrate.checking.checker import Checker
-from soundfix.calibrate.checking.confirmation import Confirmation
-from soundfix.calibrate.checking.reboots import Reboots
-from soundfix.calibrate.growing.found import Founder
-from soundfix.calibrate.growing.refine import Refiner, Step
-from soundfix.calibrate.growing.survey import Surveyor, unsettled_frames
-from soundfix.calibrate.growing.upkeep import Upkeep
-from soundfix.calibrate.joining.merge import Merger
+from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
+from soundfix.calibrate.clocks.receipts.coarse import CoarseTimes
+from soundfix.calibrate.epochs.publish import Publisher
 from soundfix.calibrate.link import MAX_SPAN_S
-from soundfix.calibrate.mending.amend import Amender
-from soundfix.calibrate.mending.mend import Mender
-from soundfix.calibrate.mending.recruit import Recruiter
+from soundfix.calibrate.mapping.initializer import Initializer
+from soundfix.calibrate.mapping.reassociate import Surveyor, unsettled_frames
+from soundfix.calibrate.mapping.refine import Refiner, Step
+from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
+from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.publishing.publish import Publisher
+from soundfix.calibrate.repair.amend import Amender
+from soundfix.calibrate.repair.mend import Mender
+from soundfix.calibrate.repair.registrar import Registrar
 from soundfix.calibrate.state.aliases import Aliases
-from soundfix.calibrate.state.boot_habits import BootHabits
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.coarse import CoarseTimes
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.evidence import Evidence
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.ages import Ages
 from soundfix.calibrate.tracking.tracker import Tracker
+from soundfix.calibrate.validate.checker import Checker
+from soundfix.calibrate.validate.confirmation import Confirmation
+from soundfix.calibrate.validate.reboots import Reboots
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration, Refusal
@@ -99,23 +99,27 @@ class Calibrator:
         options: CalibratorOptions,
         workers: Workers | None = None,
     ) -> None:
-        chart, evidence, workers = Chart.resume(previous), Evidence(), workers or InProcess()
-        intake = self._intake = Intake(chart)
-        self._chart, self._coarse = chart, CoarseTimes()
-        self._ages, self._boot_habits = Ages(chart), BootHabits(chart.arrays["boot"])
-        self._roster, self._aliases, self._tied = roster, Aliases(chart), set[str]()
-        self._tracker = Tracker(chart, intake, evidence, workers)
-        self._refiner = Refiner(chart, evidence, workers, options.humidity_percent)
-        self._upkeep = Upkeep(chart, intake, evidence, Amender(chart, evidence).step_clocks)
-        self._checker = Checker(chart, intake, evidence, self._upkeep)
-        self._reboots = Reboots(chart, intake)
-        self._confirmation = Confirmation(chart)
-        self._surveyor = Surveyor(chart, intake, evidence, self._refiner, workers, self._checker.note_survey)
-        self._founder = Founder(chart, intake, options, workers)
-        self._merger = Merger(chart, intake, evidence)
-        self._mender = Mender(chart, intake, evidence)
-        self._recruiter = Recruiter(chart, intake, evidence)
-        self._publisher = Publisher(chart, intake, roster, previous, options)
+        working_map, evidence, workers = WorkingMap.resume(previous), SoundReservoir(), workers or InProcess()
+        intake = self._intake = Intake(working_map)
+        self._working_map, self._coarse = working_map, CoarseTimes()
+        self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
+        self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
+        self._tracker = Tracker(working_map, intake, evidence, workers)
+        self._refiner = Refiner(working_map, evidence, workers, options.humidity_percent)
+        self._solve_scheduler = SolveScheduler(
+            working_map, intake, evidence, Amender(working_map, evidence).step_clocks
+        )
+        self._checker = Checker(working_map, intake, evidence, self._solve_scheduler)
+        self._reboots = Reboots(working_map, intake)
+        self._confirmation = Confirmation(working_map)
+        self._surveyor = Surveyor(
+            working_map, intake, evidence, self._refiner, workers, self._checker.note_survey
+        )
+        self._initializer = Initializer(working_map, intake, options, workers)
+        self._merger = Merger(working_map, intake, evidence)
+        self._mender = Mender(working_map, intake, evidence)
+        self._registrar = Registrar(working_map, intake, evidence)
+        self._publisher = Publisher(working_map, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
         self._previous: Calibration | None = previous
 
@@ -124,9 +128,9 @@ class Calibrator:
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
         reports = self._ages.deducted(self._aliases.sift(reports, tied))
-        reports = self._boot_habits.steadied(reports, self._chart.radio.tolerance_s)
+        reports = self._boot_habits.steadied(reports, self._working_map.radio.tolerance_s)
         self._reboots.silences.observe(reports)
-        self._intake.observe(reports := self._coarse.muted(reports, self._chart.arrays))
+        self._intake.observe(reports := self._coarse.muted(reports, self._working_map.arrays))
         return reports
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
@@ -137,23 +141,23 @@ class Calibrator:
 
     def note_uptime(self, now_s: float, uptime_s: float) -> None:
         """Take the service's time, and the same moment by a clock that nothing sets or slews."""
-        self._chart.radio.shared_lags.note_uptime(now_s, uptime_s)
+        self._working_map.radio.shared_lags.note_uptime(now_s, uptime_s)
 
     @property
     def heard_s(self) -> Floats:
         """By array: the site time of the last sound that bore its placement out."""
-        return self._chart.gaps.heard_s
+        return self._working_map.gaps.heard_s
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""
-        for sheet in self._chart.sheets:
-            sheet.published = sheet.published and replace(sheet.published, name="")
+        for frame_state in self._working_map.frame_states:
+            frame_state.published = frame_state.published and replace(frame_state.published, name="")
         self._publisher.geometry_changed()
 
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
-        effort, steps = Effort(len(self._chart.arrays)), list[Step]()
-        effort.spend(Task.ROUND_ARRAY, len(self._chart.arrays) + _ROUND_OVERHEAD_ARRAYS)
+        effort, steps = Effort(len(self._working_map.arrays)), list[Step]()
+        effort.spend(Task.ROUND_ARRAY, len(self._working_map.arrays) + _ROUND_OVERHEAD_ARRAYS)
         if self._previous is not None and len(self._intake.reports):
             newest_s = float(self._intake.reports["received_s"][-1])
             self._tracker.skip_to(
@@ -181,23 +185,25 @@ class Calibrator:
 
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
         """Return `Round.unfit`, which needs no round."""
-        arrays, names = self._chart.arrays, self._roster.arrays.names
+        arrays, names = self._working_map.arrays, self._roster.arrays.names
         unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain(arrays))
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + _PAUSE_S
-        if self._chart.frames():
+        if self._working_map.frames():
             hearings = self._tracker.advance(now_s, effort)
             for heard in (each.trusted() for each in hearings):
-                self._chart.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
+                self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)
             self._checker.note(hearings, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
         """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""
         return (
-            [] if self._refiner.busy or unsettled_frames(self._chart) else self._founder.link(now_s, effort)
+            []
+            if self._refiner.busy or unsettled_frames(self._working_map)
+            else self._initializer.link(now_s, effort)
         )
 
     def _adjust(self, now_s: float, effort: Effort) -> list[Step]:
@@ -211,9 +217,9 @@ class Calibrator:
             steps = self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
             self._reshaped()
         elif not self._mender.awaits_clocks:
-            if (frame := self._upkeep.frame_to_refine(now_s)) is not None:
+            if (frame := self._solve_scheduler.frame_to_refine(now_s)) is not None:
                 self._surveyor.refine(frame, now_s, effort)
-            if frame is not None or self._upkeep.check_clocks(now_s):
+            if frame is not None or self._solve_scheduler.check_clocks(now_s):
                 self._reshaped()
         return steps
 
@@ -223,11 +229,11 @@ class Calibrator:
 
     def _register_arrays(self, now_s: float, effort: Effort) -> None:
         self._mender.mend(self._tracker.newest, now_s, effort)
-        self._recruiter.recruit(self._tracker.newest, effort)
-        self._surveyor.welcome_newcomers(now_s, self._recruiter.behind)
+        self._registrar.recruit(self._tracker.newest, effort)
+        self._surveyor.welcome_newcomers(now_s, self._registrar.behind)
 
     def _filter(self, now_s: float, effort: Effort) -> None:
-        self._chart.confine_clocks()
+        self._working_map.confine_clocks()
         if self._checker.check(now_s, not self._refiner.busy, effort):
             self._reshaped()
         if self._checker.is_alert:
@@ -243,11 +249,11 @@ class Calibrator:
         """Return how long to wait for the next run."""
         if self._surveyor.due and not self._refiner.busy:
             return 0.0
-        if self._recruiter.behind or self._mender.behind or self._mender.awaits_clocks:
+        if self._registrar.behind or self._mender.behind or self._mender.awaits_clocks:
             return _EAGER_PAUSE_S
         if self._intake.last_id + 1 - self._intake.first_id_after(now_s - _PAUSE_S) < _QUIET_REPORTS:
             return _QUIET_PAUSE_S
-        if not self._chart.frames():
+        if not self._working_map.frames():
             return _PAUSE_S
         # Clocks that step together publish every sound twice, so receipts are read between rounds too.
         self._due_s = now_s + effort.spent_s + (_ALERT_PAUSE_S if self._checker.is_alert else _PAUSE_S)

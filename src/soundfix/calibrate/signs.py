@@ -8,7 +8,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from soundfix.calibrate.state.boot_habits import BootHabits
+from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from soundfix.cluster.backups import back_up
+from soundfix.cluster.backup.backups import back_up
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 
 

@@ -22,10 +22,10 @@ from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import REPORT
 from soundfix.model.tie import Tie
-from soundfix.site.history import Batch
-from soundfix.site.memory import Shelf
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
+from soundfix.site.storage.history import Batch
+from soundfix.site.storage.memory import Shelf
 
 _LARGE_REPORTS = 100_000  # with fewer, a second process takes as long to start as it saves
 _ARRAYS_AHEAD = 200_000  # in the calibrations that wait for the core, at 0.5 kB each

@@ -6,8 +6,8 @@ from pathlib import Path
 import click
 
 from soundfix.cluster import recovery
+from soundfix.cluster.backup.restoring import begin_from_archive
 from soundfix.cluster.files.settings import load_settings
-from soundfix.cluster.restoring import begin_from_archive
 
 
 @click.command()

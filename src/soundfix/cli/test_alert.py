@@ -16,7 +16,7 @@ from soundfix.connectors.locale import Locale
 from soundfix.connectors.tables import Table
 from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 
 @click.command()

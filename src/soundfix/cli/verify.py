@@ -16,8 +16,8 @@ from soundfix.formats.text import plain
 from soundfix.model.calibration import Frame
 from soundfix.model.errors import InputError
 from soundfix.model.location import SIGMAS_95, Location
-from soundfix.site.epoch import geolocate
-from soundfix.site.incidents import Incident, summarise
+from soundfix.site.epochs.epoch import geolocate
+from soundfix.site.feed.incidents import Incident, summarise
 
 NOT_REPRODUCED = 3
 

@@ -16,9 +16,9 @@ from soundfix.model.location import Location
 from soundfix.model.measurement import Sensing
 from soundfix.model.noise import RANGE_KNOTS, with_defaults
 from soundfix.model.report import OTHER_KIND, REPORT, Report, Roster
-from soundfix.site.calibration_lines import tie_line
-from soundfix.site.hindsight import as_of
-from soundfix.site.history import Head
+from soundfix.site.backfill.past_calibration import as_of
+from soundfix.site.epochs.calibration_lines import tie_line
+from soundfix.site.storage.history import Head
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import BY_INCIDENT, read_incident, restate, revisions_of
 from soundfix.store.blocks import join

@@ -18,13 +18,13 @@ from typing import Protocol
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from soundfix.cluster.backup.flushing import answer_flushes
+from soundfix.cluster.backup.restore_peers import FolderHistories
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.files.tls import Renewable, server_context
-from soundfix.cluster.flushing import answer_flushes
-from soundfix.cluster.heeding import FolderHistories
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start

@@ -40,9 +40,9 @@ from soundfix.model.arrays import Floats
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
+from soundfix.site.health.reachability import Verdicts
 from soundfix.site.leader import Checkpoint
-from soundfix.site.reachability import Verdicts
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents

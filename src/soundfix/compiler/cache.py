@@ -143,9 +143,10 @@ def _describe_code(code: CodeType, function: FunctionType, seen: set[object]) ->
 
 
 def _describe_type(argument: Any) -> str:
-    """Numba's name for a named tuple's type leaves out the names of its fields."""
+    """Numba's name for a named tuple's type leaves out its module and fields, which cached code names."""
     if isinstance(argument, BaseTuple):
-        return f"{getattr(argument, 'fields', '')} {[_describe_type(item) for item in argument]}"
+        names = getattr(argument, "instance_class", ""), getattr(argument, "fields", "")
+        return f"{names} {[_describe_type(item) for item in argument]}"
     return str(argument)
 
 

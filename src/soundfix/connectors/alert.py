@@ -10,7 +10,7 @@ from pyproj import Geod
 
 from soundfix.formats.times import describe_doubt
 from soundfix.model.location import Ellipse
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.queries import Box
 
 TIMEOUT_S = 10.0

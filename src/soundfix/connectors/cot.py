@@ -16,7 +16,7 @@ from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, No
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"

@@ -22,7 +22,7 @@ from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = "told/"

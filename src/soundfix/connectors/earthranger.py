@@ -17,7 +17,7 @@ from soundfix.connectors.alert import Alert, Area, Memo, Notice, Traits, Undeliv
 from soundfix.connectors.earthranger_edits import Event, Wish, Written
 from soundfix.connectors.http import Answer, HttpTool
 from soundfix.formats.times import format_time
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 _RETRACTED, _UNPLACED, _OVER = "RETRACTED: ", "POSITION WITHDRAWN: ", "OVER: "
 _PRIORITY_RED, _PRIORITY_AMBER, _PRIORITY_GREY = 300, 200, 0

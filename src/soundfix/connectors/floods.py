@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from soundfix.connectors.alert import Area, Notice, box_round
 from soundfix.connectors.told import Records, Told
 from soundfix.model.ids import number_of
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 PERIOD_S = 600.0
 """A table's `limit` is for so long, and so long passes between two messages about a flood."""

@@ -9,7 +9,7 @@ from soundfix.cluster.files.settings import AppriseSettings
 from soundfix.connectors.alert import Alert, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.locale import Locale
 from soundfix.model.errors import InputError
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 _THREADS = 2  # Apprise blocks. An alert can pass one that hangs, and no gateway is sent a burst.
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.backups import BACKUP_MARK_FILE
+from soundfix.cluster.backup.backups import BACKUP_MARK_FILE
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings

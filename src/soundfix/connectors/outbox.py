@@ -18,7 +18,7 @@ from soundfix.connectors.told import Place, Records, Summary, Told
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.queries import Line, StoredIncident
 
 RECENT_S = 86_400.0

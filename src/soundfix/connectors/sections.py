@@ -11,7 +11,7 @@ from soundfix.formats.outlines import read_polygons
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.queries import Box, halves, overlap
 
 

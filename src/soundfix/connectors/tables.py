@@ -15,7 +15,7 @@ from soundfix.connectors.sections import is_in_any
 from soundfix.connectors.told import Place, digest_of
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.queries import Box
 
 _DAY_MINUTES = 24 * 60

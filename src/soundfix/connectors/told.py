@@ -15,7 +15,7 @@ import msgspec
 from soundfix.connectors.alert import Area
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 # Records are stored in pages, by their incidents' cursors. The largest fits one value of the log.
 _PAGE_CURSORS = 64

@@ -14,7 +14,7 @@ from soundfix.connectors.alert import Alert, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.http import MAX_REST_S, HttpTool
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 _MIN_SECRET_BYTES = 24  # the standard's least
 _GONE = 410

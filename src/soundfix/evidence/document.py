@@ -19,7 +19,7 @@ from soundfix.evidence.solve import Fit
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, Position
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 _DATA_START, _DATA_END = b'<script type="application/json" id="evidence">', b"</script>\n"
 _STYLE = (

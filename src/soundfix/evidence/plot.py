@@ -10,8 +10,8 @@ from soundfix.evidence.markup import tag
 from soundfix.evidence.record import Fix
 from soundfix.evidence.solve import Fit
 from soundfix.model.calibration import Frame
-from soundfix.site.epoch import geolocate
-from soundfix.site.incidents import Incident
+from soundfix.site.epochs.epoch import geolocate
+from soundfix.site.feed.incidents import Incident
 
 _HALF = 200  # half a plot's side, in its own units
 _MARGIN = 1.2  # leaves room for the outermost array's name

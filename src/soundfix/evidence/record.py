@@ -7,7 +7,7 @@ import msgspec
 
 from soundfix.model.location import Location
 from soundfix.model.report import Report
-from soundfix.site.calibration_lines import TieLine
+from soundfix.site.epochs.calibration_lines import TieLine
 from soundfix.store.marks import Mark, Verdict
 from soundfix.store.queries import StoredIncident
 

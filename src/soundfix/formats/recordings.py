@@ -17,7 +17,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import MAX_ARRAYS, REPORT, Rejection, Roster, parse_reports, tabulate
 from soundfix.site.recording import Recording
-from soundfix.site.repeats import first_copies
+from soundfix.site.storage.repeats import first_copies
 
 _CHUNK_LINES = 20_000
 _MIXER = 0x5851F42D4C957F2D  # large and odd, so that multiplying by it spreads a key's bits and loses none

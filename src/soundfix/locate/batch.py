@@ -6,20 +6,20 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from soundfix.locate.beyond import allow_for_distance
 from soundfix.locate.drive import drive
-from soundfix.locate.ellipse import honest_covariance
+from soundfix.locate.fit.beyond import allow_for_distance
+from soundfix.locate.fit.ellipse import honest_covariance
+from soundfix.locate.fit.measure import compare, leverage, robust_weights
+from soundfix.locate.fit.mirror import allow_for_mirror
 from soundfix.locate.locator import count_arrays
-from soundfix.locate.measure import compare, leverage, robust_weights
-from soundfix.locate.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
-from soundfix.locate.mirror import allow_for_mirror
-from soundfix.locate.onsets import allow_for_run
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
-from soundfix.locate.readings import allow_for_cracks
-from soundfix.locate.runs.handover import NO_RUNS, resume, sounding
-from soundfix.locate.runs.workspace import Workspace
-from soundfix.locate.scene import Scene, lay_out
+from soundfix.locate.sources.onsets import allow_for_run
+from soundfix.locate.sources.readings import allow_for_cracks
+from soundfix.locate.state.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
+from soundfix.locate.state.scene import Scene, lay_out
+from soundfix.locate.sustained.handover import NO_RUNS, resume, sounding
+from soundfix.locate.sustained.workspace import Workspace
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.jit import compiled
@@ -144,7 +144,7 @@ def associate(
     going_on, end_s = sounding(memory), float(times_s[-1] + RETENTION_S)
     proposed += drive(scene, memory, workspace, ordered[:0], clock_rows[:0], times_s[:0], end_s)
 
-    tracks = memory.tracks[: memory.desk["last_track"] + 1]
+    tracks = memory.tracks[: memory.scratch["last_track"] + 1]
     kept = np.flatnonzero((tracks["serial"] != NOBODY) & (tracks["number"] != NOBODY))
     kept = kept[tracks["odds"][kept] >= options.closing_odds]
     kept = kept[np.argsort(tracks["source"][kept, 3], kind="stable")]
@@ -169,7 +169,7 @@ def _standing_runs(proposed: list[Proposal], matches: Table) -> list[Proposal]:
 
 @compiled
 def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matches: Table) -> None:
-    for serial in range(1, memory.desk["last_heard"] + 1):
+    for serial in range(1, memory.scratch["last_heard"] + 1):
         heard, match = at(memory.heard, serial), matches[at(memory.reports, serial)["id"]]
         match["echo"] = heard["echo_hz"] > heard["clutter_hz"]
         match["lasting"] = heard["lasting_hz"] > heard["clutter_hz"]

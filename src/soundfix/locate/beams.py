@@ -6,10 +6,10 @@ reports along a beam. A bang must beat that rate too, or onsets that agree by ch
 
 import math
 
-from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.measure import compare, direction_odds, foreseen
-from soundfix.locate.memory import BEAMS, NOBODY, Memory, at
-from soundfix.locate.scene import Scene
+from soundfix.locate.fit.measure import compare, direction_odds, foreseen
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import BEAMS, NOBODY, Memory, at
+from soundfix.locate.state.scene import Scene
 
 USUAL_HZ = 0.3
 """A detector reports a sound that goes on every few seconds."""
@@ -31,16 +31,18 @@ def next_sweep_s(after_s: float) -> float:
 
 
 @kernel
-def runs_per_sound(desk: Record, family: int) -> float:
+def runs_per_sound(scratch: Record, family: int) -> float:
     """Return the share of runs with this label among the site's recent sounds."""
-    return float((desk["runs_seen"][family] + _IMAGINED_RUNS) / (desk["tracks_seen"] + _IMAGINED_SOUNDS))
+    return float(
+        (scratch["runs_seen"][family] + _IMAGINED_RUNS) / (scratch["tracks_seen"] + _IMAGINED_SOUNDS)
+    )
 
 
 @kernel
-def runs_hz_per_m2(scene: Scene, desk: Record, family: int) -> float:
+def runs_hz_per_m2(scene: Scene, scratch: Record, family: int) -> float:
     """Return how often a run with this label begins."""
     return float(
-        runs_per_sound(desk, family) * scene.laws["sounds_hz_per_km2"] * 1e-6 + _LEAST_RUNS_HZ_PER_M2
+        runs_per_sound(scratch, family) * scene.laws["sounds_hz_per_km2"] * 1e-6 + _LEAST_RUNS_HZ_PER_M2
     )
 
 

@@ -2,12 +2,12 @@
 
 import math
 
-from soundfix.locate.memory import NOBODY, Memory
 from soundfix.locate.proposal import Fix, Proposal, Sort
-from soundfix.locate.runs.sweep import sweep
-from soundfix.locate.runs.workspace import Workspace
-from soundfix.locate.scene import Scene
+from soundfix.locate.state.memory import NOBODY, Memory
+from soundfix.locate.state.scene import Scene
 from soundfix.locate.stream import advance
+from soundfix.locate.sustained.sweep import sweep
+from soundfix.locate.sustained.workspace import Workspace
 from soundfix.model.arrays import Floats, Ints, Table
 
 
@@ -21,23 +21,23 @@ def drive(
     now_s: float,
 ) -> list[Proposal]:
     """Take the reports, let time run to `now_s`, and return what was proposed."""
-    desk, proposals, taken = memory.desk, list[Proposal](), 0
+    scratch, proposals, taken = memory.scratch, list[Proposal](), 0
     while taken <= len(reports):
         taken = advance(scene, memory, reports, clock_rows, times_s, taken, now_s)
         proposals += _take_proposals(memory)
-        while taken <= len(reports) and desk["sweep_s"] <= desk["now_s"]:
+        while taken <= len(reports) and scratch["sweep_s"] <= scratch["now_s"]:
             sweep(scene, memory, workspace.work, workspace.drafts)
             proposals += _take_proposals(memory)
     return proposals
 
 
 def _take_proposals(memory: Memory) -> list[Proposal]:
-    desk = memory.desk
-    if not desk["num_proposed"]:
+    scratch = memory.scratch
+    if not scratch["num_proposed"]:
         return []
-    ids = memory.proposed_ids[: desk["num_proposed_ids"]].tolist()
-    lines = memory.proposed[: desk["num_proposed"]].tolist()
-    desk["num_proposed"] = desk["num_proposed_ids"] = 0
+    ids = memory.proposed_ids[: scratch["num_proposed_ids"]].tolist()
+    lines = memory.proposed[: scratch["num_proposed"]].tolist()
+    scratch["num_proposed"] = scratch["num_proposed_ids"] = 0
     proposals = []
     for (
         track,

@@ -10,7 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.locate.drive import drive
-from soundfix.locate.memory import (
+from soundfix.locate.options import LocatorOptions
+from soundfix.locate.proposal import Proposal
+from soundfix.locate.state.memory import (
     HABITS,
     HORIZON_S,
     RADIO_LAW,
@@ -20,11 +22,9 @@ from soundfix.locate.memory import (
     empty_memory,
     with_room,
 )
-from soundfix.locate.options import LocatorOptions
-from soundfix.locate.proposal import Proposal
-from soundfix.locate.runs.workspace import Workspace
-from soundfix.locate.scene import Scene, lay_out, steady_arrays
+from soundfix.locate.state.scene import Scene, lay_out, steady_arrays
 from soundfix.locate.stream import read_again
+from soundfix.locate.sustained.workspace import Workspace
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
 from soundfix.model.numbering import Numbering, arrays_known
@@ -67,7 +67,7 @@ class Locator:
         self._share = share
         self._options = options
         self._memory = empty_memory(streaming=True)
-        self._memory.desk["last_number"] = first_track
+        self._memory.scratch["last_number"] = first_track
         self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
@@ -107,15 +107,15 @@ class Locator:
         slots = slots[memory.heard["usable"][slots]]
         reports = rows_of(memory.reports, slots)
         clock_rows, times_s = self._clocks.read(reports)
-        clock_rows[reports["received_s"] < memory.desk["now_s"] - RETENTION_S] = NO_ROW
+        clock_rows[reports["received_s"] < memory.scratch["now_s"] - RETENTION_S] = NO_ROW
         read_again(self._scene, memory, slots, clock_rows, times_s)
 
     def learn_from(self, elder: "Locator") -> None:
         """Take what another has learned of the radio and of each array's habits, where it has heard more."""
-        desk, known = self._memory.desk, elder._memory
-        if known.desk["num_delays"] > desk["num_delays"]:
+        scratch, known = self._memory.scratch, elder._memory
+        if known.scratch["num_delays"] > scratch["num_delays"]:
             for name in (*RADIO_LAW, *RIFLES):
-                desk[name] = known.desk[name]
+                scratch[name] = known.scratch[name]
         ours, theirs = (
             self._memory.listeners[: len(known.listeners)],
             known.listeners[: len(self._memory.listeners)],
@@ -139,13 +139,13 @@ class Locator:
         memory, reports = self._memory, np.ascontiguousarray(self._numbering.reports(reports))
         clock_rows, times_s = self._clocks.read(reports)
         proposals = drive(self._scene, memory, self._workspace, reports, clock_rows, times_s, float(now_s))
-        deadline_s = memory.deadlines["due_s"][0] if memory.desk["num_deadlines"] else math.inf
-        self._next_deadline_s = float(min(deadline_s, memory.desk["sweep_s"]))
+        deadline_s = memory.deadlines["due_s"][0] if memory.scratch["num_deadlines"] else math.inf
+        self._next_deadline_s = float(min(deadline_s, memory.scratch["sweep_s"]))
         return proposals
 
     def ignored(self) -> dict[str, int]:
         """Return how many reports were turned away, by cause."""
-        return {cause: int(self._memory.desk[cause]) for cause in REFUSALS}
+        return {cause: int(self._memory.scratch[cause]) for cause in REFUSALS}
 
 
 def count_arrays(calibration: Calibration) -> int:

@@ -4,7 +4,7 @@ from dataclasses import astuple, dataclass, fields
 
 import numpy as np
 
-from soundfix.locate.kernel import Record
+from soundfix.locate.kernels.kernel import Record
 
 
 @dataclass(frozen=True, slots=True)

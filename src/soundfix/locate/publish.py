@@ -6,10 +6,8 @@ report comes before the line that takes it.
 
 import math
 
-from soundfix.locate.beyond import allow_for_distance
-from soundfix.locate.crowds import crowding, may_be_mixture
-from soundfix.locate.ellipse import honest_covariance
-from soundfix.locate.events import (
+from soundfix.locate.associate.crowds import crowding, may_be_mixture
+from soundfix.locate.associate.events import (
     count_listed,
     event_of,
     has_left,
@@ -21,20 +19,22 @@ from soundfix.locate.events import (
     retract,
     revise,
 )
-from soundfix.locate.evidence import count_aimed
-from soundfix.locate.fringe import is_fringe
-from soundfix.locate.fuse import fit, remove_member, weigh_members
-from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
-from soundfix.locate.mimics import find_cracks_event, may_be_mimic
-from soundfix.locate.mirror import allow_for_mirror
-from soundfix.locate.onsets import allow_for_run, is_in_beams
-from soundfix.locate.readings import allow_for_cracks, weigh_readings
-from soundfix.locate.scene import Scene
-from soundfix.locate.sky import may_be_sky
-from soundfix.locate.stand_ins import may_be_displaced
-from soundfix.locate.threshold import odds_to_publish
-from soundfix.locate.volleys import is_on_quiet_site
+from soundfix.locate.associate.evidence import count_aimed
+from soundfix.locate.associate.fringe import is_fringe
+from soundfix.locate.associate.receipt_clocks import may_be_displaced
+from soundfix.locate.associate.threshold import odds_to_publish
+from soundfix.locate.associate.volleys import is_on_quiet_site
+from soundfix.locate.fit.beyond import allow_for_distance
+from soundfix.locate.fit.ellipse import honest_covariance
+from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
+from soundfix.locate.fit.mirror import allow_for_mirror
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.sources.mimics import find_cracks_event, may_be_mimic
+from soundfix.locate.sources.onsets import allow_for_run, is_in_beams
+from soundfix.locate.sources.readings import allow_for_cracks, weigh_readings
+from soundfix.locate.sources.sky import may_be_sky
+from soundfix.locate.state.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
+from soundfix.locate.state.scene import Scene
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
@@ -81,8 +81,8 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     The last revision comes with one of the last reports, not after a wait to see that there are no more.
     """
     options, event = scene.options, at(memory.events, track["number"])
-    count, shown, fading = track["count"], event["count"], memory.desk["now_s"] >= track["fading_s"]
-    if not memory.desk["streaming"] or count < 3:
+    count, shown, fading = track["count"], event["count"], memory.scratch["now_s"] >= track["fading_s"]
+    if not memory.scratch["streaming"] or count < 3:
         return False
     # While they are few, the newest reports may be another sound's, and the next will soon say.
     if prompted and not fading and 3 <= shown < count < _FEW:
@@ -111,7 +111,7 @@ def _shift(track: Record, event: Record) -> float:
 @kernel
 def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None:
     """Propose a track that has just been judged, if that is news. A new report may have `prompted` it."""
-    if not memory.desk["streaming"]:
+    if not memory.scratch["streaming"]:
         # Nothing has been said of it yet, so its last judgement is the one that counts.
         if may_be_sky(scene, memory, track) or may_be_displaced(scene, memory, track):
             track["number"] = NOBODY
@@ -119,7 +119,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
             track["number"] = track["serial"]
         return
     # No step comes near filling the outbox, but nothing checks an index here.
-    if memory.desk["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
+    if memory.scratch["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
         return
     _follow_reports(scene, memory, track)
     named = track["number"] != NOBODY
@@ -127,7 +127,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         return
     if not named and may_be_displaced(scene, memory, track):
         return
-    patient = not named and memory.desk["now_s"] < track["born_s"] + scene.options["patience_s"]
+    patient = not named and memory.scratch["now_s"] < track["born_s"] + scene.options["patience_s"]
     # The mimics come first, since seeking a front may show that there is thunder.
     if (not named and may_be_mimic(scene, memory, track, patient)) or may_be_sky(scene, memory, track):
         return
@@ -141,7 +141,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     if patient and doubt > scene.options["patient_doubt"]:
         return
     # A line that is sure only of other reports than the last would give the name to another sound.
-    if has_left(memory, line) if named else not _christen(scene, memory, track, line):
+    if has_left(memory, line) if named else not _assign_event(scene, memory, track, line):
         return
     _settle_claims(scene, memory, line, track["number"])
     if not named or deserves_revision(scene, memory, line, prompted):
@@ -154,7 +154,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
 @kernel
 def _is_gathering(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a first line should wait, since vague clocks leave it wide and more reports are due."""
-    if not is_on_quiet_site(track) or memory.desk["now_s"] >= track["born_s"] + GATHER_S:
+    if not is_on_quiet_site(track) or memory.scratch["now_s"] >= track["born_s"] + GATHER_S:
         return False
     xx, xy, yy = honest_covariance(scene, memory, track)
     return bool((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy) > _SHARP_SIGMA_M**2 or track["count"] <= _FEW)
@@ -181,21 +181,21 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
     if track["odds"] < scene.options["publish_odds"] + _BESIDE_RUN_ODDS and is_in_beams(memory, track):
         return False
     if track["count"] == 2:
-        return bool(memory.desk["now_s"] >= track["born_s"] + PAIR_WAIT_S)
+        return bool(memory.scratch["now_s"] >= track["born_s"] + PAIR_WAIT_S)
     if not can_be_located(memory, track) or may_be_mixture(scene, memory, track):
         return False
     return not is_fringe(scene, memory, track)
 
 
 @kernel
-def _christen(scene: Scene, memory: Memory, track: Record, line: Record) -> bool:
+def _assign_event(scene: Scene, memory: Memory, track: Record, line: Record) -> bool:
     """Name a track for its first line, and say so; unless that would end a young orphan near by.
 
     An older orphan that shares a report with it is as likely to be this sound as any, and gives its name.
     """
     number = orphan_among(memory, track)
     event, source = at(memory.events, number), line["source"]
-    if number != NOBODY and memory.desk["now_s"] < event["born_s"] + scene.options["reprieve_s"]:
+    if number != NOBODY and memory.scratch["now_s"] < event["born_s"] + scene.options["reprieve_s"]:
         near = math.hypot(event["source"][0] - source[0], event["source"][1] - source[1]) < _PATIENCE_M
         if near and count_listed(memory, line, number) and count_listed(memory, line, NOBODY) < 3:
             return False

@@ -2,18 +2,21 @@
 
 import math
 
-from soundfix.locate.ahead import TRACK_LINES, fetch_coming, fetch_tracks
+from soundfix.locate.associate.drafts import gain_by_joining, window_s
+from soundfix.locate.associate.events import expire
+from soundfix.locate.associate.evidence import place_of_array
+from soundfix.locate.associate.intake import admit, read
+from soundfix.locate.associate.search import search
+from soundfix.locate.associate.tracks import adopt, check, follow_up, join, move_frame, set_aside
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
-from soundfix.locate.cache import fetch
-from soundfix.locate.clutter import clear_strays, note_stray, sum_clutter
-from soundfix.locate.drafts import gain_by_joining, window_s
-from soundfix.locate.events import expire
-from soundfix.locate.evidence import place_of_array
-from soundfix.locate.intake import admit, read
-from soundfix.locate.kernel import Record, kernel
-from soundfix.locate.marks import note_member
-from soundfix.locate.measure import arrival
-from soundfix.locate.memory import (
+from soundfix.locate.clutter.clutter_features import note_member
+from soundfix.locate.clutter.clutter_rates import clear_strays, note_stray, sum_clutter
+from soundfix.locate.fit.measure import arrival
+from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_coming, fetch_tracks
+from soundfix.locate.kernels.cache import fetch
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.kernels.reference import by_reference
+from soundfix.locate.state.memory import (
     AWAITED,
     NOBODY,
     PROPOSALS_PER_STEP,
@@ -22,10 +25,7 @@ from soundfix.locate.memory import (
     expected_between,
     pop_deadline,
 )
-from soundfix.locate.reference import by_reference
-from soundfix.locate.scene import Scene
-from soundfix.locate.search import search
-from soundfix.locate.tracks import adopt, check, follow_up, join, move_frame, set_aside
+from soundfix.locate.state.scene import Scene
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
@@ -50,26 +50,26 @@ def advance(
 def _advance(
     scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, times_s: Floats, first: int, now_s: float
 ) -> int:
-    desk, index = memory.desk, first
-    while desk["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
+    scratch, index = memory.scratch, first
+    while scratch["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
         next_s = reports[index]["received_s"] if index < len(reports) else now_s
-        if desk["num_deadlines"] and memory.deadlines[0]["due_s"] <= min(next_s, desk["sweep_s"]):
-            desk["now_s"] = max(desk["now_s"], memory.deadlines[0]["due_s"])
+        if scratch["num_deadlines"] and memory.deadlines[0]["due_s"] <= min(next_s, scratch["sweep_s"]):
+            scratch["now_s"] = max(scratch["now_s"], memory.deadlines[0]["due_s"])
             serial = pop_deadline(memory)
             if serial < 0:
                 expire(memory, -serial)
             elif at(memory.tracks, serial)["serial"] == serial:
                 check(scene, memory, at(memory.tracks, serial))
-        elif desk["sweep_s"] <= next_s and desk["sweep_s"] < math.inf:
-            desk["now_s"] = max(desk["now_s"], desk["sweep_s"])
+        elif scratch["sweep_s"] <= next_s and scratch["sweep_s"] < math.inf:
+            scratch["now_s"] = max(scratch["now_s"], scratch["sweep_s"])
             break
         elif index < len(reports):
-            desk["now_s"] = max(desk["now_s"], next_s)
+            scratch["now_s"] = max(scratch["now_s"], next_s)
             fetch_coming(scene, memory, reports, clock_rows, index)
             serial = admit(scene, memory, reports[index], clock_rows[index], times_s[index])
             if serial != NOBODY:
                 _explain(scene, memory, at(memory.heard, serial))
-                desk["sweep_s"] = min(desk["sweep_s"], next_sweep_s(desk["now_s"] + SEED_WAIT_S))
+                scratch["sweep_s"] = min(scratch["sweep_s"], next_sweep_s(scratch["now_s"] + SEED_WAIT_S))
             index += 1
         else:
             return index + 1

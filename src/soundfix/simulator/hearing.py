@@ -37,7 +37,7 @@ _DELAY, _AZIMUTH, _ELEVATION, _ECHOES, _REFLECTOR = range(5)
 _WAVES_PER_FIELD = 4
 
 
-class Hearing:
+class Propagation:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self._placements = placements = stage.fleet.placements

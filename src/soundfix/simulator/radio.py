@@ -14,7 +14,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.simulator.detector import DETECTION
 from soundfix.simulator.fleet import row_in_force
-from soundfix.simulator.hearing import Hearing
+from soundfix.simulator.hearing import Propagation
 from soundfix.simulator.laws import BEAT, HEARTBEAT
 from soundfix.simulator.stage import Stage, random_stream
 
@@ -38,7 +38,7 @@ _BACKLOG_REPORTS_PER_S = 10.0  # what one array's radio can send once it is back
 def deliveries(stage: Stage) -> Iterator[Table]:
     """Tables of DELIVERY, in order of receipt, repeats included."""
     scenario = stage.scenario
-    hearing, transmitters = Hearing(stage), _Transmitters(stage)
+    hearing, transmitters = Propagation(stage), _Transmitters(stage)
     slice_s = min(
         _SOUNDS_PER_SLICE / scenario.events_per_s, _MAX_QUIET_SLICE_S if scenario.quiet else _MAX_SLICE_S
     )

@@ -13,9 +13,9 @@ from dataclasses import dataclass, field
 
 from soundfix.locate.proposal import Proposal
 from soundfix.site.crews import CREW_SIZE, Crews, revise
-from soundfix.site.epoch import Epoch
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.leader import OPEN_S, Leader, Turn
-from soundfix.site.parts import MOST_PARTS, Parts, part_of
+from soundfix.site.parts.parts import MOST_PARTS, Parts, part_of
 from soundfix.site.speaker import Answer, Call, Progress
 
 # Calls are repeated this often, and sooner while one is unanswered, as when its link is being opened.

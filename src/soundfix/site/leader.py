@@ -18,34 +18,34 @@ from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
-from soundfix.site.arbiter import Arbiter
-from soundfix.site.backfill import Backfill
-from soundfix.site.bursts import Bursts
-from soundfix.site.copies import Copies
-from soundfix.site.corrections import Corrections
-from soundfix.site.debts import Debts
-from soundfix.site.doubts import Doubt
-from soundfix.site.epoch import Epoch
-from soundfix.site.history import Batch, Head, History
+from soundfix.site.backfill.backfill import Backfill
+from soundfix.site.backfill.backfill_queue import BackfillQueue
+from soundfix.site.backfill.copies import Copies
+from soundfix.site.backfill.corrections import Corrections
+from soundfix.site.backfill.invalidated import spoiled_since
+from soundfix.site.backfill.misreadings import Misreadings
+from soundfix.site.backfill.unread_reports import Doubt
+from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.dating.narrowing import Narrowing
+from soundfix.site.dating.outages import Outages
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.places import Places
+from soundfix.site.feed.arbiter import Arbiter
+from soundfix.site.feed.bursts import Bursts
+from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.lone_pairs import LonePairs
+from soundfix.site.feed.published import Published
+from soundfix.site.feed.refit import read_reports, refit
+from soundfix.site.feed.unplaced import Unplaced
+from soundfix.site.feed.unsettled import Unsettled
+from soundfix.site.feed.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
+from soundfix.site.health.reachability import Verdicts
+from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
-from soundfix.site.labels import Labels
-from soundfix.site.live_spans import LiveSpans
-from soundfix.site.lone_pairs import LonePairs
-from soundfix.site.misreadings import Misreadings
-from soundfix.site.narrowing import Narrowing
-from soundfix.site.outages import Outages
-from soundfix.site.parts import Plan
-from soundfix.site.pen import Pen
-from soundfix.site.places import Places
-from soundfix.site.published import Published
-from soundfix.site.reachability import Verdicts
-from soundfix.site.refit import read_reports, refit
-from soundfix.site.regions import is_news
+from soundfix.site.parts.parts import Plan
 from soundfix.site.speaker import Track
-from soundfix.site.spoiled import spoiled_since
-from soundfix.site.unplaced import Unplaced
-from soundfix.site.unsettled import Unsettled
-from soundfix.site.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
+from soundfix.site.storage.history import Batch, Head, History
+from soundfix.site.storage.labels import Labels
 
 _CHECKPOINT_S = 10.0
 # A sound's reports are decided on within this long of the first, so older ones are done with.
@@ -97,9 +97,9 @@ class Checkpoint(Guidance, msgspec.Struct, frozen=True):
 
     done_report_id: int = 0
     """Every earlier report is on the feed, or is of no use, or is in `debts` or `doubts`."""
-    debts: Debts = {}
+    debts: BackfillQueue = {}
     doubts: list[Doubt] = []
-    suspects: Debts = {}
+    suspects: BackfillQueue = {}
     """`Misreadings.suspects`."""
     epoch: int = 0
     """The reports that the epochs up to this one have shown to be spoiled are done with, or are owed."""
@@ -136,23 +136,23 @@ class Leader:
         self._history = history
         self._checkpoint = Checkpoint.decode(head.checkpoint)
         self._published, self._spans = published, spans
-        self._pen = Pen(head, roster, labels, spans, self._published)
-        self._pen.degraded = {state.region for state in head.regions if state.state == "degraded"}
+        self._feed_writer = FeedWriter(head, roster, labels, spans, self._published)
+        self._feed_writer.degraded = {state.region for state in head.regions if state.state == "degraded"}
         self._jobs, checkpoint = Jobs(history, executor, workers, epoch), self._checkpoint
-        arbiter, pen = self._new_arbiter(), self._pen
+        arbiter, feed_writer = self._new_arbiter(), self._feed_writer
         corrections = Corrections(published, arbiter, self._refit, self._jobs, self._owe_reports)
-        self.withdrawals = Withdrawals(history, pen, corrections, self._refit, checkpoint.withdrawals)
+        self.withdrawals = Withdrawals(history, feed_writer, corrections, self._refit, checkpoint.withdrawals)
         self._misreadings = Misreadings(
-            history, pen, self._jobs, corrections, self._refit, checkpoint.suspects
+            history, feed_writer, self._jobs, corrections, self._refit, checkpoint.suspects
         )
-        copies = Copies(pen, self._jobs, corrections)
+        copies = Copies(feed_writer, self._jobs, corrections)
         self.backfill = Backfill(
             self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
         )
-        self.narrowing = Narrowing(published, pen, spans)
+        self.narrowing = Narrowing(published, feed_writer, spans)
         self._lone_pairs = LonePairs()
-        self._unsettled = Unsettled(history, published, pen, checkpoint.settled_cursor)
-        self._unplaced = Unplaced(roster, pen, published, self.withdrawals)
+        self._unsettled = Unsettled(history, published, feed_writer, checkpoint.settled_cursor)
+        self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
         self._epoch = epoch
         self._epoch_in_force = head.epoch
         self._regions = head.regions
@@ -191,7 +191,7 @@ class Leader:
 
     def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
         """Take the present withdrawals, which every locator knows of before it reads the next report."""
-        self._pen.wide.clear()
+        self._feed_writer.wide.clear()
         for each in self.withdrawals.take(withdrawals, next_report_id):
             arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
             self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
@@ -202,9 +202,9 @@ class Leader:
         if epoch is not self._epoch:
             self._owe_since(self._epoch, epoch)
         self._epoch = self._jobs.epoch = epoch
-        self._pen.epoch, self._now_s = epoch.number, now_s
+        self._feed_writer.epoch, self._now_s = epoch.number, now_s
         if now_s is not None:
-            self._pen.advance(now_s)
+            self._feed_writer.advance(now_s)
 
     def _owe_missed_epochs(self, head: Head) -> None:
         """Owe what the last leader owed for the epochs after its checkpoint, and for any it never had."""
@@ -222,7 +222,7 @@ class Leader:
         for arrays, first_id, stop_id, misread_s, lingers in spoiled:
             self.backfill.owe(arrays, first_id, stop_id)
             if lingers:
-                faded_s = self._pen.now_s + _AFTERMATH_S
+                faded_s = self._feed_writer.now_s + _AFTERMATH_S
                 self._aftermaths.append(_Aftermath(faded_s, arrays, stop_id, earlier.number))
             if misread_s is not None and first_id < stop_id:
                 for array in arrays:
@@ -242,12 +242,12 @@ class Leader:
             self._reconcile(turn, proposals)
         for proposal in proposals:
             if self._now_s is None:
-                self._pen.advance(proposal.decided_s)
+                self._feed_writer.advance(proposal.decided_s)
             self._follow(turn, proposal, solved)
 
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
-        self._pen.advance(now_s)
+        self._feed_writer.advance(now_s)
         self._unplaced.tell(bursts, places, self._epoch)
 
     def do_chores(
@@ -269,8 +269,8 @@ class Leader:
         self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()
-        self._pen.degraded = {state.region for state in states if state.state == "degraded"}
-        self._pen.outages = Outages(epoch, verdicts.unreachable)
+        self._feed_writer.degraded = {state.region for state in states if state.state == "degraded"}
+        self._feed_writer.outages = Outages(epoch, verdicts.unreachable)
         if _conditions(states) != _conditions(self._regions):
             self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
@@ -298,8 +298,8 @@ class Leader:
 
     def finish(self, now_s: float, heard_s: float) -> Batch | None:
         """Take a step of the backfill, and return the batch if there is anything to commit."""
-        pen = self._pen
-        pen.advance(now_s)
+        feed_writer = self._feed_writer
+        feed_writer.advance(now_s)
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
             self.backfill.work(heard_s)
@@ -310,23 +310,23 @@ class Leader:
             if self.withdrawals.work():
                 self._checkpoint_s = -math.inf
         if not (
-            pen.written
+            feed_writer.written
             or self._regions_changed
             or self._checkpoint_changed
-            or pen.epoch != self._epoch_in_force
+            or feed_writer.epoch != self._epoch_in_force
         ):
             return None
         regions = self._regions if self._regions_changed else None
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
-        batch = Batch(pen.epoch, pen.now_s, pen.written, regions, checkpoint)
-        self._unsettled.note(pen.written)
-        self._lone_pairs.note(pen.written)
-        pen.written, self._epoch_in_force = [], pen.epoch
+        batch = Batch(feed_writer.epoch, feed_writer.now_s, feed_writer.written, regions, checkpoint)
+        self._unsettled.note(feed_writer.written)
+        self._lone_pairs.note(feed_writer.written)
+        feed_writer.written, self._epoch_in_force = [], feed_writer.epoch
         self._regions_changed = self._checkpoint_changed = False
         return batch
 
     def _new_arbiter(self) -> Arbiter:
-        return ScreenedArbiter(self._published, self._pen, self._refit, self._screen)
+        return ScreenedArbiter(self._published, self._feed_writer, self._refit, self._screen)
 
     def _reconcile(self, turn: Turn, proposals: list[Proposal]) -> None:
         """Bring the feed up to some more of the tracks that a core followed before its turn.
@@ -363,7 +363,7 @@ class Leader:
             proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
         # A core that was paused or cut off may have taken that for an outage. Only the leader's word counts.
         is_pair = bool(proposal.report_ids) and proposal.fix is None
-        is_stray = is_pair and solved.region_names[proposal.region] not in self._pen.degraded
+        is_stray = is_pair and solved.region_names[proposal.region] not in self._feed_writer.degraded
         if not is_stray or turn.arbiter.has_event(proposal):
             turn.arbiter.follow(proposal, solved)
 

@@ -27,11 +27,11 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
-from soundfix.site.history import Batch
-from soundfix.site.memory import MemoryHistory, Shelf
-from soundfix.site.parts import MOST_PARTS, Parts, Run
+from soundfix.site.parts.parts import MOST_PARTS, Parts, Run
 from soundfix.site.recording import Recording
 from soundfix.site.site import Site
+from soundfix.site.storage.history import Batch
+from soundfix.site.storage.memory import MemoryHistory, Shelf
 
 _STEP_S = 0.5  # only for chores and backfill: each line is stamped with the moment of its own evidence
 # The time that one step of backfill, of 50 sounds, is taken to cost with its share of the association. At a

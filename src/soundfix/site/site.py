@@ -22,21 +22,21 @@ from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import widened
 from soundfix.model.tie import Tie
-from soundfix.site.bursts import Bursts
 from soundfix.site.chair import Chair
-from soundfix.site.deafness import Deafness
-from soundfix.site.epoch import Epoch
-from soundfix.site.history import Batch, History
-from soundfix.site.labels import Labels
+from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.places import Places
+from soundfix.site.feed.bursts import Bursts
+from soundfix.site.feed.published import Published
+from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
+from soundfix.site.health.deafness import Deafness
+from soundfix.site.health.reachability import Reachability
+from soundfix.site.health.regions import Regions
 from soundfix.site.leader import Guidance, Leader
-from soundfix.site.live_spans import LiveSpans
-from soundfix.site.parts import CUT_SHORT_S, Parts, part_of
-from soundfix.site.places import Places
-from soundfix.site.published import Published
-from soundfix.site.reachability import Reachability
-from soundfix.site.regions import Regions
+from soundfix.site.parts.parts import CUT_SHORT_S, Parts, part_of
 from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
-from soundfix.site.withdrawals import Withdrawn, without_withdrawn
+from soundfix.site.storage.history import Batch, History
+from soundfix.site.storage.labels import Labels
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.

@@ -11,7 +11,7 @@ from collections import OrderedDict
 import msgspec
 
 from soundfix.locate.proposal import Proposal
-from soundfix.site.parts import part_of
+from soundfix.site.parts.parts import part_of
 
 MEMORY_S = 10.0
 """How far back a turn's opening reaches. It is far longer than a takeover."""

@@ -6,11 +6,11 @@ from soundfix.calibrate.signs import Signs
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
-from soundfix.locate.runs import again, sweep
+from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
-from soundfix.site.epoch import Epoch
-from soundfix.site.reachability import Reachability
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.reachability import Reachability
 
 ENTRY_POINTS = {
     entry.__name__: entry

@@ -22,7 +22,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.kinds import kind_key
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
-from soundfix.site.repeats import among
+from soundfix.site.storage.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables

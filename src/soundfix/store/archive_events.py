@@ -13,8 +13,8 @@ import msgspec
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, Position
-from soundfix.site.history import Revision
-from soundfix.site.incidents import Incident, as_retracted, summarise
+from soundfix.site.feed.incidents import Incident, as_retracted, summarise
+from soundfix.site.storage.history import Revision
 from soundfix.store.archive import CHUNK_LINES, Archive, as_json
 from soundfix.store.atlas import atlas_of
 from soundfix.store.departures import departures_from
@@ -151,9 +151,9 @@ def founder_of(archive: Archive, incident: int) -> int | None:
 
 def _deserted(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident whose events have all gone to others. It is retracted, as of its founder's going."""
-    if (founder := founder_of(archive, incident)) is None:
+    if (initializer := founder_of(archive, incident)) is None:
         return None
-    name, event = make_id("i", incident), make_id("e", founder)
+    name, event = make_id("i", incident), make_id("e", initializer)
     if not (lines := revisions_of(archive, [event]).get(event)):
         return None  # Its newest line was lost to damage.
     steps = itertools.pairwise(line.location for line in lines)

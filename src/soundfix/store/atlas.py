@@ -14,7 +14,7 @@ from cachetools import LRUCache
 
 from soundfix.model.location import Location
 from soundfix.model.tie import Tie
-from soundfix.site.restating import LEAST_SHARED, Passage, Survey, has_moved
+from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage, has_moved
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import unseal
 from soundfix.store.fix_sets import TIES, KeptSet
@@ -57,7 +57,7 @@ class Atlas:
         self.epoch = 0
         """In force."""
         self._archive = archive
-        self._surveys: LRUCache[int, Survey] = LRUCache(_KEPT_PLACEMENTS, _cost)
+        self._surveys: LRUCache[int, EpochPlacements] = LRUCache(_KEPT_PLACEMENTS, _cost)
         self._passages: LRUCache[tuple[int, str], Passage | None] = LRUCache(_KEPT_PASSAGES)
         self._moved: LRUCache[int, bool] = LRUCache(_KEPT_PASSAGES)
         self._arrays: dict[str, int] = {}
@@ -152,11 +152,11 @@ class Atlas:
         )
         yield from {first + 2**power - 1 for power in range((last - first).bit_length())} | {epoch, last}
 
-    def survey(self, epoch: int) -> Survey:
+    def survey(self, epoch: int) -> EpochPlacements:
         """Return the survey of an epoch. A number that a restore passed over gives the one before it."""
         if epoch not in self._surveys:
             stored = self._archive.select("SELECT max(epoch) FROM epochs WHERE epoch <= ?", epoch)[0][0] or 0
-            self._surveys[epoch] = Survey(self._archive.calibration(stored, _TABLES))
+            self._surveys[epoch] = EpochPlacements(self._archive.calibration(stored, _TABLES))
         return self._surveys[epoch]
 
     def _find_passage(self, epoch: int, frame: str) -> Passage | None:
@@ -180,5 +180,5 @@ class Atlas:
         return [self._arrays[name] for name in names if name in self._arrays]
 
 
-def _cost(survey: Survey) -> int:
+def _cost(survey: EpochPlacements) -> int:
     return min(len(survey) + _OVERHEAD_PLACEMENTS, _KEPT_PLACEMENTS // _LEAST_KEPT)

@@ -12,8 +12,8 @@ import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.report import REPORT
-from soundfix.site.repeats import IDENTITY, among
-from soundfix.site.withdrawals import is_reserve
+from soundfix.site.feed.withdrawals import is_reserve
+from soundfix.site.storage.repeats import IDENTITY, among
 from soundfix.store.blocks import join
 
 COPY = np.dtype(

@@ -33,7 +33,7 @@ class StoredEpoch:
     published_s: float
     calibration: Calibration
     widened: bool = True
-    """Whether its arrays' ellipses are those of `site/array_ellipse.py`. An epoch's lines never change, so
+    """Whether its arrays' ellipses are those of `array_ellipse.py`. An epoch's lines never change, so
     one that was stored by a release up to 0.4.0, or beside one, keeps that release's lines."""
 
 

@@ -10,7 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import HEARTBEAT
 from soundfix.model.report import Report, Roster
-from soundfix.site.withdrawals import Withdrawn, is_lost, is_reserve, is_withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn, is_lost, is_reserve, is_withdrawn
 from soundfix.store.archive import Archive
 
 # Measurements are stored to 16 bits, which is a little under five digits.

@@ -23,8 +23,8 @@ from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS, REPORT, Roster
 from soundfix.model.tables import recast, widened
-from soundfix.site.repeats import REPEAT, UNSURE, Repeats, among, first_copies
-from soundfix.site.withdrawals import without_withdrawn
+from soundfix.site.feed.withdrawals import without_withdrawn
+from soundfix.site.storage.repeats import REPEAT, UNSURE, Repeats, among, first_copies
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.copies import COPY, Original, not_in_reserve, originals_of

@@ -7,7 +7,7 @@ import msgspec
 
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, Position, RegionState
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.records import REPORTS_FIELD, cut_at_reports, decode_location
 
 MAX_PAGE = 1000

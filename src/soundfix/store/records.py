@@ -16,7 +16,7 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_KINDS, REPORT, Names, Report, Roster, tabulate
-from soundfix.site.history import Batch
+from soundfix.site.storage.history import Batch
 from soundfix.store.versions import FORMAT, check_format
 
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.

@@ -24,7 +24,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.site.withdrawals import is_reserve
+from soundfix.site.feed.withdrawals import is_reserve
 from soundfix.store.archive import CHUNK_REPORTS, Archive, connect, unpack_copies_block, unpack_reports_block
 from soundfix.store.archive_events import newest_cursors
 from soundfix.store.archive_files import ledger_after

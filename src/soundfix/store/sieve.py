@@ -9,7 +9,7 @@ import numpy as np
 from soundfix.model import earth
 from soundfix.model.calibration import Frame
 from soundfix.model.location import Location, Position
-from soundfix.site.restating import LEAST_SHARED, Points, Similarity
+from soundfix.site.epochs.restating import LEAST_SHARED, Points, Similarity
 from soundfix.store.atlas import Atlas
 from soundfix.store.queries import Box, Query, halves, holds
 

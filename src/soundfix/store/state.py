@@ -9,8 +9,8 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import extended
-from soundfix.site.history import Head
-from soundfix.site.repeats import MARK
+from soundfix.site.storage.history import Head
+from soundfix.site.storage.repeats import MARK
 from soundfix.store.records import CALIBRATOR, LEADER, Entry, SeatName
 
 NOBODY = 0

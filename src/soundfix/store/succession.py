@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
-from soundfix.site.incidents import Incident, agree
+from soundfix.site.feed.incidents import Incident, agree
 from soundfix.store.archive import Archive, as_json
 from soundfix.store.archive_events import BY_INCIDENT, founder_of, revisions_between, revisions_of
 from soundfix.store.departures import departures_from

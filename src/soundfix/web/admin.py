@@ -10,8 +10,8 @@ from aiohttp import web
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.model.report import Roster
-from soundfix.site.calibration_lines import ArrayLine, calibration_lines
-from soundfix.site.live_lines import Present, live_lines
+from soundfix.site.epochs.calibration_lines import ArrayLine, calibration_lines
+from soundfix.site.epochs.live_lines import Present, live_lines
 from soundfix.store.epochs import StoredEpoch
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, read_json, reply

@@ -10,8 +10,8 @@ from aiohttp import web
 from soundfix.formats.exports import ARRAY_COLUMNS, FORMATS, Format, flatten
 from soundfix.model.calibration import State
 from soundfix.model.errors import InputError
-from soundfix.site.calibration_lines import ArrayLine
-from soundfix.site.live_lines import Present, live_lines
+from soundfix.site.epochs.calibration_lines import ArrayLine
+from soundfix.site.epochs.live_lines import Present, live_lines
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.queries import MAX_PAGE
 from soundfix.web import params

@@ -11,7 +11,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.model.calibration import Calibration, State
-from soundfix.site.incidents import ALERT_KINDS
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 from soundfix.web.siblings import ORIGINS

@@ -17,7 +17,7 @@ from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, F
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
 from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.web import params

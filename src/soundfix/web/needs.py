@@ -8,8 +8,8 @@ from typing import NoReturn
 from aiohttp import web
 
 from soundfix.cluster.service import Service
-from soundfix.site.epoch import Epoch
-from soundfix.site.needs import Needs, find_needs
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.health.needs import Needs, find_needs
 from soundfix.web.calls import SERVICE, Calls, reply
 
 _LOOK_EVERY_S = 60.0

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from soundfix.model.report import Report
-from soundfix.site.calibration_lines import ArrayLine
+from soundfix.site.epochs.calibration_lines import ArrayLine
 from soundfix.store.export import StoredReport
 from soundfix.web.calls import Call, Failure
 

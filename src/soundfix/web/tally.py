@@ -10,7 +10,7 @@ import shapely
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.sections import Section
 from soundfix.model.earth import METRES_A_DEGREE
-from soundfix.site.incidents import Incident
+from soundfix.site.feed.incidents import Incident
 
 VERDICTS = ("confirmed", "false", "seen", "none")
 _MOST_HOT_SPOTS = 1000  # more than a map can show apart

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from bench.geometry_problem import align
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.model.location import SIGMAS_95
 from tests.calibrate.solve import scene

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.solve.relief import _Lifted, is_blind, right_way_up
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.model.measurement import Sensing
 from tests.calibrate.solve.scene import clean_scene, noisy, square
 from tests.model.test_measurement import as_reported

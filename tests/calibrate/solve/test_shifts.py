@@ -6,7 +6,7 @@ import pytest
 from bench.geometry_problem import align
 from soundfix.calibrate.solve.problem import TIMEBASE, blank
 from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from tests.calibrate.solve.scene import START_S, clean_scene, noisy, square
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from bench.geometry_problem import errors, spoiled, true_problem
-from soundfix.calibrate.solve.steps import calibrate, fit_directions, fit_timing, refine
+from soundfix.calibrate.solve.stages import calibrate, fit_directions, fit_timing, refine
 from soundfix.simulator.truth import make_world
 from tests.calibrate.solve.scene import clean_scene, exact, noisy, ring, square
 

@@ -7,7 +7,7 @@ from bench.alternatives.stitchers import Joint, region_jacobians, written_out
 from bench.geometry_problem import spoiled
 from soundfix.calibrate.solve.descent import advanced
 from soundfix.calibrate.solve.priors import priors
-from soundfix.calibrate.solve.steps import joint_weighting, refine, refine_system
+from soundfix.calibrate.solve.stages import joint_weighting, refine, refine_system
 from soundfix.calibrate.solve.system import System, count_unknowns, split
 from soundfix.calibrate.solve.uncertainty import NUM_SAMPLES, settle
 from soundfix.calibrate.workers import InProcess

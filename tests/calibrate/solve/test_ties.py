@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from bench.geometry_problem import errors
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.ties import tie_rows
 from soundfix.calibrate.solve.uncertainty import assess
 from tests.calibrate.solve.scene import clean_scene, noisy

@@ -8,7 +8,7 @@ from bench.alternatives.stitchers import written_out
 from bench.geometry_honesty import whole_covariance_m2
 from bench.geometry_problem import align
 from soundfix.calibrate.solve import region
-from soundfix.calibrate.solve.steps import refine
+from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.solve.uncertainty import assess, bending_m2, settle, summarise
 from soundfix.model.location import SIGMAS_95

@@ -7,7 +7,7 @@ import numpy as np
 
 from soundfix.calibrate.link.guess import DRAWS, search
 from soundfix.calibrate.link.jobs import MapJobs, run_jobs
-from soundfix.calibrate.link.link import HEADING, LAG, LINK, PAIR, Hearing, ends_of, gather
+from soundfix.calibrate.link.link import HEADING, LAG, LINK, PAIR, RangeAndNoise, ends_of, gather
 from soundfix.calibrate.link.streams import Picks
 from soundfix.calibrate.link.weigh import refine
 from soundfix.model.arrays import Floats, Ints, Table
@@ -30,11 +30,11 @@ class _Job:
     picks: Picks
     runs: Ints
     links: Table
-    hearing: Hearing
+    hearing: RangeAndNoise
     searching: bool
 
 
-def fit_links(picks: Picks, candidates: Table, hearing: Hearing, map_jobs: MapJobs) -> Table:
+def fit_links(picks: Picks, candidates: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> Table:
     """Return the `LINK` that a search finds for each `CANDIDATE`. One that fails has no evidence."""
     links = np.zeros(len(candidates), LINK)
     links["first"], links["second"] = candidates["first"], candidates["second"]
@@ -42,13 +42,13 @@ def fit_links(picks: Picks, candidates: Table, hearing: Hearing, map_jobs: MapJo
     return _run(picks, links, hearing, map_jobs, searching=True)[0]
 
 
-def refit_links(picks: Picks, links: Table, hearing: Hearing, map_jobs: MapJobs) -> tuple[Table, Table]:
+def refit_links(picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> tuple[Table, Table]:
     """Refine links from their values, with no search. Return them and their `MATCH` rows."""
     return _run(picks, links, hearing, map_jobs, searching=False)
 
 
 def _run(
-    picks: Picks, links: Table, hearing: Hearing, map_jobs: MapJobs, *, searching: bool
+    picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs, *, searching: bool
 ) -> tuple[Table, Table]:
     def job(some: Table) -> _Job:
         nodes, runs = np.unique(ends_of(some), return_inverse=True)
@@ -74,7 +74,13 @@ def _fit_job(job: _Job) -> tuple[Table, Table]:
 
 @compiled
 def _fit_all(
-    picks: Table, starts: Ints, runs: Ints, links: Table, hearing: Hearing, draws: Floats, matches: Table
+    picks: Table,
+    starts: Ints,
+    runs: Ints,
+    links: Table,
+    hearing: RangeAndNoise,
+    draws: Floats,
+    matches: Table,
 ) -> int:
     """Fit the links in place, searching first if there are draws. Return the number of matches written."""
     room, count = np.empty(_MAX_PAIRS, PAIR), 0

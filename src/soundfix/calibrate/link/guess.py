@@ -16,7 +16,7 @@ from soundfix.calibrate.link.link import (
     LAG,
     ONSET_SIGMA_S,
     RANGE_SPREAD,
-    Hearing,
+    RangeAndNoise,
 )
 from soundfix.calibrate.link.streams import Singles
 from soundfix.model.arrays import Floats, Ints, Table
@@ -38,7 +38,7 @@ _SCORE_SIGMAS = 2.5
 
 
 @compiled
-def search(pairs: Table, hearing: Hearing, draws: Floats, value: Floats) -> bool:
+def search(pairs: Table, hearing: RangeAndNoise, draws: Floats, value: Floats) -> bool:
     """Write the best guess into `value`, at whose heading the pairs were gathered. Say if there was one."""
     if len(pairs) == 0:
         return False
@@ -78,7 +78,7 @@ def _urn(pairs: Table, lag_s: float, range_s: float) -> Ints:
 
 
 @compiled
-def _solve_triple(a: Table, b: Table, c: Table, hearing: Hearing, guess: Singles) -> bool:
+def _solve_triple(a: Table, b: Table, c: Table, hearing: RangeAndNoise, guess: Singles) -> bool:
     """Write the change of heading, the baseline and the lag that three pairs give, if all can be true."""
     x, y = a["cos"] / a["half_cos"], a["sin"] / a["half_cos"]
     xb, yb = b["cos"] / b["half_cos"] - x, b["sin"] / b["half_cos"] - y
@@ -104,7 +104,7 @@ def _solve_triple(a: Table, b: Table, c: Table, hearing: Hearing, guess: Singles
 
 
 @compiled
-def _score(pairs: Table, guesses: Singles, hearing: Hearing) -> Singles:
+def _score(pairs: Table, guesses: Singles, hearing: RangeAndNoise) -> Singles:
     """Return a smooth count of the pairs near each guess. Guesses are the inner loop, which vectorises."""
     single = np.float32
     score = np.zeros(_GUESSES, single)

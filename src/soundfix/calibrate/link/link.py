@@ -33,7 +33,7 @@ LINK = np.dtype(
         ("evidence", "f8"),  # the log of the likelihood ratio against chance, in nats
         ("all_round", "f8"),  # the part of that from the side on which it has fewest sounds
         ("shared", "f8"),  # the share of picks that match
-        ("range_s", "f8"),  # this and the next are as in `Hearing`
+        ("range_s", "f8"),  # this and the next are as in `RangeAndNoise`
         ("noise", "f8"),
         ("turned_heading_rad", "f8"),  # at which most of its matches would hold with `second` turned over
     ],
@@ -59,7 +59,7 @@ PAIR = np.dtype(
 )
 
 
-class Hearing(NamedTuple):
+class RangeAndNoise(NamedTuple):
     """What is assumed of a site. The defaults only start the learning."""
 
     range_s: float = 1.4

@@ -9,12 +9,9 @@ from soundfix.calibrate.link.fit import fit_links
 from soundfix.calibrate.link.frame import LinkedFrame
 from soundfix.calibrate.link.graph import LEAST_BASELINE_S, usual_baseline_s
 from soundfix.calibrate.link.jobs import MapJobs
-from soundfix.calibrate.link.link import CANDIDATE, Hearing, ends_of
+from soundfix.calibrate.link.link import CANDIDATE, RangeAndNoise, ends_of
 from soundfix.calibrate.link.network import Network
-from soundfix.calibrate.link.screen import screen
-from soundfix.calibrate.link.sides import choose_sides
-from soundfix.calibrate.link.streams import Picks, make_streams
-from soundfix.calibrate.link.survey import (
+from soundfix.calibrate.link.pose_graph import (
     Sketch,
     make_frame,
     near_candidates,
@@ -22,6 +19,9 @@ from soundfix.calibrate.link.survey import (
     slit_candidates,
     survey,
 )
+from soundfix.calibrate.link.screen import screen
+from soundfix.calibrate.link.sides import choose_sides
+from soundfix.calibrate.link.streams import Picks, make_streams
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # How far apart two clocks may be after centring on receipt; and, where receipt says nothing, two
@@ -86,12 +86,12 @@ def link_arrays(
     return sorted(frames, key=lambda frame: -len(frame.arrays))
 
 
-def _pilot(picks: Picks, map_jobs: MapJobs) -> Hearing:
+def _pilot(picks: Picks, map_jobs: MapJobs) -> RangeAndNoise:
     """Try a sample of streams at several ranges. Return what the most fruitful one suggests."""
     nodes = 2 * np.arange(0, len(picks), max(1, len(picks) // _PILOT_STREAMS))
-    best, best_nats = Hearing(), 0.0
+    best, best_nats = RangeAndNoise(), 0.0
     for factor in _RANGE_FACTORS:
-        hearing = Hearing(range_s=factor * Hearing().range_s)
+        hearing = RangeAndNoise(range_s=factor * RangeAndNoise().range_s)
         found, _ = screen(picks, nodes, hearing.range_s, _CENTRED_LAG_S, _PILOT_PARTNERS, map_jobs)
         links = fit_links(picks, found, hearing, map_jobs)
         nats = float(np.maximum(links["evidence"] - SURE_NATS, 0.0).sum())
@@ -101,8 +101,8 @@ def _pilot(picks: Picks, map_jobs: MapJobs) -> Hearing:
 
 
 def _seek_if_fruitful(
-    network: Network, nodes: Ints, hearing: Hearing, max_lag_s: float, partners: int
-) -> Hearing:
+    network: Network, nodes: Ints, hearing: RangeAndNoise, max_lag_s: float, partners: int
+) -> RangeAndNoise:
     """Seek a sample of the nodes, and then the rest if enough of the sample have found company."""
     sampled = np.arange(len(nodes)) % max(1, len(nodes) * len(network.picks) // _SAMPLE_PAIRS) == 0
     before = _cluster_sizes(network)
@@ -113,7 +113,9 @@ def _seek_if_fruitful(
     return _seek(network, nodes[~sampled], hearing, max_lag_s, partners)
 
 
-def _seek(network: Network, nodes: Ints, hearing: Hearing, max_lag_s: float, partners: int) -> Hearing:
+def _seek(
+    network: Network, nodes: Ints, hearing: RangeAndNoise, max_lag_s: float, partners: int
+) -> RangeAndNoise:
     """Screen the nodes and fit their partners. Return what has been learned of the site."""
     found, rank = screen(network.picks, nodes, hearing.range_s, max_lag_s, partners, network.map_jobs)
     for low, high in itertools.pairwise(_RANKS):
@@ -124,7 +126,7 @@ def _seek(network: Network, nodes: Ints, hearing: Hearing, max_lag_s: float, par
     return hearing
 
 
-def _seek_deeper(network: Network, hearing: Hearing, max_lag_s: float) -> None:
+def _seek_deeper(network: Network, hearing: RangeAndNoise, max_lag_s: float) -> None:
     """Fit lower-ranked partners of the streams outside the largest cluster, until they have joined it."""
     partners = min(len(network.picks) // _STREAMS_A_PARTNER, _MOST_PARTNERS)
     if partners <= _RANKS[-1]:
@@ -136,7 +138,7 @@ def _seek_deeper(network: Network, hearing: Hearing, max_lag_s: float) -> None:
         network.add(found[due & ~_in_largest(network)[found["first"] // 2]], hearing)
 
 
-def _close_loops(network: Network, hearing: Hearing) -> Sketch | None:
+def _close_loops(network: Network, hearing: RangeAndNoise) -> Sketch | None:
     """Fit the pairs that the map puts near. Return a sketch of a large cluster, if one still holds.
 
     In a large cluster, each round zips the slits further up.
@@ -161,13 +163,13 @@ def _in_largest(network: Network) -> Mask:
     return np.asarray(cluster == np.bincount(cluster).argmax())
 
 
-def _learn(links: Table, hearing: Hearing) -> Hearing:
+def _learn(links: Table, hearing: RangeAndNoise) -> RangeAndNoise:
     sure = links["evidence"] >= SURE_NATS
     if np.count_nonzero(sure) < _LINKS_TO_LEARN:
         return hearing
     # Sure links are the cleanest, and assuming too little noise loses more links than too much.
     noise = max(1.0, float(np.median(links["noise"][sure])))
-    return Hearing(float(np.median(links["range_s"][sure])), noise)
+    return RangeAndNoise(float(np.median(links["range_s"][sure])), noise)
 
 
 def _unsettled(network: Network) -> Ints:

@@ -15,7 +15,7 @@ from soundfix.calibrate.link.link import (
     LAG,
     LINK,
     UNKNOWNS,
-    Hearing,
+    RangeAndNoise,
     baselines,
     candidates,
     ends_of,
@@ -52,14 +52,14 @@ class Network:
         self._keys, self._by_key = np.array([-1]), np.array([-1])
         self._grown = np.zeros(0, np.int64)
 
-    def add(self, found: Table, hearing: Hearing) -> None:
+    def add(self, found: Table, hearing: RangeAndNoise) -> None:
         """Fit some candidates, then the neighbours' neighbours that they lead to, until none is new."""
         while len(found):
             links = self._improving(fit_links(self.picks, found, hearing, self.map_jobs))
             new = self._append(right_way_up(self.picks, links, hearing, self.map_jobs))
             found = self._extend(new, hearing)
 
-    def add_untried(self, found: Table, hearing: Hearing) -> None:
+    def add_untried(self, found: Table, hearing: RangeAndNoise) -> None:
         """Add those candidates that have no link yet and that growing has not tried."""
         found = found[self._find(found["first"], found["second"]) < 0]
         self.add(self._untried(found, np.zeros(len(found)), hearing), hearing)
@@ -101,7 +101,7 @@ class Network:
         known = np.append(self.links["evidence"], 0.0)[self._find(links["first"], links["second"])]
         return np.asarray(links[links["evidence"] > _IMPROVEMENT * known])
 
-    def _extend(self, new: Ints, hearing: Hearing) -> Table:
+    def _extend(self, new: Ints, hearing: RangeAndNoise) -> Table:
         """Record the triangles that new links close. Return candidates for those that they leave open."""
         if not len(new):
             return np.zeros(0, CANDIDATE)
@@ -120,7 +120,7 @@ class Network:
         near = np.abs(baseline_s) < _REACH_RANGES * hearing.range_s
         return self._untried(found[near], self.links["evidence"][path[near]].min(axis=1), hearing)
 
-    def _untried(self, found: Table, merit: Floats, hearing: Hearing) -> Table:
+    def _untried(self, found: Table, merit: Floats, hearing: RangeAndNoise) -> Table:
         """Return each pair's best candidate. It is tried again only at another lag, as after a wrong link."""
         lag = np.round(found["lag_s"] * np.sign(found["second"] - found["first"]) / hearing.range_s)
         keys = self._key(found["first"], found["second"]) * _LAG_KEYS + lag.astype(np.int64) % _LAG_KEYS

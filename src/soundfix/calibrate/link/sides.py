@@ -11,7 +11,7 @@ from scipy.sparse.csgraph import minimum_spanning_tree
 from soundfix.calibrate.link.bind import LIKELY_NATS, best_of_each, components
 from soundfix.calibrate.link.fit import fit_links
 from soundfix.calibrate.link.jobs import MapJobs
-from soundfix.calibrate.link.link import LAG, Hearing, candidates, ends_of, reread
+from soundfix.calibrate.link.link import LAG, RangeAndNoise, candidates, ends_of, reread
 from soundfix.calibrate.link.streams import Picks
 from soundfix.model.arrays import Mask, Table
 
@@ -27,7 +27,7 @@ def _turned(links: Table) -> Mask:
     return np.asarray((links["first"] + links["second"]) % 2 == 1)
 
 
-def right_way_up(picks: Picks, links: Table, hearing: Hearing, map_jobs: MapJobs) -> Table:
+def right_way_up(picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> Table:
     """Return each link or its mirror image, where one clearly beats the other."""
     plain = ~_turned(links) & (links["all_round"] >= _PLAIN_NATS)
     tested = links[~plain]

@@ -18,7 +18,7 @@ from soundfix.calibrate.link.link import (
     ONSET_SIGMA_S,
     RANGE_SPREAD,
     UNKNOWNS,
-    Hearing,
+    RangeAndNoise,
     solve_small,
 )
 from soundfix.model.arrays import Floats, Table
@@ -50,7 +50,7 @@ _MATCHES, _LATE_CHI2, _NEARNESS_GRADIENT, _NEARNESS_INFORMATION = range(4)
 
 
 @compiled
-def refine(pairs: Table, picks: float, hearing: Hearing, link: Table) -> None:
+def refine(pairs: Table, picks: float, hearing: RangeAndNoise, link: Table) -> None:
     """Fill in a link from the value at which the pairs were gathered. `picks` is each node's weight."""
     value, gathered_rad = link["value"], link["value"][HEADING]
     link["range_s"], link["noise"], link["shared"] = hearing.range_s, hearing.noise, _SHARED
@@ -74,7 +74,7 @@ def refine(pairs: Table, picks: float, hearing: Hearing, link: Table) -> None:
 
 
 @compiled
-def _start_from_priors(link: Table, hearing: Hearing, gradient: Floats) -> None:
+def _start_from_priors(link: Table, hearing: RangeAndNoise, gradient: Floats) -> None:
     """Only the drift's prior pulls. The others keep the system regular when all matches lie one way."""
     information = link["information"]
     information.fill(0.0)
@@ -127,7 +127,7 @@ def _expect(pairs: Table, turn_rad: float, noise: float, link: Table, gradient: 
 
 
 @compiled
-def _next_range_s(link: Table, sums: Floats, hearing: Hearing) -> float:
+def _next_range_s(link: Table, sums: Floats, hearing: RangeAndNoise) -> float:
     """Take a step in the range's reciprocal, in which the parallax is linear."""
     range_s = link["range_s"]
     # Half of all matches lie too near the baseline to tell a range.

@@ -21,7 +21,7 @@ from soundfix.calibrate.resect.case import (
     Case,
     Guess,
 )
-from soundfix.locate.kernel import Record, kernel
+from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.measurement import (

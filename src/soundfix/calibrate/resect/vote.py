@@ -15,7 +15,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.resect.case import Guess, RoughClock
 from soundfix.calibrate.resect.fit import EARSHOT, heard_share
 from soundfix.calibrate.resect.level import levelling
-from soundfix.locate.kernel import kernel
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import compiled
 

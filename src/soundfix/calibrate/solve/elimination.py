@@ -20,8 +20,8 @@ from soundfix.calibrate.solve.measurement import (
     Singles,
 )
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
-from soundfix.locate.inverse import invert
-from soundfix.locate.kernel import kernel
+from soundfix.locate.kernels.inverse import invert
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.jit import compiled
 

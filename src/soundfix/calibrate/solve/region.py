@@ -7,6 +7,7 @@ with a worker for the length of a solve, and only vectors over its own nodes tra
 import numpy as np
 from scipy import sparse
 
+from soundfix.calibrate.solve.coarse_space import NUM_MODES, reduce_to_modes
 from soundfix.calibrate.solve.elimination import diagonal_blocks, eliminate, invert_sounds
 from soundfix.calibrate.solve.measurement import (
     AIR_SIZE,
@@ -20,7 +21,6 @@ from soundfix.calibrate.solve.measurement import (
     measure_times,
 )
 from soundfix.calibrate.solve.problem import RESIDUAL
-from soundfix.calibrate.solve.stitch import NUM_MODES, reduce_to_modes
 from soundfix.calibrate.solve.surroundings import survey
 from soundfix.model.arrays import Floats, Ints, Table
 

@@ -12,11 +12,11 @@ from scipy import sparse
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.solve.blocks import ArrayBlocks
+from soundfix.calibrate.solve.coarse_space import NUM_MODES, Stitch, patch_modes
 from soundfix.calibrate.solve.measurement import AIR_SIZE, NODE, NODE_SIZE, State, Weighting
 from soundfix.calibrate.solve.partition import cut
 from soundfix.calibrate.solve.problem import RESIDUAL, Problem
 from soundfix.calibrate.solve.region import Region
-from soundfix.calibrate.solve.stitch import NUM_MODES, Stitch, patch_modes
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Ints, Table
 

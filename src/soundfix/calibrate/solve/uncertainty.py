@@ -9,12 +9,12 @@ import numpy as np
 from scipy import sparse
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.solve.coarse_space import similarity_modes
 from soundfix.calibrate.solve.crests import weigh_crests
 from soundfix.calibrate.solve.descent import fitting_spread
 from soundfix.calibrate.solve.priors import priors
 from soundfix.calibrate.solve.problem import Problem, Uncertainty
-from soundfix.calibrate.solve.steps import joint_weighting
-from soundfix.calibrate.solve.stitch import similarity_modes
+from soundfix.calibrate.solve.stages import joint_weighting
 from soundfix.calibrate.solve.system import System, split
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Floats, Ints, Table

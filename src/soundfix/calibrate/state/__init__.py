@@ -1,1 +1,1 @@
-"""What the calibrator knows: the chart, the sounds that it has heard, and the work done."""
+"""What the calibrator knows: the working map, the sounds that it has heard, and the work done."""

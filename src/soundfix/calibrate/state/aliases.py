@@ -6,7 +6,7 @@ a witness. The other's reports count as heartbeats, until it has gone on alone.
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
@@ -23,21 +23,21 @@ _NAME = np.dtype([("num_copies", "i8"), ("num_alone", "i8")])
 
 
 class Aliases:
-    """Keeps the chart's `second_name` flags."""
+    """Keeps the working map's `second_name` flags."""
 
-    def __init__(self, chart: Chart) -> None:
-        self._chart, self._slots = chart, np.zeros(_SLOTS, _SLOT)
-        self._names = np.zeros(len(chart.arrays), _NAME)
-        self._names["num_copies"] = _COPIES * chart.arrays["second_name"]
+    def __init__(self, working_map: WorkingMap) -> None:
+        self._working_map, self._slots = working_map, np.zeros(_SLOTS, _SLOT)
+        self._names = np.zeros(len(working_map.arrays), _NAME)
+        self._names["num_copies"] = _COPIES * working_map.arrays["second_name"]
 
     def sift(self, reports: Table, tied: Ints) -> Table:
         """Return `REPORT` rows with those of second names made heartbeats, and leave such names unplaced.
 
         Of two names, the one that has a place is kept; or else one of those that are `tied`, or the older.
         """
-        chart = self._chart
-        chart.know_arrays(int(reports["array"].max(initial=-1)) + 1)
-        watched = chart.arrays
+        working_map = self._working_map
+        working_map.know_arrays(int(reports["array"].max(initial=-1)) + 1)
+        watched = working_map.arrays
         if (num_new := len(watched) - len(self._names)) > 0:
             self._names = joined(self._names, np.zeros(num_new, _NAME))
         standing = 2 * (watched["placement"] != NO_ROW)
@@ -46,7 +46,9 @@ class Aliases:
         _compare(_digests(aimed), aimed["array"].astype(np.int64), standing, self._slots, self._names)
         second: Mask = self._names["num_copies"] >= _COPIES
         if len(found := np.flatnonzero(second & ~watched["second_name"])):
-            chart.unplace(found, float(reports["received_s"][-1]), int(reports["id"][0]), Reason.UNLINKED)
+            working_map.unplace(
+                found, float(reports["received_s"][-1]), int(reports["id"][0]), Reason.UNLINKED
+            )
         watched["second_name"] = second
         if (copies := second[reports["array"]]).any():
             reports = reports.copy()

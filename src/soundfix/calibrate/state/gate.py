@@ -14,7 +14,7 @@ more spots have sounded.
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Refusal
 
@@ -37,14 +37,14 @@ _SPOT_RAD, _SPOT_LOG_RANGE = 0.4, 0.6  # sounds in one such cell round an array 
 _CELLS = 64  # more than there are of either, at any range on the Earth
 
 
-def admit(chart: Chart, rows: Ints, supported: Mask, bending_m2: Floats, checked: Mask) -> Mask:
+def admit(working_map: WorkingMap, rows: Ints, supported: Mask, bending_m2: Floats, checked: Mask) -> Mask:
     """Show those of some placements of one frame that pass. Return the ones that lack only a check.
 
     `supported` says which rest on enough sounds, and `bending_m2` how the map bends where each stands.
     `checked` says whose sounds were matched with a map that a solve had already made firm there.
     """
-    placements = chart.placements
-    candidates, frames = placements[rows], chart.frame_of_placements()
+    placements = working_map.placements
+    candidates, frames = placements[rows], working_map.frame_of_placements()
     context = np.flatnonzero(frames == frames[rows[0]])
     whole_m2 = placements["bending_covariance_m2"].copy()
     whole_m2[rows] = bending_m2
@@ -58,13 +58,17 @@ def admit(chart: Chart, rows: Ints, supported: Mask, bending_m2: Floats, checked
     if placements["shown"][context].sum() + passed.sum() < _MIN_SHOWN:
         refusals[passed], passed[:] = Refusal.LOOSE_MAP, False
     shown = (candidates["shown"] | passed) & (candidates["position_sigma_m"] < _WITHDRAWN_SIGMA_M)
-    chart.show(rows, shown, refusals)
+    working_map.show(rows, shown, refusals)
     return np.asarray(~shown & (refusals == Refusal.UNCHECKED))
 
 
-def confirm(chart: Chart, rows: Ints | int, num_spots: Floats | float, unrivalled: bool = False) -> None:
+def confirm(
+    working_map: WorkingMap, rows: Ints | int, num_spots: Floats | float, unrivalled: bool = False
+) -> None:
     """Confirm those of some placements that so many distinct spots bear out."""
-    chart.placements["provisional"][rows] &= num_spots < (CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS)
+    working_map.placements["provisional"][rows] &= num_spots < (
+        CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS
+    )
 
 
 def count_spots(paths_m: Floats, placement: Ints, num_placements: int) -> Floats:

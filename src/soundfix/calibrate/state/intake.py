@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from soundfix.calibrate.state.boots import Boots, end_boots
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.jumps import Jumps
-from soundfix.calibrate.state.leads import Leads
+from soundfix.calibrate.clocks.receipts.boots import Boots, end_boots
+from soundfix.calibrate.clocks.receipts.jumps import Jumps
+from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
+from soundfix.calibrate.clocks.receipts.receipt_offsets import Leads
 from soundfix.calibrate.state.namesakes import Namesakes
-from soundfix.calibrate.state.radio import LONGEST_DELAY_S
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
@@ -28,16 +28,20 @@ _REBOOTED = int(Reason.REBOOTED)
 
 
 class Intake:
-    """Keeps the recent reports, without heartbeats, and brings the chart's arrays up to date with them."""
+    """Keeps the recent reports, without heartbeats, and brings the map's arrays up to date with them."""
 
-    def __init__(self, chart: Chart) -> None:
-        self._chart = chart
+    def __init__(self, working_map: WorkingMap) -> None:
+        self._working_map = working_map
         self._recent = Recent(REPORT)
         self.last_id = -1
-        self.jumps, self.leads, self._namesakes = Jumps(chart), Leads(chart), Namesakes(chart)
-        self._boots = Boots(chart)
+        self.jumps, self.leads, self._namesakes = (
+            Jumps(working_map),
+            Leads(working_map),
+            Namesakes(working_map),
+        )
+        self._boots = Boots(working_map)
         self._barred = np.zeros(MAX_ARRAYS, bool)
-        self._barred[: len(chart.arrays)] = self._namesakes.shared
+        self._barred[: len(working_map.arrays)] = self._namesakes.shared
 
     @property
     def reports(self) -> Table:
@@ -47,14 +51,14 @@ class Intake:
         """Take `REPORT` rows in order of id."""
         if not len(reports):
             return
-        chart = self._chart
-        chart.know_arrays(int(reports["array"].max()) + 1)
+        working_map = self._working_map
+        working_map.know_arrays(int(reports["array"].max()) + 1)
         temperature_c = np.empty(len(reports))
         rebooted = np.zeros(len(reports), bool)
         begun = self._boots.begun(reports, self.leads.tolerance_s)
-        _note(reports, begun, chart.arrays, temperature_c, rebooted)
-        end_boots(chart, reports["array"][rebooted], reports["received_s"][rebooted])
-        chart.note_sensing(np.unique(reports["array"]))
+        _note(reports, begun, working_map.arrays, temperature_c, rebooted)
+        end_boots(working_map, reports["array"][rebooted], reports["received_s"][rebooted])
+        working_map.note_sensing(np.unique(reports["array"]))
         self.jumps.observe(reports)
         self.leads.observe(reports)
         self._discount_backlogs(int(reports["id"][0]))
@@ -62,22 +66,22 @@ class Intake:
         own_name = ~self._namesakes.shared[reports["array"]]
         for row in np.flatnonzero(rebooted & own_name).tolist():
             array, time_s = reports[["array", "received_s"]][row].item()
-            chart.changes.add(array, Reason.REBOOTED, time_s, int(begun[row]))
+            working_map.changes.add(array, Reason.REBOOTED, time_s, int(begun[row]))
         sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
-        self._recent.append(kept, _capacity(chart.arrays))
+        self._recent.append(kept, _capacity(working_map.arrays))
         self.last_id = int(reports["id"][-1])
 
     def bar_shared_names(self, now_s: float) -> None:
         """Leave each name that two devices share without a place, until one of them has it alone."""
-        chart, watched, shared = self._chart, self._chart.arrays, self._namesakes.shared
+        working_map, watched, shared = self._working_map, self._working_map.arrays, self._namesakes.shared
         watched["reason"][~shared & (watched["reason"] == Reason.SHARED_NAME)] = Reason.UNLINKED
         for array in np.flatnonzero(shared & ~self._barred[: len(shared)]).tolist():
-            chart.changes.add(array, Reason.SHARED_NAME, now_s)
+            working_map.changes.add(array, Reason.SHARED_NAME, now_s)
         self._barred[: len(shared)] = shared
         if shared.any():
-            chart.unplace(np.flatnonzero(shared), now_s, self.last_id + 1, Reason.SHARED_NAME)
+            working_map.unplace(np.flatnonzero(shared), now_s, self.last_id + 1, Reason.SHARED_NAME)
 
     def since(self, first_id: int) -> Table:
         """Return a view of the reports from this id on."""
@@ -103,21 +107,21 @@ class Intake:
 
     def since_change(self, arrays: Mask) -> Table:
         """Return the reports that some arrays have made in their present boots, each from its `since_id`."""
-        watched = self._chart.arrays
+        watched = self._working_map.arrays
         reports = self.of(arrays, int(watched["since_id"][arrays].min(initial=self.last_id + 1)))
         own = reports["boot"] == watched["boot"][reports["array"]]
         return reports.compress(own & (reports["id"] >= watched["since_id"][reports["array"]]))
 
     def of_present_runs(self, arrays: Mask, first_id: int) -> Table:
         """Return some arrays' reports from this id on, without those from before a reboot or a known step."""
-        watched, reports = self._chart.arrays, self.of(arrays, first_id)
+        watched, reports = self._working_map.arrays, self.of(arrays, first_id)
         stepped = (watched["stepped_array_time_s"] > -np.inf) & (watched["clock"] == NO_ROW)
         own = reports["boot"] == watched["boot"][reports["array"]]
         return reports.compress(own & (reports["id"] >= (stepped * watched["since_id"])[reports["array"]]))
 
     def silent(self, now_s: float) -> Mask:
         """Return, by array, whether it has stayed silent while others delivered."""
-        arrays = self._chart.arrays
+        arrays = self._working_map.arrays
         share = arrays["num_deliveries"] / np.maximum(arrays["last_id"] - arrays["first_id"], len(arrays))
         unheard = arrays["num_deliveries"] == 0
         missed = np.where(
@@ -131,7 +135,7 @@ class Intake:
 
     def _discount_backlogs(self, first_id: int) -> None:
         """No clock can be found while its backlog drains, so those reports must not use up the search."""
-        watched, holds = self._chart.arrays, self.leads.holds
+        watched, holds = self._working_map.arrays, self.leads.holds
         rising = (holds["first_id"] >= first_id) & (holds["gained_s"] > LONGEST_DELAY_S / 4)
         rising &= (watched["placement"] != NO_ROW) & (watched["clock"] == NO_ROW)
         counted = watched["num_reports"] - holds["count"] + 1 - _BACKLOG_REPORTS

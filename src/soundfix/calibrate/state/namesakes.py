@@ -11,9 +11,9 @@ goes over the values that the other has just used, in order, which also makes a 
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.radio import LONGEST_DELAY_S
-from soundfix.locate.kernel import kernel
+from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Reason
 from soundfix.model.jit import compiled
@@ -68,11 +68,11 @@ _NAME = np.dtype(
 
 
 class Namesakes:
-    """Knows which of a chart's names are shared."""
+    """Knows which of a working map's names are shared."""
 
-    def __init__(self, chart: Chart) -> None:
-        self._chart, self._names = chart, np.zeros(len(chart.arrays), _NAME)
-        self._names["shared"] = chart.arrays["reason"] == Reason.SHARED_NAME
+    def __init__(self, working_map: WorkingMap) -> None:
+        self._working_map, self._names = working_map, np.zeros(len(working_map.arrays), _NAME)
+        self._names["shared"] = working_map.arrays["reason"] == Reason.SHARED_NAME
 
     @property
     def shared(self) -> Mask:
@@ -81,7 +81,7 @@ class Namesakes:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id."""
-        if (num_new := len(self._chart.arrays) - len(self._names)) > 0:
+        if (num_new := len(self._working_map.arrays) - len(self._names)) > 0:
             self._names = joined(self._names, np.zeros(num_new, _NAME))
         _follow(reports, self._names)
 

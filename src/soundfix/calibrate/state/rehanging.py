@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
 from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats
 from soundfix.model.calibration import Handling, Reason
 
@@ -25,14 +25,16 @@ def turn_rad(one: Floats, other: Floats) -> float:
     return float(np.arccos(np.clip((np.trace(one @ other.T) - 1) / 2, -1, 1)))
 
 
-def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Chart, intake: Intake) -> None:
+def rehang(
+    array: int, axes: Floats, sigmas_rad: tuple[float, float], working_map: WorkingMap, intake: Intake
+) -> None:
     """Give an array that lacks a clock a new placement on its old spot, if it surely faces another way.
 
     `sigmas_rad` are those of the heading and the tilt of its `axes`.
     """
-    placed = chart.placements[[row := chart.arrays["placement"][array]]]
+    placed = working_map.placements[[row := working_map.arrays["placement"][array]]]
     if placed["handling"] == Handling.REMEASURED:
-        _face_again(row, axes, sigmas_rad, chart)
+        _face_again(row, axes, sigmas_rad, working_map)
         return
     old_axes, confirmed = placed["frame_from_array"][0].copy(), not placed["provisional"][0]
     turned_rad = turn_rad(axes, old_axes)
@@ -40,25 +42,25 @@ def rehang(array: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Cha
         placed["frame_from_array"] = axes
         placed["heading_sigma_rad"], placed["tilt_sigma_rad"] = sigmas_rad
         placed["position_sigma_m"] = placed["position_sigma_m"].clip(_CARRIED_SIGMA_M)
-        placed["from_s"] = note_handling(array, Reason.TURNED, chart, intake)
-        chart.changes.measure(array, 0.0, turned_rad)
-        chart.place(placed)
-        confirm(chart, chart.arrays["placement"][array], PLAIN_SPOTS * confirmed)
+        placed["from_s"] = note_handling(array, Reason.TURNED, working_map, intake)
+        working_map.changes.measure(array, 0.0, turned_rad)
+        working_map.place(placed)
+        confirm(working_map, working_map.arrays["placement"][array], PLAIN_SPOTS * confirmed)
 
 
-def _face_again(row: int, axes: Floats, sigmas_rad: tuple[float, float], chart: Chart) -> None:
+def _face_again(row: int, axes: Floats, sigmas_rad: tuple[float, float], working_map: WorkingMap) -> None:
     """Correct a placement that began with its array's turn, and the record of that turn."""
-    placements, placed = chart.placements, chart.placements[row]
+    placements, placed = working_map.placements, working_map.placements[row]
     placed["frame_from_array"], (placed["heading_sigma_rad"], placed["tilt_sigma_rad"]) = axes, sigmas_rad
     for old in placements[
         (placements["array"] == placed["array"]) & (placements["until_s"] == placed["from_s"])
     ]:
-        chart.changes.measure(int(placed["array"]), 0.0, turn_rad(axes, old["frame_from_array"]))
+        working_map.changes.measure(int(placed["array"]), 0.0, turn_rad(axes, old["frame_from_array"]))
 
 
-def note_handling(array: int, what: Reason, chart: Chart, intake: Intake) -> float:
+def note_handling(array: int, what: Reason, working_map: WorkingMap, intake: Intake) -> float:
     """Record that an array was moved or turned when it lost its clock, and return that time."""
-    since_id = int(chart.arrays["since_id"][array])
+    since_id = int(working_map.arrays["since_id"][array])
     since_s = float(intake.since(since_id)["received_s"][0])
-    chart.changes.add(array, what, since_s, since_id)
+    working_map.changes.add(array, what, since_s, since_id)
     return since_s

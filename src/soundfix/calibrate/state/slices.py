@@ -17,7 +17,7 @@ from soundfix.calibrate.workers import Workers, processes_for
 from soundfix.locate.batch import BATCH_OPTIONS, MATCH, SOUND, Sounds, associate
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
-from soundfix.locate.runs.handover import NO_RUNS
+from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.model.tables import joined, renumbering

@@ -11,12 +11,12 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.checking.bearings import SIGHTING, Facing, bearing_nats, layout_nats, sightings_of
-from soundfix.calibrate.checking.reboots import CHANCE_LOG_ODDS, DECIDED_NATS, JOINT_SOUNDS, LAYOUT_NATS
-from soundfix.calibrate.mending.queues import REACH_M
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.clocks.repair.queues import REACH_M
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.validate.bearings import SIGHTING, Facing, bearing_nats, layout_nats, sightings_of
+from soundfix.calibrate.validate.reboots import CHANCE_LOG_ODDS, DECIDED_NATS, JOINT_SOUNDS, LAYOUT_NATS
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, Handling, has_heading
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -85,47 +85,47 @@ class Absences:
         self._rows["back_s"][arrays[arrays < len(self._rows)]] = 0.0
 
     def sift(
-        self, reports: Table, chart: Chart, settled_s: float, effort: Effort
+        self, reports: Table, working_map: WorkingMap, settled_s: float, effort: Effort
     ) -> tuple[Table, Table, bool]:
-        """Weigh the sounds of the arrays that the chart marks, and clear in it those that are borne out.
+        """Weigh the sounds of the arrays that the map marks, and clear in it those that are borne out.
 
         Return the reports to learn from now, those to offer again, and whether any array was cleared.
         """
-        if not (marked := _marked(chart))[reports["array"]].any():
+        if not (marked := _marked(working_map))[reports["array"]].any():
             return reports, reports[:0], False
-        draft = replace(chart, placements=chart.placements.copy())
-        draft.placements["handling"][chart.placements["unproven"]] = Handling.TURNED
-        unaimed, aimed = (Hearing.of(reports, each, effort) for each in (draft, chart))
+        draft = replace(working_map, placements=working_map.placements.copy())
+        draft.placements["handling"][working_map.placements["unproven"]] = Handling.TURNED
+        unaimed, aimed = (Association.of(reports, each, effort) for each in (draft, working_map))
         done = unaimed.settled(settled_s)
-        self._clear(aimed.part(done).trusted(), chart, marked, is_aimed=True)
-        self._clear(unaimed.part(done).trusted(), chart, marked, is_aimed=False)
-        still, withheld = _marked(chart), done & marked[reports["array"]]
+        self._clear(aimed.part(done).trusted(), working_map, marked, is_aimed=True)
+        self._clear(unaimed.part(done).trusted(), working_map, marked, is_aimed=False)
+        still, withheld = _marked(working_map), done & marked[reports["array"]]
         held, reports = joined(self._held, reports.compress(withheld)), reports.compress(~withheld)
         self._held = held.compress(still[held["array"]])[-_MOST_HELD:]
         ready = joined(*(each.compress(~still[each["array"]]) for each in (held, reports)))
         waiting = reports.compress(still[reports["array"]])
         return ready.take(np.argsort(ready["id"])), waiting, bool((marked & ~still).any())
 
-    def _clear(self, heard: Hearing, chart: Chart, marked: Mask, *, is_aimed: bool) -> None:
+    def _clear(self, heard: Association, working_map: WorkingMap, marked: Mask, *, is_aimed: bool) -> None:
         """Clear the arrays round each sound that bears its `marked` hearers out."""
-        seen, placements = sightings_of(heard, chart, marked), chart.placements
+        seen, placements = sightings_of(heard, working_map, marked), working_map.placements
         for sound in np.argsort(heard.sounds["time_s"]).tolist():
             own = seen[heard.matches["sound"] == sound]
             by_times = not is_aimed and heard.sounds["log_odds"][sound] > CHANCE_LOG_ODDS
-            if own["rebooted"].any() and self._bears_out(own, chart, by_times):
-                self.confirm(near := np.flatnonzero(marked & chart.arrays_near(own["array"], REACH_M)))
-                rows = chart.arrays["placement"][near]
+            if own["rebooted"].any() and self._bears_out(own, working_map, by_times):
+                self.confirm(near := np.flatnonzero(marked & working_map.arrays_near(own["array"], REACH_M)))
+                rows = working_map.arrays["placement"][near]
                 placements["handling"][rows], placements["unproven"][rows] = Handling.NONE, False
 
-    def _bears_out(self, own: Table, chart: Chart, by_times: bool) -> bool:
+    def _bears_out(self, own: Table, working_map: WorkingMap, by_times: bool) -> bool:
         """Return whether one sound's bearings are as before, or its times and those before fit the layout.
 
         Only a sound that was placed surely and `by_times` alone can test the layout, or rough bearings.
         """
         hearers = own[own["rebooted"]]
-        nats = bearing_nats(hearers, chart.placements[chart.arrays["placement"][hearers["array"]]]).sum(
-            axis=0
-        )
+        nats = bearing_nats(
+            hearers, working_map.placements[working_map.arrays["placement"][hearers["array"]]]
+        ).sum(axis=0)
         if not by_times:
             return bool(nats[Facing.UNTOUCHED] > _AIMED_NATS)
         seen = self._seen = joined(self._seen, own)[-_MOST_HELD:]
@@ -146,7 +146,7 @@ class Absences:
         rows["beat_gap_s"][beating] = (rows["beat_s"] - first_s)[beating] / counts[beating]
 
 
-def _marked(chart: Chart) -> Mask:
+def _marked(working_map: WorkingMap) -> Mask:
     """Return, by array, whether its present placement is held back."""
-    rows = chart.arrays["placement"]
-    return np.asarray((rows != NO_ROW) & np.append(chart.placements["unproven"], False)[rows])
+    rows = working_map.arrays["placement"]
+    return np.asarray((rows != NO_ROW) & np.append(working_map.placements["unproven"], False)[rows])

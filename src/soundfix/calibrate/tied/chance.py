@@ -7,7 +7,7 @@ other reports of the saw point the same way as the one that was matched, and are
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
@@ -16,7 +16,7 @@ _STREAM_S, _STREAM_CHORD = 6.0, 0.2  # an array's reports of one saw are this ne
 _STREAMED_SHARE = 0.5  # of a sound's reports
 
 
-def without_chance_bangs(heard: Hearing, around: Table) -> Hearing:
+def without_chance_bangs(heard: Association, around: Table) -> Association:
     """Return the hearing without the sounds whose reports are mostly out of steady streams.
 
     `around` has the reports from just before and after it that no sound has been taken for.

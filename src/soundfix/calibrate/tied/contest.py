@@ -8,9 +8,9 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -38,7 +38,7 @@ class Contest:
             return False
         self._due_s, self._news = now_s + _GAP_S, False
         by_survey, by_sounds = (
-            len(Hearing.of(self._reports, Chart.resume(each), effort).trusted().reports)
+            len(Association.of(self._reports, WorkingMap.resume(each), effort).trusted().reports)
             for each in (surveyed, found)
         )
         return by_sounds > max(_LEAST_REPORTS, _REFUTING_RATIO * by_survey)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.growing.scale import assumed_speed, is_plausible
+from soundfix.calibrate.mapping.scale import assumed_speed, is_plausible
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.arrays import Table
 from soundfix.model.noise import Noise

@@ -9,7 +9,7 @@ import numpy as np
 from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
-from soundfix.calibrate.publishing.georeference import sigmas_m
+from soundfix.calibrate.georeference.georeference import sigmas_m
 from soundfix.calibrate.solve.partition import partition
 from soundfix.model import earth
 from soundfix.model.arrays import Mask, Table

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tied import known_sounds, lessons
 from soundfix.calibrate.tied.absences import Absences
 from soundfix.calibrate.tied.adjust import adjust
@@ -74,19 +74,19 @@ class Learner:
 
     def learn(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
         """Match the settled reports by the map as it stands. Return whether it has learned anything."""
-        chart, self._lesson_s = self._chart_of(calibration, now_s), now_s
+        working_map, self._lesson_s = self._chart_of(calibration, now_s), now_s
         self.unsettled, waiting, has_cleared = self._absences.sift(
-            self.unsettled, chart, now_s - self._settling_s(), effort
+            self.unsettled, working_map, now_s - self._settling_s(), effort
         )
-        has_learned = bool(len(self.unsettled)) and self._learn(chart, calibration, now_s, effort)
+        has_learned = bool(len(self.unsettled)) and self._learn(working_map, calibration, now_s, effort)
         self.unsettled = np.sort(joined(self.unsettled, waiting), order="id")
         return has_learned or has_cleared
 
-    def _learn(self, chart: Chart, calibration: Calibration, now_s: float, effort: Effort) -> bool:
+    def _learn(self, working_map: WorkingMap, calibration: Calibration, now_s: float, effort: Effort) -> bool:
         evidence = self._evidence
-        unaimed = 1 - float(has_heading(chart.placements).mean())
+        unaimed = 1 - float(has_heading(working_map.placements).mean())
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
-        hearing = Hearing.of(self.unsettled, chart, effort)
+        hearing = Association.of(self.unsettled, working_map, effort)
         done = hearing.settled(now_s - self._settling_s())
         around = joined(self._unmatched, hearing.reports[~done & (hearing.matches["sound"] == NO_ROW)])
         self.unsettled, heard = hearing.reports[~done], without_chance_bangs(hearing.part(done), around)
@@ -99,7 +99,7 @@ class Learner:
             self._learn_noise(heard, calibration)
             self._absences.confirm(heard.trusted().reports["array"])
         kept = lessons.worth_keeping(evidence, heard.sounds, trusted)
-        has_changed = self._set_misplaced_aside(heard, kept, chart, effort)
+        has_changed = self._set_misplaced_aside(heard, kept, working_map, effort)
         if not kept.any():
             return has_changed or bool(trusted.any())
         sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, self._receipts.usual_delay_s)
@@ -150,15 +150,17 @@ class Learner:
             for start in starts
         )
 
-    def _chart_of(self, calibration: Calibration, now_s: float) -> Chart:
-        chart = Chart.resume(calibration)
+    def _chart_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
+        working_map = WorkingMap.resume(calibration)
         # A heading that no sound has borne out may be wrong, and would then keep every sound from showing it.
-        chart.placements["heading_sigma_rad"][chart.placements["num_observations"] == 0] = UNKNOWN_HEADING_RAD
+        working_map.placements["heading_sigma_rad"][working_map.placements["num_observations"] == 0] = (
+            UNKNOWN_HEADING_RAD
+        )
         if self._receipts.true_clocks:
-            chart.clocks["reference_array_time_s"] = chart.clocks["updated_array_time_s"] = now_s
-        return chart
+            working_map.clocks["reference_array_time_s"] = working_map.clocks["updated_array_time_s"] = now_s
+        return working_map
 
-    def _learn_noise(self, heard: Hearing, calibration: Calibration) -> None:
+    def _learn_noise(self, heard: Association, calibration: Calibration) -> None:
         evidence = self._evidence
         learned = learn_noise(heard.reports, Sounds(heard.sounds, heard.matches), calibration)
         held = _TIMING_LAWS + _GROUND_LAWS * (len(evidence.sounds) < _SOUNDS_FOR_GROUND)
@@ -178,11 +180,13 @@ class Learner:
         """Keep reports that no sound explains, since a crew may yet enter the test sound that made them."""
         self._unmatched = joined(self._unmatched, reports)[-_MOST_REPORTS:]
 
-    def _set_misplaced_aside(self, heard: Hearing, tried: Mask, chart: Chart, effort: Effort) -> bool:
+    def _set_misplaced_aside(
+        self, heard: Association, tried: Mask, working_map: WorkingMap, effort: Effort
+    ) -> bool:
         """Take out of use the arrays that miss the sounds round them, or whose ties have slipped a row."""
-        evidence, tied, placements = self._evidence, self._plan.tied, chart.placements
+        evidence, tied, placements = self._evidence, self._plan.tied, working_map.placements
         self._slips.observe(heard)
-        arrays = self._slips.slipped(tied[tied["until_s"] == np.inf], chart.snapshot(), effort)
+        arrays = self._slips.slipped(tied[tied["until_s"] == np.inf], working_map.snapshot(), effort)
         if tried.any():
             range_m = float(evidence.noise.half_range_m[heard.sounds["kind"][tried]].min())
             missing = self._misses.misplaced(

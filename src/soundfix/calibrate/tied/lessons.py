@@ -3,7 +3,7 @@
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.tied.errors import LEAST_WEIGHT
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, SPOT_M, Evidence
 from soundfix.calibrate.tied.stations import present
@@ -45,7 +45,7 @@ def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
     return np.asarray(kept)
 
 
-def as_evidence(heard: Hearing, kept: Mask, regions: Table, usual_delay_s: float) -> tuple[Table, Ints]:
+def as_evidence(heard: Association, kept: Mask, regions: Table, usual_delay_s: float) -> tuple[Table, Ints]:
     """Return some of a hearing's sounds as `SOUND` rows, and for each report its row among them or NO_ROW."""
     found = heard.sounds[kept]
     sounds, air = recast(found, SOUND), regions[found["region"]]

@@ -7,7 +7,7 @@ which a search could judge its tie.
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import widened
@@ -25,7 +25,7 @@ class Misses:
     def __init__(self) -> None:
         self._counts = np.zeros(0, _COUNTS)
 
-    def misplaced(self, heard: Hearing, tried: Mask, placements: Table, range_m: float) -> Ints:
+    def misplaced(self, heard: Association, tried: Mask, placements: Table, range_m: float) -> Ints:
         """Count the `tried` sounds within this range of present placements, and return the arrays that fail.
 
         Each spot should be tried once, since its paths' errors repeat. An array that fails begins afresh.

@@ -10,8 +10,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import CLOCK_MEMORY_S
-from soundfix.calibrate.state.radio import QUANTILES
+from soundfix.calibrate.clocks.receipts.radio import QUANTILES
+from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s

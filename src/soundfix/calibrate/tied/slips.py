@@ -11,9 +11,9 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tied.neighbours import slipped_run
 from soundfix.calibrate.tied.stations import SAME_PLACE_M
 from soundfix.model.arrays import Floats, Ints, Table
@@ -49,7 +49,7 @@ class Slips:
         self._times = np.zeros(0, _TIME)
         self._gap = self._wanted = _FIRST_GAP
 
-    def observe(self, heard: Hearing) -> None:
+    def observe(self, heard: Association) -> None:
         timed = heard.matches["clock"] != NO_ROW
         self._reports = joined(self._reports, heard.reports[timed])[-_MOST_REPORTS:]
         self._matched = np.append(self._matched, heard.matches["sound"][timed] != NO_ROW)[-_MOST_REPORTS:]
@@ -106,8 +106,8 @@ class Slips:
             placements[name][placed] = rows[name][(listed + slip) % len(rows)]
         placements["heading_sigma_rad"] = UNKNOWN_HEADING_RAD
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self._reports))
-        chart = Chart.resume(replace(calibration, placements=placements))
-        heard = Hearing.of(np.sort(self._reports, order="id"), chart, effort).trusted()
+        working_map = WorkingMap.resume(replace(calibration, placements=placements))
+        heard = Association.of(np.sort(self._reports, order="id"), working_map, effort).trusted()
         sure = heard.sounds["support"] >= _LEAST_SUPPORT
         repeats = KDTree(heard.sounds["position_m"][:, :2]).query_pairs(_SPOT_M, output_type="ndarray")
         sure[repeats[:, 1]] = False

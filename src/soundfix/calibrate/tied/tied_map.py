@@ -10,8 +10,8 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from soundfix.calibrate.epochs.straying import Straying
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.publishing.straying import Straying
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied import known_sounds, tables
 from soundfix.calibrate.tied.absences import Absences

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.leads import MOST_DRIFT
-from soundfix.calibrate.tracking.receipts import receipt_sigma_s
+from soundfix.calibrate.clocks.filters.receipts import receipt_sigma_s
+from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
 from soundfix.model.jit import compiled
@@ -27,8 +27,8 @@ _RECORD = np.dtype(
 class Ages:
     """Receipts must not fall as ids rise, so an age takes its report back only as far as the one before."""
 
-    def __init__(self, chart: Chart) -> None:
-        self._chart, self._received_s = chart, -np.inf
+    def __init__(self, working_map: WorkingMap) -> None:
+        self._working_map, self._received_s = working_map, -np.inf
         self._records = np.zeros(0, _RECORD)
 
     def deducted(self, reports: Table) -> Table:
@@ -39,9 +39,9 @@ class Ages:
         """
         if (count := int(reports["array"].max(initial=-1)) + 1) > len(self._records):
             self._records = widened(self._records, count)
-        tolerance_s = self._chart.radio.tolerance_s
+        tolerance_s = self._working_map.radio.tolerance_s
         if (believed := _judge(reports, self._records, tolerance_s)).any():
-            reports, clocks = reports.copy(), self._chart.clocks[~self._chart.clocks["rough"]]
+            reports, clocks = reports.copy(), self._working_map.clocks[~self._working_map.clocks["rough"]]
             heard_s = reports["received_s"] - believed * reports["age_s"]
             rows, made_s = ClockIndex(recast(clocks, CLOCK)).read(reports)
             read = np.flatnonzero(rows != NO_ROW)

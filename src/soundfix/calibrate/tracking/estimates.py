@@ -1,8 +1,8 @@
-"""The chart's estimates of a clock and of a region's air, and the steps that any filter takes on them."""
+"""The map's estimates of a clock and of a region's air, and the steps that any filter takes on them."""
 
 import math
 
-from soundfix.locate.kernel import kernel
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Table
 
 # The air takes a random walk, in (m/s)² a second, that lets it follow a front within a minute or two.

@@ -4,8 +4,8 @@ Their errors are taken to be independent afterward, which makes the cost linear 
 busy site. A slow one needs `together`.
 """
 
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.estimates import (
     age_air,
     clock_covariance,
@@ -14,7 +14,7 @@ from soundfix.calibrate.tracking.estimates import (
     state_clock,
 )
 from soundfix.calibrate.tracking.judge import judge_sound, rows_by_sound
-from soundfix.locate.kernel import kernel
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 
@@ -27,13 +27,13 @@ _MOST_TAKEN = 0.98  # of a clock's variance, by one report; a robust weight can 
 _WIND_MEMORY_S = 900.0
 
 
-def follow(hearing: Hearing, landmarks: Table, chart: Chart) -> Table:
-    """Update the chart's clocks and air from trusted sounds, and their landmarks with what was solved.
+def follow(hearing: Association, landmarks: Table, working_map: WorkingMap) -> Table:
+    """Update the working map's clocks and air from trusted sounds, and their landmarks with what was solved.
 
     Return a `FOLLOWED` row for each report.
     """
-    rows, order, starts = rows_by_sound(hearing, landmarks, chart)
-    _follow_sounds(landmarks, starts, order, rows, chart.clocks, chart.regions)
+    rows, order, starts = rows_by_sound(hearing, landmarks, working_map)
+    _follow_sounds(landmarks, starts, order, rows, working_map.clocks, working_map.regions)
     return rows
 
 

@@ -1,6 +1,6 @@
 """The joint covariance of some neighbouring clocks and the air over them.
 
-The estimates stay in the chart, which also gets each clock's error against its neighbours. Unknowns are in
+The estimates stay in the map, which also gets each clock's error against its neighbours. Unknowns are in
 this order: every offset, every drift, the speed of sound, and the wind's two parts.
 """
 
@@ -11,7 +11,7 @@ import numpy as np
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.state.chart import Chart, array_time_s
+from soundfix.calibrate.state.working_map import WorkingMap, array_time_s
 from soundfix.calibrate.tracking.estimates import (
     AIR_WALK,
     LEAST_OFFSET_VARIANCE,
@@ -43,23 +43,27 @@ _LEAST_DRIFT_VARIANCE = 1e-18  # against rounding
 class Group:
     """Some present clocks of one frame, in order of row."""
 
-    def __init__(self, chart: Chart, rows: Ints, time_s: float, earlier: Iterable["Group"]) -> None:
+    def __init__(
+        self, working_map: WorkingMap, rows: Ints, time_s: float, earlier: Iterable["Group"]
+    ) -> None:
         """What the `earlier` groups know of these clocks is kept."""
-        self._chart, self._time_s, self._stated = chart, time_s, chart.clocks[rows]
-        placements = chart.placements[self._stated["placement"]]
+        self._working_map, self._time_s, self._stated = working_map, time_s, working_map.clocks[rows]
+        placements = working_map.placements[self._stated["placement"]]
         self.rows, self.regions = rows, np.unique(placements["region"])
-        self._frame = int(chart.regions["frame"][self.regions[0]])
+        self._frame = int(working_map.regions["frame"][self.regions[0]])
         xy_m, ranks = placements["position_m"][:, :2], range(1, min(_NEIGHBOURS + 1, len(rows)) + 1)
         self._nearest = KDTree(xy_m).query(xy_m, ranks)[1][:, 1:].copy()
         self._age_air(time_s)
         self.covariance = np.zeros((2 * len(rows) + 3,) * 2)
-        self.covariance[AIR, AIR] = np.diag(chart.regions["variance"][self.regions].max(axis=0))
+        self.covariance[AIR, AIR] = np.diag(working_map.regions["variance"][self.regions].max(axis=0))
         known = np.zeros(len(rows), bool)
         for group in earlier:
             known |= self._inherit(group, with_air=not known.any())
         self._admit(known, xy_m)
         for name in ("speed_mps", "wind_mps"):
-            chart.regions[name][self.regions] = chart.regions[name][placements["region"]].mean(axis=0)
+            working_map.regions[name][self.regions] = working_map.regions[name][placements["region"]].mean(
+                axis=0
+            )
 
     @property
     def spoiled(self) -> bool:
@@ -68,13 +72,13 @@ class Group:
 
     def holds(self, rows: Ints) -> bool:
         """Whether these are its clocks, in its rows and regions, and nothing else has set one since."""
-        clocks = self._chart.clocks[rows]
-        regions = np.unique(self._chart.placements["region"][clocks["placement"]])
+        clocks = self._working_map.clocks[rows]
+        regions = np.unique(self._working_map.placements["region"][clocks["placement"]])
         same = np.array_equal(rows, self.rows) and np.array_equal(regions, self.regions)
         return same and bool(_untouched(self._stated, clocks).all())
 
     def advance(self, time_s: float) -> None:
-        """Let time pass, for the covariance and for the chart's air."""
+        """Let time pass, for the covariance and for the working map's air."""
         self._spread(time_s)
         self._age_air(time_s)
 
@@ -91,26 +95,26 @@ class Group:
             step[part] -= shares @ step[part]
             covariance[part] -= shares @ covariance[part]
             covariance[:, part] -= (covariance[:, part] @ shares)[:, None]
-        clocks = self._chart.clocks[self.rows]
+        clocks = self._working_map.clocks[self.rows]
         moved = _restate(clocks, array_time_s(clocks, self._time_s), step, covariance, self._nearest)
-        self._chart.clocks[self.rows] = self._stated = clocks
+        self._working_map.clocks[self.rows] = self._stated = clocks
         both, offsets = covariance[:count, AIR], covariance[:count, :count] + _KNOWN_S**2 * np.eye(count)
         variances = (covariance[AIR, AIR] - both.T @ np.linalg.solve(offsets, both)).diagonal()
         for region in self.regions:
             for axis in range(3):
-                move_air(self._chart.regions[region], axis, step[AIR][axis], max(variances[axis], 0.0))
+                move_air(self._working_map.regions[region], axis, step[AIR][axis], max(variances[axis], 0.0))
         return moved
 
     def _age_air(self, time_s: float) -> None:
         for region in self.regions:
-            age_air(self._chart.regions[region], time_s, _WIND_MEMORY_S)
+            age_air(self._working_map.regions[region], time_s, _WIND_MEMORY_S)
 
     def _spread(self, time_s: float) -> None:
         covariance, count, passed_s = self.covariance, len(self.rows), max(time_s - self._time_s, 0.0)
         self._time_s += passed_s
         covariance[:count] += passed_s * covariance[count : 2 * count]
         covariance[:, :count] += passed_s * covariance[:, count : 2 * count]
-        walk = self._chart.clocks["wander"].max(initial=0.0) ** 2 * passed_s
+        walk = self._working_map.clocks["wander"].max(initial=0.0) ** 2 * passed_s
         self._add_own(np.arange(count), walk * passed_s**2 / 3, walk * passed_s / 2, walk)
         left = math.exp(-passed_s / _WIND_MEMORY_S)
         covariance[_WIND] *= left

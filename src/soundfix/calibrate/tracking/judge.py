@@ -10,11 +10,11 @@ import numpy as np
 
 from soundfix.calibrate.resect.case import NUM_UNKNOWNS
 from soundfix.calibrate.resect.fit import linearise
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.estimates import clock_covariance
-from soundfix.locate.inverse import invert
-from soundfix.locate.kernel import kernel
+from soundfix.locate.kernels.inverse import invert
+from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 from soundfix.model.measurement import read_direction
@@ -49,10 +49,12 @@ _REWEIGHTINGS = 3  # the associator's answer is already near
 _LEAST_FREE = 1e-6  # of a row's variance, where it alone has set its sound
 
 
-def rows_by_sound(hearing: Hearing, landmarks: Table, chart: Chart) -> tuple[Table, Ints, Ints]:
+def rows_by_sound(
+    hearing: Association, landmarks: Table, working_map: WorkingMap
+) -> tuple[Table, Ints, Ints]:
     """Return `FOLLOWED` rows, yet to be judged. Those of sound j are order[starts[j] : starts[j + 1]]."""
-    placements, matches = chart.placements[hearing.placements(chart)], hearing.matches
-    time_s, azimuth_rad, _ = hearing.sigmas(chart)
+    placements, matches = working_map.placements[hearing.placements(working_map)], hearing.matches
+    time_s, azimuth_rad, _ = hearing.sigmas(working_map)
     rows = np.zeros(len(matches), FOLLOWED)
     rows["array_time_s"], rows["clock"] = hearing.reports["array_time_s"], matches["clock"]
     rows["doa"] = np.matvec(placements["frame_from_array"], hearing.reports["doa"])

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.locate.detectors import SAME_PULSE_S
-from soundfix.locate.retriggers import CHAINS, follow_chains, has_shown
+from soundfix.locate.clutter.detectors import SAME_PULSE_S
+from soundfix.locate.clutter.retriggers import CHAINS, follow_chains, has_shown
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.model.noise import LONGEST_DEAD_S, Noise

@@ -8,22 +8,22 @@ from dataclasses import replace
 
 import numpy as np
 
+from soundfix.calibrate.clocks.filters.filter_bank import Rivals
+from soundfix.calibrate.clocks.filters.joint_filter import JointClockFilter
+from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.resect.case import LANDMARK
-from soundfix.calibrate.state.chart import Chart
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.state.evidence import Evidence
-from soundfix.calibrate.state.hearing import Hearing
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
-from soundfix.calibrate.tracking.receipts import read_receipts
-from soundfix.calibrate.tracking.rivals import Rivals
-from soundfix.calibrate.tracking.together import Together
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.tracking.weather import calm_part, without_chorus
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
-from soundfix.locate.runs.handover import NO_RUNS
+from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import REPORT
@@ -39,13 +39,20 @@ _LESSON_REPORTS_PER_ARRAY, _MAX_LESSON_REPORTS = 40, 400_000
 class Tracker:
     """Reads the intake from where it left off."""
 
-    def __init__(self, chart: Chart, intake: Intake, evidence: Evidence, workers: Workers) -> None:
-        self._chart, self._intake, self._evidence, self._workers = chart, intake, evidence, workers
-        self._rivals, self._together = Rivals(chart), Together(chart)
+    def __init__(
+        self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir, workers: Workers
+    ) -> None:
+        self._working_map, self._intake, self._evidence, self._workers = (
+            working_map,
+            intake,
+            evidence,
+            workers,
+        )
+        self._rivals, self._together = Rivals(working_map), JointClockFilter(working_map)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
         self._sounding = NO_RUNS
-        self._lesson: list[Hearing] = []
+        self._lesson: list[Association] = []
         self._lesson_rows = self._rows()
         self.newest = np.zeros(0, LANDMARK)
         """Trusted sounds that are not settled yet."""
@@ -53,12 +60,12 @@ class Tracker:
     @property
     def wait_s(self) -> float:
         """How long after a report the rest of its sound has arrived."""
-        return _FLIGHT_SPREAD_S + max(self._chart.radio.slow_s, _LEAST_RADIO_WAIT_S)
+        return _FLIGHT_SPREAD_S + max(self._working_map.radio.slow_s, _LEAST_RADIO_WAIT_S)
 
-    def advance(self, now_s: float, effort: Effort) -> list[Hearing]:
+    def advance(self, now_s: float, effort: Effort) -> list[Association]:
         """Settle what can be settled, and return it. Frames with fresh clocks are left to their survey."""
-        chart = self._chart
-        followed = np.append(~chart.clocks["fresh"], False)[chart.arrays["clock"]]
+        working_map = self._working_map
+        followed = np.append(~working_map.clocks["fresh"], False)[working_map.arrays["clock"]]
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
         settled = []
@@ -85,61 +92,68 @@ class Tracker:
             self._lesson = []
 
     def _rows(self) -> tuple[Ints, Ints]:
-        return self._chart.clocks["id"].copy(), self._chart.regions["frame"].copy()
+        return self._working_map.clocks["id"].copy(), self._working_map.regions["frame"].copy()
 
-    def _stride(self, reports: Table, now_s: float, effort: Effort) -> Hearing:
-        chart, evidence = self._chart, self._evidence
+    def _stride(self, reports: Table, now_s: float, effort: Effort) -> Association:
+        working_map, evidence = self._working_map, self._evidence
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
-        timely, late = read_receipts(reports, chart, 2 * self.wait_s, live)
-        hearing = Hearing.of(joined(self._unsettled, timely), chart, effort, self._workers, self._sounding)
+        timely, late = read_receipts(reports, working_map, 2 * self.wait_s, live)
+        hearing = Association.of(
+            joined(self._unsettled, timely), working_map, effort, self._workers, self._sounding
+        )
         self._sounding = hearing.sounding
         done = hearing.settled(now_s - self.wait_s)
-        self._unsettled, self.newest = hearing.reports[~done], hearing.part(~done).trusted().landmarks(chart)
+        self._unsettled, self.newest = (
+            hearing.reports[~done],
+            hearing.part(~done).trusted().landmarks(working_map),
+        )
         settled = hearing.part(done)
         trusted = settled.trusted()
-        landmarks = trusted.landmarks(chart)
+        landmarks = trusted.landmarks(working_map)
         evidence.weigh(landmarks)
-        evidence.add(trusted, landmarks, chart, followed=True)
+        evidence.add(trusted, landmarks, working_map, followed=True)
         self._rivals.align()
         self._together.count_reports(now_s)
         if self._together.slow:
             effort.spend(Task.JOINT_SOUND, len(landmarks))
             rows, moved = self._together.follow(trusted, landmarks)
         else:
-            rows, moved = follow(trusted, landmarks, chart), np.zeros((len(chart.arrays), 2))
-        watch(settled, trusted, rows, late, chart)
+            rows, moved = follow(trusted, landmarks, working_map), np.zeros((len(working_map.arrays), 2))
+        watch(settled, trusted, rows, late, working_map)
         for array, step_s in self._rivals.race(rows):
-            evidence.forget_reports(chart.placements["id"][chart.arrays["placement"][array]], step_s)
+            evidence.forget_reports(
+                working_map.placements["id"][working_map.arrays["placement"][array]], step_s
+            )
         self._rivals.carry(moved, now_s)
-        evidence.remember(landmarks, chart)
+        evidence.remember(landmarks, working_map)
         self._learn(settled, effort)
         return settled
 
-    def _learn(self, settled: Hearing, effort: Effort) -> None:
+    def _learn(self, settled: Association, effort: Effort) -> None:
         if len(settled.reports):
             self._lesson.append(settled)
             self._lesson_rows = self._rows()
         count = sum(len(hearing.reports) for hearing in self._lesson)
         if (
-            count < min(_LESSON_REPORTS_PER_ARRAY * len(self._chart.placements), _MAX_LESSON_REPORTS)
+            count < min(_LESSON_REPORTS_PER_ARRAY * len(self._working_map.placements), _MAX_LESSON_REPORTS)
             or not count
         ):
             return
-        lesson, self._lesson = calm_part(Hearing.joining(self._lesson), self._chart), []
-        learn(lesson, self._chart, effort)
+        lesson, self._lesson = calm_part(Association.joining(self._lesson), self._working_map), []
+        learn(lesson, self._working_map, effort)
 
 
-def learn(hearing: Hearing, chart: Chart, effort: Effort) -> None:
-    """Move the chart's noise laws toward what some reports show."""
+def learn(hearing: Association, working_map: WorkingMap, effort: Effort) -> None:
+    """Move the working map's noise laws toward what some reports show."""
     effort.spend(Task.LEARN_REPORT, len(hearing.reports))
     hearing = without_chorus(hearing)
     # The laws are to cover a report's whole error. If they left out the gusts, which are learned as what
     # the laws leave out, one of the two would swallow the other.
     used, matches = hearing.matches["sound"] != NO_ROW, hearing.matches.copy()
     heard = hearing.part(used)
-    matches["sigma"][used, 0] = np.hypot(heard.sigmas(chart)[0], heard.clock_sigma_s(chart))
-    learned = learn_noise(hearing.reports, Sounds(hearing.sounds, matches), chart.snapshot())
-    chart.calibration = replace(chart.calibration, noise=learned.noise)
+    matches["sigma"][used, 0] = np.hypot(heard.sigmas(working_map)[0], heard.clock_sigma_s(working_map))
+    learned = learn_noise(hearing.reports, Sounds(hearing.sounds, matches), working_map.snapshot())
+    working_map.calibration = replace(working_map.calibration, noise=learned.noise)
     for name in ("direction_scale", "range_scale", "clutter_hz", "retrigger_s"):
-        chart.placements[name] = learned.placements[name]
+        working_map.placements[name] = learned.placements[name]

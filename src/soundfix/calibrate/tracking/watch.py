@@ -9,8 +9,8 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.state.chart import NUM_SYMPTOMS, Chart
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.working_map import NUM_SYMPTOMS, WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
@@ -28,7 +28,9 @@ TIME_SYMPTOMS, DIRECTION_SYMPTOMS = slice(2), slice(2, None)
 _STRAY, _MATCHED, _UNSURE, _LATE = range(4)
 
 
-def watch(settled: Hearing, trusted: Hearing, followed: Table, late: Table, chart: Chart) -> None:
+def watch(
+    settled: Association, trusted: Association, followed: Table, late: Table, working_map: WorkingMap
+) -> None:
     """Note what became of reports. `followed` goes with `trusted`'s."""
     # Elevation hardly moves a sound, so the tracker leaves it out and the associator's word is taken.
     upward, upward_sigma = trusted.matches["residual"][:, 2], trusted.matches["sigma"][:, 2]
@@ -37,24 +39,24 @@ def watch(settled: Hearing, trusted: Hearing, followed: Table, late: Table, char
     surprise = np.column_stack([followed["surprise"], np.where(aimed, upward, 0.0) * upward_root])
     roots = np.column_stack([np.sqrt(followed["precision"]), upward_root])
 
-    excused = settled.matches["lasting"] | swamped(settled, chart)
+    excused = settled.matches["lasting"] | swamped(settled, working_map)
     outcome = np.where((settled.matches["sound"] == NO_ROW) & ~excused, _STRAY, _UNSURE)
     fits = np.abs(surprise).max(axis=1, initial=0) < _MAX_SURPRISE
     outcome[np.searchsorted(settled.reports["id"], trusted.reports["id"])] = np.where(fits, _MATCHED, _STRAY)
-    present = settled.matches["clock"] == chart.arrays["clock"][settled.reports["array"]]
-    _count_strays(settled.reports[present], outcome[present], chart.arrays)
-    _count_strays(late, np.full(len(late), _LATE), chart.arrays)
+    present = settled.matches["clock"] == working_map.arrays["clock"][settled.reports["array"]]
+    _count_strays(settled.reports[present], outcome[present], working_map.arrays)
+    _count_strays(late, np.full(len(late), _LATE), working_map.arrays)
 
     slopes = np.column_stack([followed["toward"], np.ones(len(followed)), followed["toward"]])
     slopes *= roots[:, _SYMPTOM_PARTS] * followed["weight"][:, None]
     surprise = surprise[:, _SYMPTOM_PARTS].clip(-_MAX_SURPRISE, _MAX_SURPRISE)
-    present = followed["clock"] == chart.arrays["clock"][trusted.reports["array"]]
+    present = followed["clock"] == working_map.arrays["clock"][trusted.reports["array"]]
     arrays = trusted.reports["array"][present].astype(np.int64)
-    _sum_symptoms(arrays, slopes[present], surprise[present], chart.arrays)
+    _sum_symptoms(arrays, slopes[present], surprise[present], working_map.arrays)
 
 
 def leaning(arrays: Table) -> Mask:
-    """Return, for each array and each of `chart.NUM_SYMPTOMS`, whether the residuals lean one way."""
+    """Return, for each array and each of `working_map.NUM_SYMPTOMS`, whether the residuals lean one way."""
     return np.asarray(arrays["symptoms"] ** 2 > _SYMPTOM_ALARM**2 * arrays["symptom_variances"])
 
 

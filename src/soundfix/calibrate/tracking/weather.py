@@ -7,8 +7,8 @@ followed it too they would be wrong for long after it ended, since they are slow
 import numpy as np
 
 from soundfix.calibrate.resect.lone import lone_shares
-from soundfix.calibrate.state.chart import Chart
-from soundfix.calibrate.state.hearing import Hearing
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import NO_ROW
 
@@ -23,18 +23,18 @@ _CARRYING_QUANTILE = 0.75
 _MOST_SONG_REPORTS = 6  # where most reports are in sounds with more, there is no chorus
 
 
-def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
+def calm_part(lesson: Association, working_map: WorkingMap) -> Association:
     """Return the reports of the arrays that had no surge, less the sounds that they share with the rest.
 
     Strays that rise with the traffic are no surge here. One that counts outnumbers the matched reports.
     """
-    matches, arrays, count = lesson.matches, lesson.reports["array"], len(chart.arrays)
+    matches, arrays, count = lesson.matches, lesson.reports["array"], len(working_map.arrays)
     timed = matches["clock"] != NO_ROW
     if not matches["surge_hz"].any():
         return lesson
     array_s = max(float(np.ptp(matches["site_time_s"][timed])), 1.0) * len(np.unique(arrays[timed]))
     matched_hz = np.count_nonzero(matches["sound"] != NO_ROW) / array_s
-    surging = matches["surge_hz"] > max(matched_hz, chart.calibration.noise.clutter_hz)
+    surging = matches["surge_hz"] > max(matched_hz, working_map.calibration.noise.clutter_hz)
     sent = np.bincount(arrays, minlength=count)
     wet = (np.bincount(arrays, surging, count) > _SURGING_SHARE * sent)[arrays]
     shared = np.zeros(len(lesson.sounds) + 1, bool)
@@ -43,7 +43,7 @@ def calm_part(lesson: Hearing, chart: Chart) -> Hearing:
     return lesson.part(~wet & ~shared[matches["sound"]])
 
 
-def without_chorus(lesson: Hearing) -> Hearing:
+def without_chorus(lesson: Association) -> Association:
     """Return a lesson without its songs and its repeating strays, if those outnumber the matched reports.
 
     A site that is switched on in birdsong has no calm to learn from, and no laws that show a surge.
@@ -67,7 +67,7 @@ def without_chorus(lesson: Hearing) -> Hearing:
     return lesson.part(matched | sampled) if np.sum(~matched & ~sampled) > matched.sum() else lesson
 
 
-def swamped(hearing: Hearing, chart: Chart) -> Mask:
+def swamped(hearing: Association, working_map: WorkingMap) -> Mask:
     """Return the reports made among more strays than a wrong map could cause by matching no sound."""
-    sounds_hz = _REPORTS_PER_FORERUNNER * chart.calibration.noise.forerunner_hz
+    sounds_hz = _REPORTS_PER_FORERUNNER * working_map.calibration.noise.forerunner_hz
     return np.asarray(hearing.matches["surge_hz"] > sounds_hz)

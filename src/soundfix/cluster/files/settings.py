@@ -15,7 +15,7 @@ from msgspec import Meta, field
 
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.model.errors import InputError
-from soundfix.site.incidents import ALERT_KINDS
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"

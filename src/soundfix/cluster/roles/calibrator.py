@@ -15,7 +15,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
-from soundfix.site.withdrawals import Withdrawn, names_of
+from soundfix.site.feed.withdrawals import Withdrawn, names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record

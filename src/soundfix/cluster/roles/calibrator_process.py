@@ -24,7 +24,7 @@ from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.calibration import NO_ROW, Calibration, Refusal
 from soundfix.model.report import Roster
-from soundfix.site.withdrawals import before_awaited, without_withdrawn
+from soundfix.site.feed.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, Register, Row

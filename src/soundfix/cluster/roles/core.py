@@ -31,7 +31,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
-from soundfix.site.withdrawals import before_awaited, names_of
+from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record

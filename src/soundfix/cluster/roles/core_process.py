@@ -29,7 +29,7 @@ from soundfix.cluster.roles.messages import (
 from soundfix.cluster.roles.room import Room
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
-from soundfix.site.parts import MOST_PARTS, Parts
+from soundfix.site.parts.parts import MOST_PARTS, Parts
 from soundfix.site.site import Prepared, Site
 from soundfix.site.speaker import Answer, Call
 from soundfix.site.warm import warm_up

@@ -12,7 +12,7 @@ from soundfix.calibrate.state.gaps import Gaps
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import NO_ROW, Calibration, Reason, State
 from soundfix.model.tables import renumbering
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.unfounded import unfounded
 

@@ -19,8 +19,8 @@ from soundfix.cluster.roles.pool import ProcessPool
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.site.history import Head, History, Revision, showing
-from soundfix.site.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
+from soundfix.site.storage.history import Head, History, Revision, showing
 from soundfix.store.archive import CHUNK_REPORTS, Archive
 from soundfix.store.archive_events import as_revision, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join

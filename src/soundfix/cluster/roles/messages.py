@@ -9,7 +9,7 @@ import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.arrays import Mask
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.state import Setting
 
 _LENGTH_BYTES = 4

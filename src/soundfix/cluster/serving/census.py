@@ -24,11 +24,11 @@ import numpy as np
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.sparing import Sparing
+from soundfix.cluster.serving.withdrawal_exemptions import WithdrawalExemptions
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import MAX_ARRAYS, Report
-from soundfix.site.withdrawals import Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import Put, Record, Regained
@@ -63,8 +63,8 @@ class Census:
         self.withdrawals: list[Withdrawn] = []
         self.on_change: list[Callable[[], None]] = []
         """Told when `withdrawals` or `absent` may have changed."""
-        self._sparing = Sparing([], replica.ledger.copies)
-        self._ahead: list[Sparing] = []
+        self._sparing = WithdrawalExemptions([], replica.ledger.copies)
+        self._ahead: list[WithdrawalExemptions] = []
         """The same for the withdrawals as they will be, if there has been a notice."""
         self._noticed, self._read_ahead = asyncio.Event(), asyncio.Event()
         self._lags: deque[tuple[float, float]] = deque(maxlen=_LAGS_KEPT)
@@ -116,13 +116,13 @@ class Census:
         sparing.read_rest(self._ledger.state.next_report_id)
         return next(each for each in sparing.withdrawals if each.name.startswith(withdrawal.id))
 
-    def _sparing_with(self, withdrawal: Withdrawal) -> Sparing:
+    def _sparing_with(self, withdrawal: Withdrawal) -> WithdrawalExemptions:
         stored = {each.id: each for each in read_all(self._ledger.settings, WITHDRAWAL_PREFIX, Withdrawal)}
         return self._sparing_of([*(stored | {withdrawal.id: withdrawal}).values()])
 
-    def _sparing_of(self, stored: list[Withdrawal]) -> Sparing:
+    def _sparing_of(self, stored: list[Withdrawal]) -> WithdrawalExemptions:
         plain = [_as_withdrawn(each, self._number_of(each)) for each in stored]
-        return Sparing(plain, self._ledger.copies, [self._sparing, *self._ahead])
+        return WithdrawalExemptions(plain, self._ledger.copies, [self._sparing, *self._ahead])
 
     async def read_epoch(self) -> None:
         """Learn which names the newest stored calibration has placed."""

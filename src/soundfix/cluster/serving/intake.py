@@ -29,8 +29,8 @@ from soundfix.cluster.serving.throttle import LEAST_ROOM, Size, Throttle
 from soundfix.model.arrays import Table
 from soundfix.model.errors import InputError
 from soundfix.model.report import REPORT, Report, Roster
-from soundfix.site.repeats import NEW, REPEAT, UNSURE, among
-from soundfix.site.withdrawals import is_reserve
+from soundfix.site.feed.withdrawals import is_reserve
+from soundfix.site.storage.repeats import NEW, REPEAT, UNSURE, among
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.copies import not_in_reserve, originals_of

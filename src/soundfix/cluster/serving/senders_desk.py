@@ -10,8 +10,8 @@ from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.settings_desk import NotFound, SettingsDesk
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
+from soundfix.site.feed.withdrawals import DONE
 from soundfix.site.leader import Checkpoint
-from soundfix.site.withdrawals import DONE
 from soundfix.store.archive import Archive
 from soundfix.store.senders import (
     HELD_PREFIX,

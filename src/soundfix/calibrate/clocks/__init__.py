@@ -1,0 +1,1 @@
+"""Everything that sets, follows or repairs the arrays' clocks."""

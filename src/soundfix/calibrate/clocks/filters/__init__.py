@@ -1,0 +1,1 @@
+"""Follows calibrated clocks as they drift."""

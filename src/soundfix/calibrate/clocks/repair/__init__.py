@@ -1,0 +1,1 @@
+"""Finds a clock again after a reboot, a step or an outage."""

@@ -1,0 +1,116 @@
+"""Finds many clocks' offsets at once, where each is known to a tenth of a second and its array's place well.
+
+That is enough to group reports by their directions. The groups sharpen the clocks, and those the groups.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.linalg import cg
+
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.tracking.judge import PLACE_PRECISION, judge_sound, rows_by_sound
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+
+_DOF, _REWEIGHTINGS = 4.0, 5  # the tails of the errors, as in `tracking.judge`
+_NUM_UNKNOWNS = len(PLACE_PRECISION) + 3  # of a sound: its place and time, and its gust
+_OVERFIT = 1.5  # a clock's sigma is first reckoned as if its neighbours were right
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Offsets:
+    """What was added to some clocks, with its error, and the sounds that it was found by."""
+
+    steps_s: Floats
+    sigmas_s: Floats
+    landmarks: Table
+
+
+def sharpen(
+    reports: Table, draft: WorkingMap, rows: Ints, sigmas_s: Sequence[float], effort: Effort
+) -> Offsets:
+    """Correct some clock rows of a draft. The reports are heard once with each sigma for those clocks.
+
+    The first is their real error.
+    """
+    steps_s = np.zeros(len(rows))
+    for sigma_s in sigmas_s:
+        draft.clocks["offset_sigma_s"][rows] = sigma_s
+        hearing = Association.of(reports, draft, effort).trusted()
+        landmarks = hearing.landmarks(draft)
+        effort.spend(Task.LEARN_REPORT, _REWEIGHTINGS * len(hearing.reports))
+        more_s, errors_s = _solve(hearing, landmarks, draft, rows, steps_s, sigmas_s[0])
+        draft.clocks["offset_s"][rows] += more_s
+        steps_s = steps_s + more_s
+    # Judging the sounds moves them to where the final clocks put them.
+    _linearised(hearing, landmarks, draft)
+    return Offsets(steps_s, np.minimum(_OVERFIT * errors_s, sigmas_s[0]), landmarks)
+
+
+def _linearised(
+    hearing: Association, landmarks: Table, working_map: WorkingMap
+) -> tuple[Table, Ints, Floats]:
+    """Return the `FOLLOWED` rows in order of sound, each one's sound, and its lines of `judge_sound`."""
+    rows, order, starts = rows_by_sound(hearing, landmarks, working_map)
+    systems = [
+        judge_sound(
+            each,
+            working_map.regions[each["region"]],
+            order[starts[j] : starts[j + 1]],
+            rows,
+            working_map.clocks,
+        )[0]
+        for j, each in enumerate(landmarks)
+    ]
+    return (
+        rows[order],
+        hearing.matches["sound"][order],
+        np.concatenate([np.zeros((0, 2, _NUM_UNKNOWNS + 2)), *systems]),
+    )
+
+
+def _solve(
+    hearing: Association,
+    landmarks: Table,
+    working_map: WorkingMap,
+    rows: Ints,
+    taken_s: Floats,
+    prior_s: float,
+) -> tuple[Floats, Floats]:
+    """Return further steps for clocks that have `taken_s` some, and their errors, by robust least squares."""
+    if not len(landmarks):
+        return -taken_s, np.full(len(rows), prior_s)
+    followed, sound, system = _linearised(hearing, landmarks, working_map)
+    column = np.full(len(working_map.clocks), NO_ROW)
+    column[rows] = np.arange(len(rows))
+    free = np.flatnonzero((column := column[followed["clock"]]) != NO_ROW)
+    lines = system.reshape(-1, _NUM_UNKNOWNS + 2)
+    slopes, errors, variances = lines[:, :-2], lines[:, -2], lines[:, -1].copy()
+    variances[2 * free] = followed["variance"][free, 0]
+    by_clock = sparse.csr_array((np.ones(len(free)), (2 * free, column[free])), (len(lines), len(rows)))
+    by_sound = sparse.bsr_array((slopes[:, None], np.repeat(sound, 2), np.arange(len(lines) + 1))).tocsr()
+    air = working_map.regions[landmarks["region"]]
+    priors = np.column_stack(
+        [np.tile(PLACE_PRECISION, (len(air), 1)), 1 / (air["variance"] + air["gust_variance"])]
+    )
+    starts, diagonal = 2 * np.searchsorted(sound, np.arange(len(air))), np.arange(len(air) + 1)
+    precisions = 1 / variances
+    for _ in range(_REWEIGHTINGS):
+        normals = np.add.reduceat(precisions[:, None, None] * slopes[:, :, None] * slopes[:, None], starts)
+        covariances = np.linalg.inv(normals + priors[:, None] * np.eye(_NUM_UNKNOWNS))
+        solve_sounds = sparse.bsr_array((covariances, diagonal[:-1], diagonal)).tocsr() @ (
+            by_sound.T * precisions
+        )
+        weighted = by_clock.T * precisions
+        # Each sound's own unknowns are eliminated, which leaves one equation for each clock.
+        reduced = weighted - weighted @ by_sound @ solve_sounds
+        normal = reduced @ by_clock + sparse.eye_array(len(rows)) / prior_s**2
+        steps_s = cg(normal, reduced @ errors - taken_s / prior_s**2)[0]
+        left = errors - by_clock @ steps_s
+        precisions = (_DOF + 1) / (_DOF * variances + (left - by_sound @ (solve_sounds @ left)) ** 2)
+    return steps_s, normal.diagonal() ** -0.5

@@ -1,0 +1,1 @@
+"""Puts the time that a frame's clocks share on the service's clock."""

@@ -1,0 +1,1 @@
+"""Turns the working map into epochs."""

@@ -1,0 +1,1 @@
+"""Puts the working map's frames on the Earth."""

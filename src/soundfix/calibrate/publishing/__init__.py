@@ -1,1 +1,0 @@
-"""Turns the chart into epochs, and puts its frames on the Earth."""

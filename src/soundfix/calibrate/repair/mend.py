@@ -1,0 +1,253 @@
+"""Keeps every array that has a placement in order: rebooted ones, and those that changed without saying so.
+
+This module decides which arrays are worked on, and in which order. Clocks come first, since they are cheap
+and a reboot is the commonest change. The rest share a budget, and each failure makes an array wait longer.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
+from soundfix.calibrate.clocks.repair.clock_segments import PastRuns
+from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
+from soundfix.calibrate.clocks.repair.dating import StepDater
+from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
+from soundfix.calibrate.clocks.repair.mass_reboot import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s, provide_stand_ins
+from soundfix.calibrate.repair.amend import Amender
+from soundfix.calibrate.repair.audit import audit, review
+from soundfix.calibrate.repair.handling import end_doubt
+from soundfix.calibrate.repair.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
+from soundfix.calibrate.resect.case import Case, Guess
+from soundfix.calibrate.resect.fit import Fit, expected_matches
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
+from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, site_time_s
+from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason
+from soundfix.model.report import REPORT
+from soundfix.model.tables import recast, widened
+
+_BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
+_CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
+_PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
+_DEPTH_REPORTS = 250  # how far back an audit looks
+_REVIEW_WAIT_REPORTS = (20, 160)  # a provisional placement waits for its reports to double, within these
+_UNHEARD_SOUNDS = 12.0  # an array that was still in its place would have been timed by so many
+_SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
+# So many arrays waiting for clocks are a district. It is heard again this often in a round, and only until
+# they have sent this many reports.
+_DISTRICT, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 4, 60
+
+
+class Mender:
+    """Works on the arrays that are due."""
+
+    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+        self._working_map, self._intake, self._evidence = working_map, intake, evidence
+        self._amender = Amender(working_map, evidence)
+        self._steps = StepFinder(working_map, intake, evidence)
+        self._dater, self._past_runs = StepDater(working_map, intake), PastRuns(working_map, intake)
+        self._lone_sounds, self._next_clock_id = LoneSounds(working_map, intake), working_map.next_id
+        self._sought_reports = np.zeros(0, np.int64)
+        """By array: its number of reports when its clock was last sought."""
+        self.behind = False
+        """Whether the last round ran out of budget while it was still placing arrays."""
+
+    @property
+    def awaits_clocks(self) -> bool:
+        """Whether an array that has just lost its clock, and is delivering, may soon get it back."""
+        arrays = self._working_map.arrays
+        delivering = self._intake.last_id - arrays["last_id"] < PLACEMENT_REPORTS * len(arrays)
+        return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
+
+    def find_steps(self, effort: Effort) -> bool:
+        """Withdraw or mend the clocks that receipts show to have stepped. Return whether a round is due.
+
+        It also is after a reboot, which need not wait for the next.
+        """
+        return self._steps.find(effort) or self.awaits_clocks
+
+    def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
+        """`newest` holds landmarks that the evidence does not have yet."""
+        self._intake.bar_shared_names(now_s)
+        self._work_on_due(newest, effort)
+        provide_stand_ins(self._working_map, self._intake, now_s)
+        self._past_runs.seek(now_s, effort)
+        self._record_overlaps()
+        self._dater.date(now_s, effort)
+        self._steps.take(self._lone_sounds.check(now_s, effort))
+
+    def _record_overlaps(self) -> None:
+        """Record a step wherever an older row has been reading a new clock's reports as a backlog.
+
+        That is after a restart that kept its boot number or took an old one, and has the events corrected.
+        """
+        working_map, clocks = self._working_map, self._working_map.clocks
+        new = (clocks["id"] >= self._next_clock_id) & (clocks["until_array_time_s"] == np.inf)
+        older, self._next_clock_id = (
+            clocks[(clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks)],
+            working_map.next_id,
+        )
+        if not new.any() or not len(older):
+            return
+        clocks = clocks[new & (clocks["first_id"] > 0)]
+        probes = recast(clocks, REPORT)
+        probes["array_time_s"], probes["id"] = clocks["reference_array_time_s"], clocks["first_id"]
+        probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
+        rows = ClockIndex(recast(older, CLOCK)).read(probes)[0]
+        steps_s = (probes["array_time_s"] - array_time_s(older[rows], probes["received_s"])) * (
+            rows != NO_ROW
+        )
+        recorded = working_map.changes.table[working_map.changes.table["what"] == Reason.CLOCK_STEPPED]
+        for probe, step_s in zip(
+            probes[steps_s < -LONGEST_DELAY_S], steps_s[steps_s < -LONGEST_DELAY_S], strict=True
+        ):
+            own = recorded[recorded["array"] == probe["array"]]
+            if not np.isclose(own["step_s"], step_s, atol=LONGEST_DELAY_S / 4, rtol=0).any():
+                time_s = self._intake.since(int(probe["id"]))["received_s"][:1].sum() or probe["received_s"]
+                working_map.changes.add(
+                    int(probe["array"]), Reason.CLOCK_STEPPED, time_s, int(probe["id"]), step_s
+                )
+
+    def _work_on_due(self, newest: Table, effort: Effort) -> None:
+        working_map, arrays, sent = self._working_map, self._working_map.arrays, self._sent()
+        due, timed = arrays["num_reports"] >= arrays["due_reports"], arrays["clock"] != NO_ROW
+        alarmed = due & timed & ((arrays["misfit"] > MISFIT_ALARM) | leaning(arrays).any(axis=1))
+        self._plan_reviews()
+        young = (
+            timed
+            & ~alarmed
+            & (arrays["review_reports"] > 0)
+            & (arrays["num_reports"] >= arrays["review_reports"])
+        )
+        # Rain makes a failed search wait for thousands of reports, but a clock's is cheap.
+        self._sought_reports = widened(self._sought_reports, len(arrays))
+        renewed = arrays["num_reports"] >= self._sought_reports + _CLOCK_SEARCH_REPORTS // 2
+        renewed &= np.isin(arrays["reason"], STILL_IN_PLACE)
+        lost = (due | renewed) & self._clockless() & (sent >= _CLOCK_REPORTS)
+        self._sought_reports[lost] = arrays["num_reports"][lost]
+        self.behind = False
+        # A restart may leave no sounds to go by. Lost clocks then have their district's.
+        if not len(self._evidence.landmarks):
+            alarmed[:] = young[:] = False
+        if not len(wanted := np.flatnonzero(alarmed | young | lost)):
+            return
+        depth = int(np.clip(3 * sent[lost].max(initial=0), _DEPTH_REPORTS, 2 * _SEEK_REPORTS))
+        resector = Resector(
+            wanted,
+            working_map,
+            self._intake,
+            merged_landmarks(self._evidence.landmarks, newest),
+            effort,
+            depth,
+        )
+        clocks = arrays["clock"].copy()
+        retimed = self._retime(np.flatnonzero(lost), resector)
+        self._retime_district(retimed, effort)
+        stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
+        num_placements = len(working_map.placements)
+        overdue = arrays["num_reports"] - arrays["due_reports"]
+        for array in wanted[np.argsort(-overdue[wanted], kind="stable")].tolist():
+            if effort.spent_s > stop_s:
+                self.behind = len(working_map.placements) > num_placements
+            elif arrays["clock"][array] != clocks[array]:
+                continue
+            elif alarmed[array]:
+                audit(array, working_map, resector, self._amender, effort)
+            elif young[array]:
+                review(array, working_map, resector, self._amender)
+            elif arrays["clock"][array] == NO_ROW and due[array]:
+                self._seek(array, resector)
+
+    def _plan_reviews(self) -> None:
+        arrays, placements = self._working_map.arrays, self._working_map.placements
+        doubted = np.append(placements["provisional"] & placements["shown"], False)[arrays["placement"]]
+        sent = arrays["num_reports"][unplanned := doubted & (arrays["review_reports"] == 0)]
+        arrays["review_reports"][unplanned] = sent + sent.clip(*_REVIEW_WAIT_REPORTS)
+
+    def _sent(self) -> Ints:
+        """Return, for each array without a clock, how many reports it has sent since it had one."""
+        return np.asarray(self._working_map.arrays["num_reports"] - self._working_map.arrays["since_reports"])
+
+    def _clockless(self) -> Mask:
+        return np.asarray(
+            (self._working_map.arrays["placement"] != NO_ROW) & (self._working_map.arrays["clock"] == NO_ROW)
+        )
+
+    def _retime(self, arrays: Ints, resector: Resector, shared_s: float = 0.0) -> bool:
+        """Seek clocks for arrays that may well be where they were. Return whether any was found."""
+        working_map, frames, live = (
+            self._working_map,
+            self._working_map.frame_of_arrays(),
+            self._intake.leads.live,
+        )
+        for array, lag_s in zip(arrays.tolist(), last_lags_s(arrays, working_map).tolist(), strict=True):
+            if sample := resector.sample(array, working_map.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
+                placement = working_map.placements[working_map.arrays["placement"][array]]
+                # The lag of its link may have ended with its clock.
+                for each in [_less_late(sample, lag_s), sample] if lag_s else [sample]:
+                    case = resector.case(each, frames[array], placement["position_m"]).part(each.run)
+                    if isinstance(found := resector.search_clock(case, each, placement), Fit):
+                        break
+                if isinstance(found, Fit):
+                    end_doubt(array, found, working_map, self._intake)
+                    self._amender.retime(array, found)
+                    continue
+                working_map.note_refusal(array, found)
+                judged = live[array] and working_map.arrays["reason"][array] in STILL_IN_PLACE
+                if judged and _is_elsewhere(case, sample, placement):
+                    working_map.note_refusal(array, found, Reason.RESIDUALS)
+        retimed = arrays[working_map.arrays["clock"][arrays] != NO_ROW]
+        inherit_doubt(retimed, shared_s, working_map)
+        return len(retimed) > 0
+
+    def _retime_district(self, begun: bool, effort: Effort) -> None:
+        """Inside a district that rebooted together no sound was located. Each ring locates the next one's."""
+        working_map, sent = self._working_map, self._sent()
+        for _ in range(_DISTRICT_RINGS):
+            waiting = np.flatnonzero(
+                self._clockless() & (sent >= _CLOCK_REPORTS) & (sent < _DISTRICT_REPORTS)
+            )
+            waiting = waiting[self._intake.leads.live[waiting]]
+            if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, working_map)):
+                return
+            landmarks, shared_s = district_landmarks(waiting, working_map, self._intake, effort)
+            resector = Resector(waiting, working_map, self._intake, landmarks, effort, _DEPTH_REPORTS)
+            if not self._retime(waiting, resector, shared_s):
+                return
+
+    def _seek(self, array: int, resector: Resector) -> None:
+        """Seek an array that has no clock: near its last placement, then everywhere."""
+        working_map, watched = self._working_map, self._working_map.arrays[array]
+        sent = int(watched["num_reports"] - watched["since_reports"])
+        wait = 1 if sent < PLACEMENT_REPORTS else min(int(_PATIENCE * sent), _MAX_WAIT_REPORTS)
+        watched["due_reports"] = watched["num_reports"] + wait
+        sample = resector.sample(array, watched["since_id"], _SEEK_REPORTS)
+        if sample is None or sample.run_length < PLACEMENT_REPORTS:
+            return
+        placement = working_map.placements[watched["placement"]]
+        areas: list[tuple[int, Floats | None]] = [
+            (int(working_map.regions["frame"][placement["region"]]), placement["position_m"].copy())
+        ]
+        if sample.run_length >= 2 * PLACEMENT_REPORTS:
+            areas += [(frame, None) for frame in working_map.frames()]
+        searches = ((frame, resector.search(sample, frame, near_m, CARRY_M)) for frame, near_m in areas)
+        self._amender.settle_first(array, searches)
+
+
+def _less_late(sample: Sample, lag_s: float) -> Sample:
+    """Return a sample as it would have come by a link without this lag."""
+    reports = sample.reports.copy()
+    reports["received_s"] -= lag_s
+    return replace(sample, reports=reports, live_lead_s=sample.live_lead_s + lag_s)
+
+
+def _is_elsewhere(run: Case, sample: Sample, placement: Table) -> bool:
+    """Whether an array whose clock cannot be found has had ample sounds to find it by."""
+    rough = Guess(placement["position_m"].copy(), np.eye(3), 0.0, sample.rough_offset_s, 0.0)
+    return expected_matches(run, rough) > _UNHEARD_SOUNDS

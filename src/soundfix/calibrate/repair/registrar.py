@@ -1,0 +1,133 @@
+"""Places the arrays that have no placement, by resection, ring by ring.
+
+Each ring of newcomers helps to locate sounds that were heard earlier, further out, and those place the next.
+An array is sought again only when it has sent more, or when the map has gained sounds.
+"""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.repair.amend import Amender
+from soundfix.calibrate.repair.resector import Resector
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+
+_BUDGET_S, _BUDGET_S_PER_ARRAY = 2.5, 5e-4  # of searching in one round
+_LEAST_REPORTS = 10  # fewer never hold enough spots
+_MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
+_SIFTED_REPORTS = 2500  # they are picked from so many, since birds can make fifty for each one of use
+_PATIENCE, _MAX_WAIT_REPORTS = 0.08, 2000  # after a failure, wait for this share more reports
+# A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
+_THOROUGH_REPORTS, _THOROUGH_BUDGET_S = 60, 1.0
+_RINGS = 4  # in one round; the map must be solved before it grows much further
+_RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
+# An array on the rim has under this share of the neighbours that one at this quantile has.
+_RIM_SHARE, _INNER_QUANTILE = 0.8, 0.75
+_SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far out, along the range
+
+
+class Registrar:
+    """Owns the schedule of the search for arrays without a placement."""
+
+    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+        self._working_map, self._intake, self._evidence = working_map, intake, evidence
+        self._amender = Amender(working_map, evidence)
+        self._thorough_at: dict[int, int] = {}
+        """By array: how many reports it had sent at its last thorough search."""
+        self._next_array = 0
+        self.behind = False
+        """Whether the last round stopped while it was still placing arrays."""
+
+    def recruit(self, newest: Table, effort: Effort) -> None:
+        """`newest` holds landmarks that the evidence does not have yet."""
+        arrays = self._working_map.arrays
+        # The few arrays that a large site's first map lacks must not hold up its first epoch.
+        published = any(frame_state.published is not None for frame_state in self._working_map.frame_states)
+        stop_s = effort.spent_s + _BUDGET_S + published * _BUDGET_S_PER_ARRAY * len(arrays)
+        self.behind = False
+        for _ in range(_RINGS):
+            if not len(placed := self._ring(newest, stop_s, effort)):
+                return
+            self._hear_around(placed, effort)
+            if effort.spent_s > stop_s:
+                break
+            arrays["due_reports"][arrays["placement"] == NO_ROW] = 0
+        self.behind = True
+
+    def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
+        """Seek the arrays that are due, in turn. Return those that were placed."""
+        working_map, arrays = self._working_map, self._working_map.arrays
+        sent, ready = (
+            arrays["num_reports"] - arrays["since_reports"],
+            arrays["num_reports"] >= arrays["due_reports"],
+        )
+        due = np.flatnonzero((arrays["placement"] == NO_ROW) & ready & (sent >= _LEAST_REPORTS))
+        if not len(due) or not len(self._evidence.landmarks):
+            return due[:0]
+        landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), working_map.frames()
+        resector = Resector(due, working_map, self._intake, landmarks, effort, _SIFTED_REPORTS)
+        due = np.roll(due, -np.searchsorted(due, self._next_array))
+        for array in due.tolist():
+            if effort.spent_s < stop_s:
+                wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
+                arrays["due_reports"][array] = arrays["num_reports"][array] + wait
+                self._seek(array, resector, frames, thorough=False)
+                self._next_array = array + 1
+        if (arrays["placement"][due] == NO_ROW).all():
+            stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
+            for array in due.tolist():
+                wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
+                if effort.spent_s < stop_s and sent[array] >= wanted:
+                    self._thorough_at[array] = int(sent[array])
+                    self._seek(array, resector, frames, thorough=True)
+        return np.asarray(due[arrays["placement"][due] != NO_ROW])
+
+    def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
+        since_id = self._working_map.arrays["since_id"][array]
+        if sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS):
+            searches = ((frame, resector.search(sample, frame, None, thorough=thorough)) for frame in frames)
+            self._amender.settle_first(array, searches)
+
+    def _hear_around(self, newcomers: Ints, effort: Effort) -> None:
+        """Add the landmarks that newcomers make, and sharpen those that they heard."""
+        working_map, evidence = self._working_map, self._evidence
+        reach_m = _RING_HALF_RANGES * float(evidence.landmarks["half_range_m"].mean())
+        if not len(newcomers := self._on_the_rim(newcomers, reach_m)):
+            return
+        first_id = self._intake.first_id_after(float(evidence.landmarks["time_s"][0]))
+        reports = self._intake.of(working_map.arrays_near(newcomers, reach_m), first_id)
+        found = Association.of(reports, working_map, effort).trusted().landmarks(working_map)
+        found = found[found["time_s"] < evidence.landmarks["time_s"][-1]]
+        gap, known = KDTree(_keys(evidence.landmarks)).query(_keys(found), distance_upper_bound=1.0)
+        new = np.isinf(gap)
+        sharper = np.flatnonzero(~new)
+        sharper = sharper[found["sigma_m"][sharper] < evidence.landmarks["sigma_m"][known[sharper]]]
+        evidence.landmarks = np.delete(evidence.landmarks, known[sharper])
+        new[sharper] = True
+        evidence.weigh(found := found[new])
+        evidence.remember(found, working_map)
+
+    def _on_the_rim(self, arrays: Ints, reach_m: float) -> Ints:
+        """Return those with few placed neighbours. The sounds round the others were located without them."""
+        working_map = self._working_map
+        apart = 2 * reach_m * working_map.frame_of_placements()
+        places_m = np.column_stack([working_map.placements["position_m"][:, :2], apart])
+        crowd = KDTree(places_m).query_ball_point(places_m, reach_m, return_length=True)
+        rim = crowd < _RIM_SHARE * np.quantile(crowd, _INNER_QUANTILE)
+        return np.asarray(arrays[rim[working_map.arrays["placement"][arrays]]])
+
+
+def _keys(landmarks: Table) -> Floats:
+    """Return points that are under 1 apart for two fixes of one sound."""
+    return np.column_stack(
+        [
+            landmarks["position_m"][:, :2] / _SAME_SOUND_M,
+            landmarks["time_s"] / _SAME_SOUND_S,
+            2 * landmarks["frame"],
+        ]
+    )

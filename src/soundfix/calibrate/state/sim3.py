@@ -1,0 +1,72 @@
+"""Changes of a frame's axes, metres or shape, and what they do to the tables that depend on them."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+from scipy.spatial import KDTree
+from scipy.spatial.transform import Rotation
+
+from soundfix.calibrate.solve.gauge import Similarity
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import MIRROR, Frame
+
+_WARP_NEIGHBOURS = 5  # their median ignores two arrays that were simply wrong
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Sim3(Similarity):
+    """The default changes nothing. Methods return copies."""
+
+    scale: float = 1.0
+    rotation: Floats = field(default_factory=lambda: np.eye(3))
+    shift_m: Floats = field(default_factory=lambda: np.zeros(3))
+
+    def inverse(self) -> "Sim3":
+        return Sim3(1 / self.scale, self.rotation.T, -self.shift_m @ self.rotation / self.scale)
+
+    def placements(self, placements: Table) -> Table:
+        moved, flat = placements.copy(), self.scale * self.rotation[:2, :2]
+        moved["position_m"] = self.apply(placements["position_m"])
+        moved["frame_from_array"] = self.rotation @ placements["frame_from_array"]
+        moved["bending_covariance_m2"] = flat @ placements["bending_covariance_m2"] @ flat.T
+        moved["crest_shift_m"] = placements["crest_shift_m"] @ flat.T
+        return moved
+
+    def air(self, rows: Table) -> Table:
+        """For any table with a speed and a wind, which are in the frame's metres."""
+        moved = rows.copy()
+        moved["speed_mps"] *= self.scale
+        moved["wind_mps"] = self.scale * rows["wind_mps"] @ self.rotation[:2, :2].T
+        return moved
+
+    def sounds(self, rows: Table) -> Table:
+        """For any table with a position and air."""
+        moved = self.air(rows)
+        moved["position_m"] = self.apply(rows["position_m"])
+        return moved
+
+
+def tied_axes(tilt: tuple[float, float], heading_rad: float, mirrored: bool) -> Floats:
+    """Return the matrix that mirrors a frame if need be, then turns it, and then leans it."""
+    lean, turn = Rotation.from_rotvec([[-tilt[1], tilt[0], 0.0], [0.0, 0.0, heading_rad]]).as_matrix()
+    return np.asarray(lean @ turn * (MIRROR if mirrored else 1.0))
+
+
+def tying_of(frame: Frame) -> Sim3:
+    """Return what ties did to a published frame, less the turn and the shift, which no solve minds."""
+    return Sim3(frame.tie_scale, tied_axes(frame.tie_tilt, 0.0, frame.mirrored))
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Warp:
+    """How some arrays were moved and retimed by a solve, for whatever lies among them to follow."""
+
+    before_m: Floats
+    moved_m: Floats
+    earlier_s: Floats
+
+    def at(self, positions_m: Floats) -> tuple[Floats, Floats]:
+        """Return how far each of (n, 3) points moves, and how much earlier its site times become."""
+        count = min(_WARP_NEIGHBOURS, len(self.before_m))
+        nearest = KDTree(self.before_m).query(positions_m, range(1, count + 1))[1]
+        return np.median(self.moved_m[nearest], axis=1), np.median(self.earlier_s[nearest], axis=1)

@@ -1,0 +1,68 @@
+"""The rule for a frame: it is one rigid body, which shared sounds hold together.
+
+Two bodies that have both heard three spots are one, since those fix their shift, their turn and the lag
+between their clocks. How stiff that joint is, the solve says, and a hinge goes into the ellipses. With fewer
+spots the solve has a way of bending that costs nothing, and that no sampling of its errors shows.
+"""
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.mapping.reassociate import Area
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir, spots
+from soundfix.calibrate.state.working_map import FrameState, WorkingMap
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.tables import find_rows
+
+_BINDING_SPOTS = 3
+_EARSHOT_M = 1500.0  # arrays further apart than this hardly ever hear one sound, in any weather
+
+
+def rigid_bodies(placements: Table, proven: Mask, evidence: SoundReservoir) -> Ints:
+    """Return a number for each of one frame's `PLACED` rows, the same for those of one body.
+
+    Those that are `proven` were one body when last published. Silence is no evidence against that, so they
+    stay one wherever they are within earshot of each other.
+    """
+    count, rows = len(placements), np.flatnonzero(proven)
+    one, other = rows[
+        KDTree(placements["position_m"][rows, :2]).query_pairs(_EARSHOT_M, output_type="ndarray").T
+    ]
+    body = connected_components(sparse.coo_array((np.ones(len(one)), (one, other)), (count, count)), False)[1]
+    row = find_rows(placements["id"], evidence.reports["placement_id"])
+    spot = np.unique(spots(evidence.sounds), return_inverse=True)[1][evidence.reports["sound"][row != NO_ROW]]
+    row = row[row != NO_ROW]
+    while True:
+        size = body.max() + 1, spot.max(initial=0) + 1
+        heard = (sparse.csr_array((np.ones(len(row)), (body[row], spot)), size) > 0).astype(np.int32)
+        num_bodies, merged = connected_components(heard @ heard.T >= _BINDING_SPOTS, False)
+        if num_bodies == size[0]:
+            return np.asarray(body, np.int64)
+        body = merged[body]
+
+
+def part(rows: Ints, working_map: WorkingMap, evidence: SoundReservoir, now_s: float) -> None:
+    """Make some placements of one frame a frame of their own, which a survey has yet to bear out."""
+    region = np.bincount(working_map.placements["region"][rows]).argmax()
+    old = int(working_map.regions["frame"][region])
+    frame_state = FrameState(
+        working_map.frame_states[old].scale_sigma,
+        founded_s=now_s,
+        passes_due=1,
+        lateness=working_map.frame_states[old].lateness,
+    )
+    working_map.placements["region"][rows] = working_map.add_frame(frame_state, working_map.regions[[region]])
+    for name in ("shown", "withheld", "inherited"):
+        working_map.placements[name][rows] = False
+    working_map.placements["unsurveyed"][rows], working_map.placements["tie_sigma_m"][rows] = True, 0.0
+    evidence.part(working_map.placements["id"][rows], len(working_map.frame_states) - 1)
+    # Nothing says which side located a landmark, so the old frame hears that ground again.
+    area, left = Area.around(working_map.placements[rows], working_map.half_range_m), working_map.members(old)
+    evidence.forget_landmarks(old, area.holds)
+    working_map.placements["unsurveyed"][left] |= (beside := area.holds(working_map.placements[left]))
+    working_map.frame_states[old].passes_due = max(
+        working_map.frame_states[old].passes_due, int(beside.any())
+    )

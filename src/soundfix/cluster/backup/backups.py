@@ -1,0 +1,176 @@
+"""Backing a site up from one node's archive. A backup has all that was acknowledged before it, or is refused.
+
+A running node shows that by passing the log's barrier. For a stopped site the proof is its log: a single
+node's own, or the furthest of a majority of the replicas'.
+"""
+
+import contextlib
+import os
+import shutil
+import sqlite3
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from soundfix.cluster.backup.flushing import first_to_flush
+from soundfix.cluster.backup.stopped import (
+    UNREADABLE,
+    local_folders,
+    read_survivors,
+    rest_of_log,
+    voters_among,
+)
+from soundfix.cluster.files.carried import collect
+from soundfix.cluster.files.folder import InUse, locked
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    EMBEDDED_LOG_FILE,
+    ETCD_FOLDER,
+    load_origin,
+    load_untried,
+)
+from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
+from soundfix.cluster.files.site_folder import FIRST_NODE
+from soundfix.cluster.quorum.rejoin import majority
+from soundfix.model.errors import InputError
+from soundfix.store.archive_files import export_archive, read_state
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.disk import exclusive
+from soundfix.store.log import Entry
+from soundfix.store.salvage import Lost, salvage_archive
+from soundfix.store.state import State
+
+# Long enough for a node to start, or to outlast a disk's stall or an election.
+_FLUSH_TIMEOUT_S = 20.0
+BACKUP_MARK_FILE = "last-backup"
+"""In a node's folder. Its time is that of the newest whole backup of that node."""
+_NO_ANSWER = "no node here has caught up when asked: none is ready"
+# SQLite makes side files even to read.
+_ROOM_TO_READ_BYTES = 1 << 20
+
+
+def back_up(
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool = False
+) -> tuple[State, Lost | None]:
+    """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
+
+    With `incomplete`, it is copied even if the site may have acknowledged more, and so is what can be
+    read of a damaged archive. What was lost of that is returned too.
+    """
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    with exclusive(destination.with_name(f".{destination.name}.lock")):
+        if destination.exists():
+            raise InputError(f"{destination} exists already: a backup never replaces a file")
+        return _back_up(site_dir, name, destination, incomplete)
+
+
+def _back_up(
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool
+) -> tuple[State, Lost | None]:
+    settings = settings_in(site_dir)
+    folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
+    named = settings.node(name).dir if settings and name else None
+    with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
+        stopped = []
+        for each in folders:
+            with contextlib.suppress(InUse):
+                locks.enter_context(locked(each, to_read=True))
+                stopped.append(each)
+        wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
+        if not wanted:
+            raise InputError(f"{name or 'no node'} of {site_dir} has {'no' if name else 'an'} archive here")
+        rest: Sequence[Entry] = ()
+        if running := [each for each in wanted if not any(map(each.samefile, stopped))]:
+            locks.close()
+            flushed = first_to_flush(running, _FLUSH_TIMEOUT_S)
+            doubt = None if flushed else _NO_ANSWER
+            folder = readable = flushed or _furthest(wanted)
+        else:
+            folder = _furthest(wanted)
+            readable = scratch.enter_context(_readable(folder, destination.parent))
+            rest, doubt = _rest_of_stopped(settings, folder, readable, stopped)
+            locks.close()
+        if doubt and not incomplete:
+            raise InputError(
+                f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
+                "Back up a node that is running and ready, or give --incomplete to copy it as it is"
+            )
+        carried = collect(site_dir) if settings else None
+        try:
+            export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+            with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
+                (folder / BACKUP_MARK_FILE).touch(0o600)
+            return read_state(destination), None
+        except ArchiveDamaged as error:
+            if not incomplete:
+                raise InputError(
+                    f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node, or give --incomplete "
+                    "to copy all that can be read"
+                ) from error
+        spare = scratch.enter_context(
+            tempfile.TemporaryDirectory(prefix=".soundfix-", dir=destination.parent)
+        )
+        try:
+            lost = salvage_archive(readable / ARCHIVE_FILE, sound := Path(spare, ARCHIVE_FILE), rest)
+            export_archive(sound, destination, whole=True, enclosure=carried)
+        except ArchiveDamaged as error:
+            raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
+        except sqlite3.Error as error:
+            raise InputError(f"cannot copy {folder / ARCHIVE_FILE} to {destination}: {error}") from error
+    return read_state(destination), lost
+
+
+@contextlib.contextmanager
+def _readable(folder: Path, spare: Path) -> Iterator[Path]:
+    """Yield a stopped node's folder, or if its disk is full or read-only, a copy of its SQLite files."""
+    if os.access(folder, os.W_OK) and shutil.disk_usage(folder).free >= _ROOM_TO_READ_BYTES:
+        yield folder
+        return
+    with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
+        for name in (ARCHIVE_FILE, EMBEDDED_LOG_FILE):
+            for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
+                shutil.copyfile(path, Path(copy, path.name))
+        yield Path(copy)
+
+
+def _furthest(folders: Sequence[Path]) -> Path:
+    """Positions count only within a generation. An archive that cannot be read comes last in its own."""
+
+    def position(folder: Path) -> int:
+        with contextlib.suppress(*UNREADABLE):
+            return read_state(folder / ARCHIVE_FILE).position
+        return -1
+
+    return max(folders, key=lambda folder: (load_origin(folder), position(folder)))
+
+
+def _rest_of_stopped(
+    settings: Settings | None, folder: Path, readable: Path, stopped: Sequence[Path]
+) -> tuple[list[Entry], str | None]:
+    """Return what the archive lacks of the logs here, and why there may be more."""
+    voters = voters_among(stopped, folder)
+    try:
+        rest = rest_of_log(readable, voters)
+    except UNREADABLE as error:
+        return [], f"its log cannot be applied ({error})"
+    if settings is None and (folder / ETCD_FOLDER).exists():
+        return rest, f"it is one of several replicas, and --dir is not the folder with {SETTINGS_FILE}"
+    if settings is None or settings.embedded:
+        return rest, None
+    if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
+        return rest, "the site has been restored or recovered without that node"
+    needed = majority(len(settings.replicas))
+    replicas = [
+        each for each in stopped if each.resolve() in {node.dir.resolve() for node in settings.replicas}
+    ]
+    if len(set(voters) & set(replicas)) >= needed:
+        return rest, None
+    # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.
+    untried = load_untried(folder, read_state(readable / ARCHIVE_FILE).position)
+    if untried is not None and untried.outranked_by is None:
+        word = untried.dated(now_s := time.time())
+        with contextlib.suppress(OSError):
+            if sum(word.foresaw(each.served_s(), now_s) for each in read_survivors(replicas)) >= needed:
+                return rest, None
+    return rest, "the node is stopped, and the others may have gone on"

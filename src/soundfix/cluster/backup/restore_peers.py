@@ -1,0 +1,69 @@
+"""What a restore learns from the other machines' disks, before any node takes it up.
+
+The command could read only its own machine's. So its archive is provisional until every other replica has
+told what it holds, and the others wait for that. No clock is needed to pass what they have.
+"""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from soundfix.cluster.backup.restore_settings import outlast_others
+from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
+from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
+from soundfix.store.archive_files import amend_restored
+from soundfix.store.state import Setting, State
+
+_logger = logging.getLogger(__name__)
+
+
+class _Told(msgspec.Struct):
+    state: State
+    settings: dict[str, Setting]
+    begun_s: float
+
+
+class FolderHistories:
+    """Implements `Histories`. The node has locked the folder, and has not opened its archive."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def tell(self) -> bytes:
+        return msgspec.msgpack.encode(
+            [_Told(each.state, each.settings, each.begun_s) for each in self._served()]
+        )
+
+    def heed(self, untried: Untried, answers: Sequence[bytes]) -> None:
+        folders = [self._served()]
+        for answer in answers:
+            told = msgspec.msgpack.decode(answer, type=list[_Told])
+            folders.append(
+                [History(Path(), each.state, each.settings, begun_s=each.begun_s) for each in told]
+            )
+        last = [each for histories in folders for each in histories[-1:]]
+        earlier = [each for histories in folders for each in histories[:-1]]
+        try:
+            restored = read_history(self._folder / ARCHIVE_FILE)
+            settings = outlast_others(_before_restore(restored, untried), last, earlier, untried.revoked)
+            changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
+            amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
+        except UNREADABLE as error:
+            raise OSError(f"cannot amend {self._folder / ARCHIVE_FILE}: {error}") from error
+        if changed:
+            _logger.warning("keeping %d later settings from the other replicas' histories", len(changed))
+
+    def _served(self) -> list[History]:
+        """Return the histories that have been in service, the latest last."""
+        histories = [*read_set_aside([self._folder]), *read_survivors([self._folder])]
+        return [each for each in histories if each.has_served()]
+
+
+def _before_restore(restored: History, untried: Untried) -> History:
+    """Return it with the counters of the history that it was made from."""
+    _, cursor, position = map(int, untried.source.split())
+    gaps = [gap for gap in restored.state.gaps if gap[1] <= cursor]
+    state = msgspec.structs.replace(restored.state, cursor=cursor, position=position, gaps=gaps)
+    return History(restored.path, state, restored.settings, is_promoted=untried.from_trial)

@@ -1,0 +1,378 @@
+"""Beginning a stopped site's log anew: from a backup, or from one node's archive. The others then copy it.
+
+Both go one way. Every folder on this machine is locked and read, and every node is asked whether it runs. The
+new archive is made and checked beside the old one. Only then does `declare_origin` change anything.
+"""
+
+import asyncio
+import contextlib
+import math
+import os
+import socket
+import time
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from soundfix.cluster.backup.later_changes import LaterChanges
+from soundfix.cluster.backup.restore_settings import Outlasting, outlast, tokens_in_force
+from soundfix.cluster.backup.stopped import (
+    TRIAL_KEY,
+    UNREADABLE,
+    History,
+    local_folders,
+    read_history,
+    read_set_aside,
+    read_survivors,
+    rest_of_log,
+    voters_among,
+)
+from soundfix.cluster.files.carried import Carried, PutBack, has_connectors, put_back
+from soundfix.cluster.files.folder import locked
+from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identity_of, load_first_tokens
+from soundfix.cluster.files.origin import (
+    ARCHIVE_FILE,
+    ETCD_FOLDER,
+    UNTRIED_FILE,
+    Untried,
+    declare_origin,
+    generation_at,
+    incoming_archive,
+    last_generation,
+    load_origin,
+    load_untried,
+    machine_uptime,
+)
+from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
+from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
+from soundfix.cluster.quorum.channel import Peers
+from soundfix.formats.times import format_time
+from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
+from soundfix.store.archive_files import (
+    CLOCK_ALLOWANCE_S,
+    RESTORED_POSITION,
+    check_archive,
+    read_enclosure,
+    restore_archive,
+)
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.senders import SENDER_PREFIX, read_all
+from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
+from soundfix.store.state import Setting, State
+
+Purpose = Literal["real", "trial"]
+
+
+class ChangesUnknown(InputError):
+    """Nothing at hand shows what admins took away after the backup."""
+
+
+@dataclass(frozen=True, slots=True)
+class Restored:
+    """What a restore has made of a site."""
+
+    state: State
+    tokens: list[Token]
+    """Those that are in force."""
+    withheld: list[Token]
+    unknown: list[str]
+    """Ids to revoke that only another replica can know of."""
+    known_until_s: float
+    """Whatever an admin took away after this is not known."""
+    new_secrets: Mapping[Role, str]
+    secrets_are_saved: bool
+    """Whether `cluster.json` has those."""
+    carried: Carried | None
+    """None if the backup has no settings."""
+    put_back: PutBack
+
+
+@dataclass(frozen=True, slots=True)
+class _StoppedSite:
+    """The locked folders on this machine."""
+
+    target: Path
+    folders: list[Path]
+    present: list[History]
+    set_aside: list[History]
+
+    @contextlib.contextmanager
+    def beginning_from(
+        self,
+        source: History,
+        settings: Mapping[str, Setting],
+        position: int,
+        replaces: bool,
+        revoke: Collection[str] = (),
+    ) -> Iterator[State]:
+        """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
+        kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
+        others = [(each.state, each.counted_s()) for each in (*self.present, *self.set_aside)]
+        heard_s = [word.heard_s or 0.0 for word in map(load_untried, self.folders) if word]
+        known_s = max([0.0, *heard_s, *(each.served_s() for each in self.present)])
+        now_s, uptime = time.time(), machine_uptime()
+        with incoming_archive(self.target) as path:
+            yield restore_archive(
+                source.path,
+                path,
+                now_s,
+                kept,
+                position=position,
+                rest=source.rest,
+                as_of_s=source.counted_s(),
+                others=others,
+            )
+            # By a slow clock it would seem to have begun while its source served, as a trial does.
+            after = max(generation_at(source.state.active_s), *map(last_generation, self.folders))
+            name = f"{source.state.cursor_base} {source.state.cursor} {source.state.position}"
+            untried = Untried(
+                replaces,
+                name,
+                given_s=now_s,
+                known_s=known_s,
+                provisional=True,
+                revoked=list(revoke),
+                uptime=uptime,
+                from_trial=source.is_trial(),
+            )
+            declare_origin(self.target, position, after=after, untried=untried)
+        for folder in self.folders:
+            if not folder.samefile(self.target):
+                (folder / UNTRIED_FILE).unlink(missing_ok=True)
+
+
+def restore(
+    backup: Path,
+    site_dir: Path,
+    purpose: Purpose,
+    later: LaterChanges,
+    name: str | None = None,
+    replace: bool = False,
+    keep_tokens: bool = False,
+    trust_clock: bool = False,
+) -> Restored:
+    """Make a backup the start of a stopped site's history. Whatever it replaces is set aside, not deleted.
+
+    `keep_tokens` brings back every viewer and admin that is not known to be revoked.
+    """
+    settings = settings_in(site_dir)
+    target = _replica_here(settings, name).dir if settings else site_dir / FIRST_NODE
+    if not settings and not target.exists() and (other := next(site_dir.glob(f"*/{ETCD_FOLDER}"), None)):
+        raise InputError(
+            f"{other.parent} is a replica's data, and no node would use a history in {target}: "
+            f"give --dir the folder with {SETTINGS_FILE}"
+        )
+    try:
+        check_archive(backup, whole=True)
+        carried, source = read_enclosure(backup, Carried), read_history(backup)
+    except UNREADABLE as error:
+        raise InputError(f"{backup} is not a sound backup: {error}") from error
+    if purpose == "trial":
+        if has_connectors(site_dir):
+            raise InputError(
+                f"{site_dir / SETTINGS_FILE} has [[mqtt]] or [[alerts]], so a trial there could take the "
+                "real site's uplinks, or alert its rangers: give --dir a new folder, or take them out"
+            )
+        carried = carried and carried.for_trial()
+    if not trust_clock:
+        # One machine's clock may have been ahead, and the service's is the majority's.
+        _check_clock(backup, min(source.state.active_s, carried.taken_s if carried else math.inf))
+    if backup.name == ARCHIVE_FILE:
+        # A history that was set aside has the end of its log beside it.
+        (source,) = read_survivors([backup.parent])
+    with contextlib.ExitStack() as stack:
+        if site_dir.resolve() != target.resolve():
+            stack.enter_context(locked(site_dir))
+        site = stack.enter_context(_stopped(settings, target))
+        for folder in site.folders:
+            if not replace and (folder / ARCHIVE_FILE).exists():
+                raise InputError(f"{folder} has a history already: give --replace to set it aside")
+        if any(each.path.samefile(backup) for each in site.set_aside):
+            # The other replicas here have set the same log aside, and may have had more of it.
+            fellows = [
+                each.path.parent for each in (*site.present, *site.set_aside) if each.shares_log(source)
+            ]
+            source = _furthest_from(backup.parent, fellows)
+        kept = outlast(source, site.present, site.set_aside, later.revoked, keep_tokens, purpose == "trial")
+        if kept.unknown and not (settings and len(site.present) < len(settings.replicas) > 1):
+            raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
+        if purpose == "real" and not (kept.has_witness or later.are_all):
+            raise ChangesUnknown(format_time(kept.known_until_s))
+        _check_withdrawn(source, later)
+        later.apply(kept.settings, max(time.time(), source.state.active_s))
+        secrets = _issue_lacking_tokens(settings, kept, source)
+        if source.is_trial() != (purpose == "trial"):
+            version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
+            mark = str(kept.known_until_s).encode() if purpose == "trial" else None
+            kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
+        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later.revoked) as state:
+            is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
+            put = put_back(site_dir, carried, is_own)
+            are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
+    tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
+    return Restored(
+        state, tokens, withheld, kept.unknown, kept.known_until_s, secrets, are_saved, carried, put
+    )
+
+
+def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False) -> int:
+    """Make a stopped node's archive the start of a new log, and return its position.
+
+    Clients may have seen more than the archive holds, so cursors, epochs and revisions jump as in a restore.
+    """
+    folder = _replica(settings, name).dir
+    if not (path := folder / ARCHIVE_FILE).exists():
+        raise InputError(f"there is no archive at {path}: run this on the machine of {name}")
+    with _stopped(settings, folder) as site:
+        try:
+            source = _furthest_from(folder, site.folders)
+            if not trust_clock:
+                _check_clock(path, source.state.active_s)
+            if not source.state.position:
+                raise InputError(f"{path} is empty: use another node's, or a backup")
+            for other in site.present:
+                if _has_more(other, source) and _is_sound(other):
+                    raise InputError(
+                        f"{other.path} has records that {path} lacks: begin from that node's archive, "
+                        "or move its folder away"
+                    )
+            same_log = [each for each in site.present if each.shares_log(source)]
+            kept = outlast(source, same_log, [], keep_tokens=True)
+            with site.beginning_from(source, kept.settings, source.state.position, replaces=True) as state:
+                return state.position
+        except ArchiveDamaged as error:
+            raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _furthest_from(folder: Path, folders: list[Path]) -> History:
+    """Logs are what has failed, so one that cannot be read is passed over."""
+    for voters in (*([voter] for voter in voters_among(folders, folder)), []):
+        with contextlib.suppress(*UNREADABLE):
+            return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, voters))
+    # Only a single node's log is left, and nothing else has what it holds.
+    try:
+        return read_history(folder / ARCHIVE_FILE, rest_of_log(folder, []))
+    except UNREADABLE as error:
+        raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
+
+
+def _check_withdrawn(source: History, later: LaterChanges) -> None:
+    """A mistyped name would leave the reports that were meant counting."""
+    with contextlib.closing(Archive(source.path)) as archive:
+        known = {*archive.roster().arrays.names, *read_all(source.settings, SENDER_PREFIX, str)}
+    for sender, array, _ in later.withdrawn:
+        if (sender or array) not in known:
+            raise InputError(f"the backup has no report of {sender or array}, so there is none to withdraw")
+
+
+def _check_clock(path: Path, served_s: float) -> None:
+    if time.time() < served_s - CLOCK_ALLOWANCE_S:
+        raise InputError(
+            f"{path} was in service at {format_time(served_s)}, but this machine's clock says "
+            f"{format_time(time.time())}. Set the clock first: the new cursors and epochs go by it. "
+            "If it is right, give --trust-clock"
+        )
+
+
+def _has_more(other: History, source: History) -> bool:
+    """Return whether it has got further with the same log, or has served with a later one."""
+    origin, own = load_origin(other.path.parent), load_origin(source.path.parent)
+    if origin != own:
+        return origin > own and other.state.position > origin.base
+    ends = [(each.state.cursor, each.state.next_report_id) for each in (other, source)]
+    return other.shares_log(source) and ends[0] > ends[1]
+
+
+def _is_sound(history: History) -> bool:
+    with contextlib.suppress(*UNREADABLE):
+        return bool(check_archive(history.path, whole=True))
+    return False
+
+
+@contextlib.contextmanager
+def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
+    _check_user([target, *([settings.keys] if settings else [])])
+    if settings and (names := asyncio.run(_running_nodes(settings))):
+        raise InputError(f"{', '.join(names)} must be stopped first")
+    with contextlib.ExitStack() as locks:
+        locks.enter_context(locked(target))
+        others = [each for each in (local_folders(settings) if settings else ()) if not each.samefile(target)]
+        for folder in others:
+            locks.enter_context(locked(folder))
+        folders = [target, *others]
+        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders))
+
+
+def _check_user(folders: list[Path]) -> None:
+    """All that is written is for its owner only, so the node could not read another user's."""
+    folder = next(filter(Path.exists, folders), None)
+    if folder is not None and (owner := folder.stat().st_uid) != os.geteuid():
+        raise InputError(f"{folder} is another user's: run this as its owner, with `sudo -u '#{owner}'`")
+
+
+async def _running_nodes(settings: Settings) -> list[str]:
+    """One that is silent holds nothing up."""
+    if settings.embedded or not settings.keys.exists():
+        return []
+    async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+        return [name for name, answer in (await peers.progress(settings.nodes)).items() if answer]
+
+
+def _replica(settings: Settings, name: str) -> NodeSettings:
+    if (node := settings.node(name)) not in settings.replicas:
+        raise InputError(
+            f"{name} is no replica, and a log can begin only on one. To go on from its archive, run "
+            f"`soundfix backup FILE --name {name} --incomplete`, and restore that file to a replica"
+        )
+    return node
+
+
+def _replica_here(settings: Settings, name: str | None) -> NodeSettings:
+    """A history in the folder of a node that never runs here would leave the site to start empty."""
+    nodes = [_replica(settings, name)] if name else settings.replicas
+    if settings.embedded:
+        return nodes[0]
+    if not (here := [node for node in nodes if _can_run_here(settings, node)]):
+        raise InputError(f"this is not the machine of {name or 'a replica'}: run this there")
+    if len({node.host for node in here}) > 1 and not any(node.dir.exists() for node in here):
+        raise InputError("give --name, to say which node runs on this machine")
+    return next((node for node in here if node.dir.exists()), here[0])
+
+
+def _can_run_here(settings: Settings, node: NodeSettings) -> bool:
+    family = socket.AF_INET6 if ":" in node.bind_host else socket.AF_INET
+    try:
+        socket.create_server((node.bind_host, 0), family=family).close()
+    except OSError:
+        return False
+    return identity_of(settings.keys, node.name).key.exists() or not settings.keys.exists()
+
+
+def _issue_lacking_tokens(settings: Settings | None, kept: Outlasting, source: History) -> dict[Role, str]:
+    """Add a token for each first token that was withheld, and an admin's if there would be none."""
+    if settings is None or not (settings.keys / FIRST_TOKENS_FILE).exists():
+        return {}  # `up` or `init` will make first tokens.
+    first = {TOKEN_PREFIX + digest: role for digest, role in load_first_tokens(settings.keys).items()}
+    # A trial, which ran in another folder, may have left out some that cannot be brought back.
+    left_out = {
+        key
+        for key in first
+        if source.is_trial() and source.has_withheld(key) and not kept.settings[key].value
+    }
+    lacking = {first[key] for key in first.keys() & {*kept.withheld, *left_out}}
+    to_come = [role for key, role in first.items() if key not in kept.settings]
+    if "admin" not in (*to_come, *(token.role for token in tokens_in_force(kept.settings))):
+        lacking.add("admin")
+    secrets = {role: new_secret() for role in sorted(lacking)}
+    for role, secret in secrets.items():
+        token = new_token(
+            digest := hash_token(secret), role, f"{role} token after a restore", source.state.active_s
+        )
+        kept.settings[TOKEN_PREFIX + digest] = Setting(
+            TOKEN_PREFIX + digest, 1, msgspec.msgpack.encode(token)
+        )
+    return secrets

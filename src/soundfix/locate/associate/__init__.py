@@ -1,0 +1,1 @@
+"""Data association: decides which reports are of one sound."""

@@ -1,0 +1,69 @@
+"""Crowds: camps or whole districts where sounds follow each other so fast that their reports mix.
+
+Three reports of three sounds from one camp agree on a place nearly as well as those of one sound do, and
+what its bangs leave unexplained points to it just as a running saw's reports would. A track's odds are taken
+report by report and know neither, so both are judged by how many sounds have lately been located there.
+"""
+
+import math
+
+from soundfix.locate.associate.evidence import nearest_listener, neighbours
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
+from soundfix.locate.state.scene import Scene
+
+LONE_HZ = 0.4
+"""One gun or one revving saw makes sounds at up to this rate, and they do not overlap each other."""
+FIRST_CHECK_S = 0.12
+"""Most true tracks have had a fourth report by now, and the silence around a false one begins to tell."""
+_LATELY_S = 10.0
+# Sounds that are spread over a district begin to mix at this rate. Fernmoor's peak is 0.5.
+_BUSY_HZ_PER_KM2 = 0.8
+# A fix from the reports of several sounds of a camp lies within this distance of it.
+_MIXED_M = 200.0
+# The log odds more that a first line needs for each unit of crowding. A mixture is seldom surer than that.
+# Where the wait would make the sound late, only the second is asked, which stops the likeliest mixtures.
+_FIRST_ODDS, _HURRIED_ODDS = 5.0, 2.0
+# By this age most true tracks have another report, and most mixtures have lost theirs to the true sounds.
+_LONGEST_WAIT_S = 0.45
+# A sound is promised within 2 s. This leaves room for the error of its time, and for the way to the feed.
+_IN_TIME_S, _LATE_S = 1.95, 2.0
+
+
+@kernel
+def crowd_hz(scene: Scene, memory: Memory, track: Record, radius_m: float) -> float:
+    """Return the rate at which other sounds have lately been located within this distance of a track."""
+    count, source = 0, track["source"]
+    serials, places = neighbours(scene, memory, track, _LATELY_S, 0.0)
+    for place in places:
+        serial = serials[place % AWAITED]
+        other = at(memory.tracks, serial)
+        if other["serial"] == serial and other["number"] not in (NOBODY, track["number"]):
+            apart_m2 = (source[0] - other["source"][0]) ** 2 + (source[1] - other["source"][1]) ** 2
+            count += apart_m2 < radius_m**2
+    return count / _LATELY_S
+
+
+@kernel
+def crowding(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return the log of how many times too busy a track's spot is, or its district if that is more."""
+    district_hz_per_km2 = nearest_listener(scene, memory, track)["activity"] * scene.laws["sounds_hz_per_km2"]
+    near = crowd_hz(scene, memory, track, _MIXED_M) / LONE_HZ
+    return math.log(max(near, district_hz_per_km2 / _BUSY_HZ_PER_KM2, 1.0))
+
+
+@kernel
+def is_hurried(memory: Memory, track: Record) -> bool:
+    """Return whether a track's sound is still in time, but would be late by its next check."""
+    now_s = memory.scratch["now_s"]
+    next_check_s = max(now_s - track["born_s"], FIRST_CHECK_S)
+    return bool(_IN_TIME_S - next_check_s < now_s - track["source"][3] < _LATE_S)
+
+
+@kernel
+def may_be_mixture(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a young track may well be made of several sounds, and should wait for more reports."""
+    if not memory.scratch["streaming"] or memory.scratch["now_s"] - track["born_s"] >= _LONGEST_WAIT_S:
+        return False
+    more = (_HURRIED_ODDS if is_hurried(memory, track) else _FIRST_ODDS) * crowding(scene, memory, track)
+    return bool(more and track["odds"] < scene.options["publish_odds"] + more)

@@ -1,0 +1,451 @@
+"""The life of a track: born from a draft, joined by reports, published, checked, and closed or dissolved.
+
+A report has at most one track, and a track has at most one report from each array. A live track has
+three members or more, or two in a degraded region. Until it is closed it has exactly one deadline.
+"""
+
+import math
+
+from soundfix.locate.associate.activity import note_sound
+from soundfix.locate.associate.crowds import FIRST_CHECK_S
+from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report
+from soundfix.locate.associate.events import abandon, inheritance, orphan
+from soundfix.locate.associate.evidence import (
+    ECHO_WINDOW_S,
+    LAST_HEARD,
+    agreement,
+    echo_hz,
+    find_witnesses,
+    pass_verdict,
+    place_of_array,
+    shared_members,
+    weigh_silence,
+)
+from soundfix.locate.associate.overlap import deal_anew, find_overlap, is_strained
+from soundfix.locate.associate.receipt_clocks import is_displaced
+from soundfix.locate.associate.spots import start_at_known_spots
+from soundfix.locate.associate.volleys import is_on_quiet_site
+from soundfix.locate.clutter.clutter_rates import clear_strays
+from soundfix.locate.fit.fuse import fit, fold_in, has_strayed, remove_member, start_among, weigh_members
+from soundfix.locate.fit.measure import arrival
+from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_expected, fetch_members, fetch_reports
+from soundfix.locate.kernels.cache import fetch
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.publish import (
+    GATHER_S,
+    PAIR_WAIT_S,
+    can_be_located,
+    deserves_revision,
+    publish,
+    would_list,
+)
+from soundfix.locate.sources.cracks import has_rifles, is_crack, note_shot, trace_bullet
+from soundfix.locate.sources.mimics import give_way
+from soundfix.locate.sources.readings import weigh_readings
+from soundfix.locate.state.memory import (
+    BEST_DEAL,
+    CRACKS,
+    LEAST_RETENTION_S,
+    MAX_MEMBERS,
+    NOBODY,
+    RECENT,
+    RETENTION_S,
+    Memory,
+    at,
+    heard_between,
+    note_expected,
+    push_deadline,
+)
+from soundfix.locate.state.scene import Scene
+
+# By this many half ranges a sound has reached the arrays that fix it best.
+_FADING = 0.7
+# Odds that no silence could undo, so they need not be worked out again while the reports are many.
+_CERTAIN_ODDS = 60.0
+# A track of two must still be open when its wait for a third is over.
+_LEAST_LIFE_S = PAIR_WAIT_S + 0.2
+
+
+@kernel
+def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
+    """Make a draft a track, taking its members from any tracks that hold them."""
+    scratch = memory.scratch
+    serial = scratch["last_track"] + 1
+    track = at(memory.tracks, serial)
+    if track["serial"] != NOBODY or scratch["num_deadlines"] == len(memory.deadlines):
+        scratch["overloaded"] += 1
+        _forget_if_old(memory, track)
+        return
+    num_losers = 0
+    for k in range(draft["count"]):
+        heard = at(memory.heard, draft["members"][k])
+        if heard["track"] != NOBODY:
+            loser = at(memory.tracks, heard["track"])
+            if shared_members(memory, draft, loser["serial"]) == 1:
+                scratch["losers"][num_losers] = loser["serial"]
+                num_losers += 1
+            _give_up(memory, loser, heard)
+    memory.tracks[serial & (len(memory.tracks) - 1)] = draft
+    track["serial"] = scratch["last_track"] = serial
+    track["number"], track["born_s"] = NOBODY, scratch["now_s"]
+    track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
+    track["fading_s"] = _heard_out_s(track, _FADING) + scratch["median_delay_s"]
+    _claim_members(memory, track)
+    _announce(scene, memory, track)
+    push_deadline(memory, scratch["now_s"] + FIRST_CHECK_S, serial)
+    # An heir goes first, or a loser could publish what is left of it under the name. Any other goes last,
+    # when the losers have become orphans or have freed its reports.
+    if inheritance(memory, track) != NOBODY:
+        publish(scene, memory, track, True)
+    for k in range(num_losers):
+        loser = at(memory.tracks, scratch["losers"][k])
+        least_odds = scene.options["birth_odds"] if loser["number"] == NOBODY else -math.inf
+        _review(scene, memory, loser, least_odds)
+    publish(scene, memory, track, True)
+    _forget_if_old(memory, at(memory.tracks, serial + 1))
+
+
+@kernel
+def _announce(scene: Scene, memory: Memory, track: Record) -> None:
+    """Tell each witness when the sound reaches it, and let the track explain echoes already reported."""
+    find_witnesses(scene, memory, track)
+    for index in range(memory.scratch["num_near"]):
+        fetch_expected(memory.listeners[scene.posts[memory.scratch["near"][index]]["array"]], 1)
+    for index in range(memory.scratch["num_near"]):
+        post = scene.posts[memory.scratch["near"][index]]
+        listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
+        note_expected(listener, due_s, track["serial"])
+        relative_range = range_m / track["half_range_m"]
+        for place in heard_between(listener, due_s, due_s + ECHO_WINDOW_S):
+            serial = listener["heard"][place % RECENT]
+            heard = at(memory.heard, serial)
+            if heard["serial"] == serial and heard["track"] != track["serial"]:
+                heard["echo_hz"] += heard["stray_focus"] * echo_hz(
+                    scene.laws, relative_range / heard["reach"], heard["time_s"] - due_s
+                )
+
+
+@kernel
+def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float) -> bool:
+    """Add a new report to a track, in place of any from the same array. Return whether to `follow_up`."""
+    place = place_of_array(memory, track, heard["array"])
+    replaces = place < track["count"]
+    if replaces:
+        _release(memory, track, place)
+    if track["count"] == MAX_MEMBERS:
+        # It is explained, so it must not start a twin.
+        heard["usable"] = False
+        return False
+    _take(scene, track, heard, gain)
+    unsettled = replaces or track["count"] <= YOUNG + 1 or has_strayed(track)
+    if not (unsettled or _is_wanted(scene, memory, track)):
+        return False
+    _judge(scene, memory, track)
+    return _survives(scene, memory, track, -math.inf)
+
+
+@kernel
+def follow_up(scene: Scene, memory: Memory, track: Record, heard: Record) -> None:
+    """Propose a track that a report has joined, now that any new sound has had its chance to take it."""
+    if _is_wanted(scene, memory, track):
+        if has_rifles(memory.scratch, track["family"]):
+            _set_cracks_aside(scene, memory, track)
+        _untangle(scene, memory, track)
+        _try_known_spots(scene, memory, track)
+    # A revision comes with the report that it lists, so one that would be left out prompts none.
+    if track["serial"] != NOBODY and (track["number"] == NOBODY or would_list(track, heard)):
+        publish(scene, memory, track, True)
+
+
+@kernel
+def _is_wanted(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a track that a report has just joined may be proposed."""
+    return bool(track["number"] == NOBODY or deserves_revision(scene, memory, track, True))
+
+
+@kernel
+def _take(scene: Scene, track: Record, heard: Record, gain: float) -> None:
+    heard["track"], heard["gain"] = track["serial"], gain
+    fold_in(scene.laws, track, heard, gain)
+    _credit(track, gain)
+
+
+@kernel
+def _credit(track: Record, gain: float) -> None:
+    track["odds"] += gain
+    track["support"] += gain
+
+
+@kernel
+def _release(memory: Memory, track: Record, place: int) -> None:
+    _credit(track, -track["gains"][place])
+    at(memory.heard, track["members"][place])["track"] = NOBODY
+    remove_member(track, place)
+
+
+@kernel
+def _review(scene: Scene, memory: Memory, track: Record, least_odds: float) -> None:
+    """Judge a track when no report has just joined it. It is revised only if leaving it would be wrong."""
+    _judge(scene, memory, track)
+    if _survives(scene, memory, track, least_odds):
+        publish(scene, memory, track, False)
+
+
+@kernel
+def _survives(scene: Scene, memory: Memory, track: Record, least_odds: float) -> bool:
+    """Dissolve a track that has just been judged, unless it has the reports and the odds to go on."""
+    published = track["number"] != NOBODY
+    if memory.scratch["now_s"] >= _close_s(memory, track):
+        displaced = published and is_displaced(scene, memory, track)
+        least_odds = math.inf if displaced else max(least_odds, scene.options["closing_odds"])
+    if track["count"] >= 3:
+        viable = not published or can_be_located(memory, track)
+    elif published:
+        viable = track["count"] == 2 and at(memory.events, track["number"])["count"] == 2
+    else:
+        viable = track["count"] == 2 and memory.degraded[track["region"]]
+    if not (viable and track["odds"] >= least_odds):
+        orphan(scene, memory, track)
+        _dissolve(memory, track)
+    return bool(track["serial"] != NOBODY)
+
+
+@kernel
+def _judge(scene: Scene, memory: Memory, track: Record) -> None:
+    """Fit a track, shed the members that do not belong, and set its odds."""
+    if track["count"] < 2:
+        return
+    fetch_members(memory, track)
+    while True:
+        fit(scene, memory, track)
+        weakest = weigh_members(scene, memory, track)
+        if track["count"] <= 3 or not track["gains"][weakest] < scene.options["leave_odds"]:
+            break
+        _release(memory, track, weakest)
+    _claim_members(memory, track)
+    if not (track["odds"] > _CERTAIN_ODDS and track["count"] > 2 * YOUNG):
+        find_witnesses(scene, memory, track)
+        pass_verdict(scene, memory, track, agreement(scene, memory, track))
+
+
+@kernel
+def check(scene: Scene, memory: Memory, track: Record) -> None:
+    """Meet a track's deadline: count the silence since the last one, or close the track."""
+    scratch, options = memory.scratch, scene.options
+    fetch(track, TRACK_LINES)
+    close_s = _close_s(memory, track)
+    age_s, closing = scratch["now_s"] - track["born_s"], scratch["now_s"] >= close_s
+    if closing:
+        fetch_members(memory, track)
+        _gather(scene, memory, track)
+        _judge(scene, memory, track)
+        _untangle(scene, memory, track)
+        _try_known_spots(scene, memory, track)
+        if track["serial"] != NOBODY and give_way(scene, memory, track):
+            _dissolve(memory, track)
+        if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
+            if track["count"] > YOUNG:
+                note_shot(scratch, track["family"], _set_cracks_aside(scene, memory, track))
+            if not scratch["streaming"]:
+                weigh_readings(scene, memory, track)
+            _learn_from(scene, memory, track)
+            publish(scene, memory, track, False)
+    elif track["count"] <= YOUNG or track["number"] == NOBODY:
+        _try_known_spots(scene, memory, track)
+        if track["serial"] == NOBODY:
+            return
+        spared = track["number"] != NOBODY and age_s < options["reprieve_s"]
+        _review(scene, memory, track, -math.inf if spared else options["withdraw_odds"])
+        settled = track["serial"] != NOBODY and scratch["streaming"] and age_s > options["reprieve_s"] / 2
+        if settled and give_way(scene, memory, track):
+            _dissolve(memory, track)
+        # Each wait is as long as all those before it.
+        close_s = min(close_s, scratch["now_s"] + max(age_s, FIRST_CHECK_S))
+        if is_on_quiet_site(track) and scratch["now_s"] < track["born_s"] + GATHER_S:
+            close_s = min(close_s, track["born_s"] + GATHER_S)
+    if track["serial"] == NOBODY:
+        return
+    if not closing:
+        push_deadline(memory, close_s, track["serial"])
+    memory.drafts[1] = track
+    if absorb_twin(scene, memory):
+        adopt(scene, memory, memory.drafts[1])
+
+
+@kernel
+def _set_cracks_aside(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Keep the cracks of a judged track's bullet out of every fit. Return whether it has a bullet."""
+    count, loose = track["count"], memory.drafts[CRACKS]
+    if count <= YOUNG or not trace_bullet(scene, memory, track):
+        return False
+    for k in range(loose["count"]):
+        heard = at(memory.heard, loose["members"][k])
+        if heard["track"] == NOBODY and is_crack(scene, memory, heard):
+            heard["usable"] = False
+    for k in range(count - 1, -1, -1):
+        heard = at(memory.heard, track["members"][k])
+        if track["count"] > YOUNG and is_crack(scene, memory, heard):
+            _release(memory, track, k)
+            heard["usable"] = False
+    if track["count"] < count:
+        _judge(scene, memory, track)
+    return True
+
+
+@kernel
+def _learn_from(scene: Scene, memory: Memory, track: Record) -> None:
+    """Let a track that has stood to its end tell how often sounds are made there, and how far they carry."""
+    clear_strays(memory, track)
+    find_witnesses(scene, memory, track)
+    weigh_silence(scene, memory, track)
+    note_sound(scene, memory, track)
+
+
+@kernel
+def _untangle(scene: Scene, memory: Memory, track: Record) -> None:
+    """Share a judged track's reports anew with any sound that overlaps it. That may end the track."""
+    if track["count"] <= YOUNG or scene.options["split_odds"] == math.inf:
+        return
+    first, second = memory.drafts[BEST_DEAL], memory.drafts[BEST_DEAL + 1]
+    serial = find_overlap(scene, memory, track)
+    other = at(memory.tracks, serial)
+    if serial != NOBODY and deal_anew(scene, memory, track, other):
+        _empty(memory, other)
+        _become(memory, track, first)
+        _become(memory, other, second)
+        _review(scene, memory, track, -math.inf)
+        _review(scene, memory, other, -math.inf)
+    if (
+        track["serial"] != NOBODY
+        and is_strained(scene, memory, track)
+        and deal_anew(scene, memory, track, track)
+    ):
+        larger, smaller = (first, second) if first["count"] >= second["count"] else (second, first)
+        _become(memory, track, larger)
+        adopt(scene, memory, smaller)
+        _review(scene, memory, track, -math.inf)
+
+
+@kernel
+def _try_known_spots(scene: Scene, memory: Memory, track: Record) -> None:
+    """Give a judged track's reports to a better sound at a known spot, if any. That may end the track."""
+    if track["serial"] != NOBODY and start_at_known_spots(scene, memory, track):
+        adopt(scene, memory, memory.drafts[1])
+
+
+@kernel
+def _become(memory: Memory, track: Record, draft: Record) -> None:
+    """Put in a track's place a draft that began as its copy, and whose members no other track holds."""
+    _empty(memory, track)
+    memory.tracks[track["serial"] & (len(memory.tracks) - 1)] = draft
+    _claim_members(memory, track)
+
+
+@kernel
+def _close_s(memory: Memory, track: Record) -> float:
+    heard_s = _heard_out_s(track, LAST_HEARD) + memory.scratch["usual_delay_s"]
+    return float(min(max(heard_s, track["born_s"] + _LEAST_LIFE_S), track["born_s"] + RETENTION_S / 2))
+
+
+@kernel
+def _heard_out_s(track: Record, half_ranges: float) -> float:
+    """Return when the track's sound has travelled this many half ranges."""
+    return float(track["source"][3] + half_ranges * track["half_range_m"] / track["speed_mps"])
+
+
+@kernel
+def _gather(scene: Scene, memory: Memory, track: Record) -> None:
+    """Take in the reports that came while the track stood elsewhere, or that another explains less well."""
+    scratch = memory.scratch
+    find_witnesses(scene, memory, track)
+    fetch_reports(scene, memory, scratch["num_near"], track["source"][3], 1)
+    index = 0
+    # The source moves as it gathers, so the witnesses may change.
+    while index < scratch["num_near"]:
+        serial, gain = best_report(scene, memory, track, scene.posts[scratch["near"][index]])
+        index += 1
+        if serial == NOBODY:
+            continue
+        heard = at(memory.heard, serial)
+        if heard["track"] != NOBODY:
+            owner = at(memory.tracks, heard["track"])
+            _give_up(memory, owner, heard)
+            _review(scene, memory, owner, -math.inf)
+            # Judging the owner has put its own witnesses in `scratch`.
+            find_witnesses(scene, memory, track)
+        _take(scene, track, heard, gain)
+
+
+@kernel
+def _give_up(memory: Memory, track: Record, heard: Record) -> None:
+    _release(memory, track, place_of_array(memory, track, heard["array"]))
+
+
+@kernel
+def _claim_members(memory: Memory, track: Record) -> None:
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        heard["track"], heard["gain"] = track["serial"], track["gains"][k]
+
+
+@kernel
+def _empty(memory: Memory, track: Record) -> None:
+    while track["count"]:
+        _release(memory, track, track["count"] - 1)
+
+
+@kernel
+def _dissolve(memory: Memory, track: Record) -> None:
+    _empty(memory, track)
+    track["serial"] = NOBODY
+
+
+@kernel
+def set_aside(memory: Memory, heard: Record) -> None:
+    """Stop using a report. No other track can take it, so its own need not be proposed again."""
+    heard["usable"] = False
+    if heard["track"] != NOBODY:
+        track = at(memory.tracks, heard["track"])
+        _give_up(memory, track, heard)
+        first = at(memory.heard, track["members"][0])
+        track["region"], track["placement"] = first["region"], first["placement"]
+        if track["count"] < 3:
+            _forget(memory, track)
+
+
+@kernel
+def dismiss(scene: Scene, memory: Memory, heard: Record) -> None:
+    """Stop using a report that has proved to be none, and judge its track without it."""
+    heard["usable"] = False
+    if heard["track"] != NOBODY:
+        track = at(memory.tracks, heard["track"])
+        _give_up(memory, track, heard)
+        _review(scene, memory, track, -math.inf)
+
+
+@kernel
+def move_frame(scene: Scene, memory: Memory, track: Record, frame: int) -> None:
+    """Find a track again in the frame that has replaced its own. Its next revision will be in that frame."""
+    for k in range(track["count"] - 1, -1, -1):
+        if k < track["count"] and at(memory.heard, track["members"][k])["frame"] != frame:
+            set_aside(memory, at(memory.heard, track["members"][k]))
+    if track["serial"] != NOBODY:
+        track["frame"] = frame
+        start_among(scene, memory, track)
+        fit(scene, memory, track)
+        _announce(scene, memory, track)
+
+
+@kernel
+def _forget_if_old(memory: Memory, track: Record) -> None:
+    if track["born_s"] < memory.scratch["now_s"] - LEAST_RETENTION_S:
+        _forget(memory, track)
+
+
+@kernel
+def _forget(memory: Memory, track: Record) -> None:
+    """Leave a track as it was last proposed, and keep its reports out of any other."""
+    for k in range(track["count"]):
+        at(memory.heard, track["members"][k])["usable"] = False
+    abandon(memory, track)
+    _dissolve(memory, track)

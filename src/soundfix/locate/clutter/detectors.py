@@ -1,0 +1,99 @@
+"""Follows the habits of each array's detector: how long it is deaf after a report, and when it retriggers.
+
+The calibration gives both, so that a batch or a restarted locator has them at once. An array's own reports
+take over as soon as they show more.
+"""
+
+from soundfix.locate.associate.tracks import dismiss
+from soundfix.locate.clutter.retriggers import (
+    FASTEST_FIRE_S,
+    MOST_RETRIGGERS,
+    follow_chains,
+    has_shown,
+    point_alike,
+)
+from soundfix.locate.clutter.strays import count_stray
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.scene import Scene
+from soundfix.model.noise import LONGEST_DEAD_S
+
+SAME_PULSE_S = 0.02
+"""A second report this soon is the same pulse, whatever its direction: it may have come off the ground."""
+# Each report lengthens the dead time by this factor, so that a freak gap is forgotten and a detector that is
+# slower than the site's is learned.
+_CREEP = 1.002
+# No detector is taken to be more than this many times as slow as the site's.
+_MOST_CREEP = 4.0
+# By this age a report has found its sound, if it has one, and those before it have been delivered.
+_SETTLED_S = 5.0
+# In a surge of more reports a second than this, one real report in 300 follows a stray like a retrigger.
+_CHANCE_HZ = 1.0
+
+
+@kernel
+def settle_reports(memory: Memory, listener: Record, time_s: float) -> None:
+    """Learn from the array's reports that have settled since this was last called for it."""
+    for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
+        serial = listener["heard"][place % RECENT]
+        heard, report = at(memory.heard, serial), at(memory.reports, serial)
+        if heard["serial"] == serial:
+            follow_chains(listener["chains"], report, memory.scratch["retrigger_s"])
+            count_stray(listener, heard, report)
+    window_s = listener["chains"]["window_s"]
+    if listener["chains"]["proven"]:
+        memory.scratch["retrigger_s"][0], memory.scratch["retrigger_s"][1] = window_s[0], window_s[1]
+    listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+
+
+@kernel
+def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
+    """Take the site's dead time, or the shortest gap between two of the array's reports lately if less."""
+    gap_s = min(listener["shortest_gap_s"] * _CREEP, LONGEST_DEAD_S)
+    for place in heard_between(listener, time_s - gap_s, time_s + gap_s):
+        gap_s = min(gap_s, abs(time_s - listener["heard_s"][place % RECENT]))
+    listener["shortest_gap_s"] = max(gap_s, SAME_PULSE_S)
+    listener["creep"] = min(listener["creep"] * _CREEP, _MOST_CREEP)
+    listener["dead_s"] = min(listener["shortest_gap_s"], listener["creep"] * laws["dead_s"])
+
+
+@kernel
+def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
+    """Keep a new report out of use if it is a retrigger, and likewise any of its own that overtook it."""
+    listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
+    # With no direction, a wall's echo passes for a habit, and a real onset after an echo for a retrigger.
+    from_s, until_s = _window_s(scene, memory, heard) if report["reliability"] > 0 else (0.0, 0.0)
+    # A short gap alone is weak evidence in a surge, or with no direction against the array's own record.
+    weak = heard["surge_hz"] > _CHANCE_HZ or (
+        report["reliability"] == 0 and has_shown(listener["chains"]) and not listener["chains"]["window_s"][1]
+    )
+    time_s, soon_s = heard["time_s"], 0.0 if weak else FASTEST_FIRE_S
+    heard["retrigger"] = 0
+    for place in heard_between(listener, time_s - max(until_s, soon_s), time_s + max(until_s, soon_s)):
+        serial, gap_s = listener["heard"][place % RECENT], time_s - listener["heard_s"][place % RECENT]
+        other, timely = at(memory.heard, serial), abs(gap_s) < soon_s or from_s <= abs(gap_s) <= until_s
+        if not (timely and other["serial"] == serial and point_alike(report, at(memory.reports, serial))):
+            continue
+        if gap_s > 0:
+            heard["retrigger"] = (other["retrigger"] + 1) % (MOST_RETRIGGERS + 1)
+        elif not other["retrigger"]:
+            # The event that lists the retrigger belongs to whichever track takes the new report.
+            heard["event"], heard["line"], other["event"] = other["event"], other["line"], NOBODY
+            other["retrigger"] = 1
+            memory.scratch["doubled"] += 1
+            dismiss(scene, memory, other)
+    if heard["retrigger"]:
+        heard["usable"] = False
+        memory.scratch["doubled"] += 1
+
+
+@kernel
+def _window_s(scene: Scene, memory: Memory, heard: Record) -> tuple[float, float]:
+    """Return the gaps at which a report's array retriggers. Until it shows them, it is like the others."""
+    chains = memory.listeners[heard["array"]]["chains"]
+    window_s = (
+        chains["window_s"] if has_shown(chains) else scene.placements[heard["placement"]]["retrigger_s"]
+    )
+    if not (window_s[1] or has_shown(chains)):
+        window_s = memory.scratch["retrigger_s"]
+    return float(window_s[0]), float(window_s[1])

@@ -1,0 +1,1 @@
+"""Fits a sound's position to its reports, and makes its ellipse."""

@@ -1,0 +1,1 @@
+"""What all compiled steps share: how they are compiled, and how their records lie in memory."""

@@ -1,0 +1,1 @@
+"""Weighs a bang on the ground against other sources: bullets, aircraft, thunder and saws."""

@@ -1,0 +1,125 @@
+"""Weighs a weak bang against an aircraft that has not yet been found as a run.
+
+Finding one takes some seconds, after it comes into hearing or a locator starts. Meanwhile its reports fit
+places on the ground by chance. But the rays of the other arrays meet where it is: aloft, or far beyond.
+So do those of thunder, and of any other far source that is not yet known.
+"""
+
+import math
+
+from soundfix.locate.associate.drafts import is_readable
+from soundfix.locate.beams import USUAL_HZ
+from soundfix.locate.clutter.singers import chorus
+from soundfix.locate.fit.measure import arrival, bearing_odds
+from soundfix.locate.kernels.ahead import PAIRED_LINES, fetch_reports, fetch_rings
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between, is_listening
+from soundfix.locate.state.scene import Scene, find_district
+from soundfix.locate.sustained.listen import chance_hz
+from soundfix.model.measurement import Sensing
+from soundfix.model.vectors import Vector
+
+ALOFT_M = 80.0
+"""A source this far above the ground is not on it."""
+# It is sought at these ranges along each member's ray, where that is aloft or this many times the bang's.
+_RANGES_M, _BEYOND = (350.0, 600.0, 1000.0, 1700.0, 3000.0), 1.5
+# Any one ray may be wild, so the rays of up to this many members are followed.
+_MOST_ANCHORS = 7
+# The steps between the ranges, and its flight meanwhile, leave it this far from where it is sought.
+_ASTRAY_M = 110.0
+# The reports of this span count, or of as much as has been heard, from this many of the nearest arrays.
+_SPAN_S, _LEAST_SPAN_S, _DISTRICT_ARRAYS = 6.0, 0.5, 30
+# The shares of those arrays that have reported it, as it comes into hearing and once it is near.
+_HEARING = (0.15, 0.5)
+# An array may have a bird in that direction, so its word is worth no more than these odds.
+_MOST_ODDS = 40.0
+# Silence has yet to tell against a young track, so it needs up to these log odds more, or these in a chorus.
+_YOUNG_MARGIN, _CHORUS_MARGIN = 3.0, 4.0
+
+
+@kernel
+def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bool) -> float:
+    """Return the log odds that a track needs: those that an unknown aircraft made some of its members."""
+    best = -math.inf
+    # A chorus is full of steady sources, and hides any hint of one.
+    least = _CHORUS_MARGIN * chorus(scene, memory, track)
+    for k in range(min(track["count"], _MOST_ANCHORS)):
+        anchor = at(memory.heard, track["members"][k])
+        if not anchor["aimed"]:
+            continue
+        find_district(scene, memory.scratch, anchor, _DISTRICT_ARRAYS)
+        fetch_rings(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S)
+        fetch_reports(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S, PAIRED_LINES)
+        least_m = _BEYOND * arrival(track, anchor)[0]
+        for range_m in _RANGES_M:
+            place_m = (
+                anchor["x_m"] + range_m * anchor["toward_x"],
+                anchor["y_m"] + range_m * anchor["toward_y"],
+                anchor["z_m"] + range_m * anchor["toward_z"],
+            )
+            if range_m > least_m or place_m[2] > track["ground_m"] + ALOFT_M:
+                hint = _odds_of_neighbours(scene, memory, track, anchor, place_m)
+                margin = young * max(min(hint - scene.options["aircraft_hint"], _YOUNG_MARGIN), least)
+                best = max(best, _odds_of_members(scene, memory, track, anchor, place_m) + hint + margin)
+    return float(best - scene.options["aircraft_odds"])
+
+
+@kernel
+def _odds_of_members(scene: Scene, memory: Memory, track: Record, anchor: Record, place_m: Vector) -> float:
+    odds = 1.0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        if heard["aimed"]:
+            odds *= 1 + USUAL_HZ * _likeness(heard, anchor, place_m) / chance_hz(scene.laws, heard)
+    return math.log(odds)
+
+
+@kernel
+def _odds_of_neighbours(
+    scene: Scene, memory: Memory, track: Record, anchor: Record, place_m: Vector
+) -> float:
+    """Return the log odds on a source there from the reports of no event, at the arrays in `scratch`."""
+    scratch, seldom, often = memory.scratch, 0.5, 0.5
+    heard_s = scratch["now_s"] - memory.listeners[anchor["array"]]["listening_s"]
+    span_s = min(max(heard_s, _LEAST_SPAN_S), _SPAN_S)
+    for index in range(scratch["num_near"]):
+        listener, odds = memory.listeners[scene.posts[scratch["near"][index]]["array"]], 0.0
+        if not is_listening(listener):
+            continue
+        for place in heard_between(listener, anchor["time_s"] - _SPAN_S, math.inf):
+            serial = listener["heard"][place % RECENT]
+            heard = at(memory.heard, serial)
+            if (
+                is_readable(heard, serial, anchor["frame"])
+                and heard["aimed"]
+                and _is_free(memory, track, heard)
+            ):
+                other_hz = chance_hz(scene.laws, heard) + heard["lasting_hz"]
+                odds += _likeness(heard, anchor, place_m) / (other_hz * span_s)
+        odds = min(odds, _MOST_ODDS)
+        seldom, often = seldom * (1 + _HEARING[0] * (odds - 1)), often * (1 + _HEARING[1] * (odds - 1))
+    return math.log(seldom + often)
+
+
+@kernel
+def _is_free(memory: Memory, track: Record, heard: Record) -> bool:
+    """Return whether a report is neither this track's nor that of one with an event."""
+    holder = heard["track"]
+    return bool(
+        holder == NOBODY or (holder != track["serial"] and at(memory.tracks, holder)["number"] == NOBODY)
+    )
+
+
+@kernel
+def _likeness(heard: Record, anchor: Record, place_m: Vector) -> float:
+    """Return how much likelier a direction is from a place on the anchor's ray than by chance."""
+    x_m, y_m, z_m = place_m[0] - heard["x_m"], place_m[1] - heard["y_m"], place_m[2] - heard["z_m"]
+    level_m = math.sqrt(x_m * x_m + y_m * y_m + 1.0)
+    range_m = math.hypot(level_m, z_m)
+    variance = heard["bearing_var"] + anchor["bearing_var"] + (_ASTRAY_M / range_m) ** 2
+    if max(heard["sensing"], anchor["sensing"]) != Sensing.FULL:
+        cosine = (x_m * heard["east"] + y_m * heard["north"]) / level_m
+        return bearing_odds(2 * (1 - cosine) / variance, variance)
+    cosine = (x_m * heard["toward_x"] + y_m * heard["toward_y"] + z_m * heard["toward_z"]) / range_m
+    density = 1 / (math.tau * variance * (1 + (1 - cosine) / variance / 2) ** 3)
+    return float(density / heard["direction_chance"])

@@ -1,0 +1,1 @@
+"""What a locator holds: its recent reports and tracks, and the calibration that it reads them with."""

@@ -1,0 +1,525 @@
+"""What a locator remembers: recent reports, tracks, and what each array has heard or should hear.
+
+Reports and tracks live in rings whose lengths are powers of two. Each has a serial number that is never
+used again, and a slot is reused only when its tenant is older than LEAST_RETENTION_S, so memory is bounded.
+Serial numbers start at 1, and NOBODY is 0.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.locate.clutter.retriggers import CHAINS
+from soundfix.locate.kernels.cache import in_lines, zeros_on_lines
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.heard import HEARD
+from soundfix.locate.state.scene import FAMILIES, MAX_NEAR
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.jit import inlined
+from soundfix.model.report import REPORT
+from soundfix.model.tables import extended
+
+NOBODY = 0
+HORIZON_S = 12.0
+"""A report whose site time is farther than this from its receipt is ignored."""
+RETENTION_S = 18.0
+"""The horizon, and time for a sound to cross all the arrays that hear it."""
+LEAST_RETENTION_S = 6.0
+"""When memory is full, what is this old makes way. By then a sound has had all but its stragglers."""
+MAX_MEMBERS = 48
+"""More reports than this add nothing to a fix that the errors of the map do not swamp."""
+RECENT = 64
+"""An array's reports that it can be asked for: some seconds' worth, even if it is never quiet."""
+AWAITED = 256
+"""The same for the tracks that are due at it, which are several times as many as it reports."""
+BEAMS = 8
+"""The runs that one array can be expected to hear at once."""
+MAX_KIN = 8
+MAX_PARTNERS = 48
+MAX_STARTS = 4
+LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT, WITHOUT = 2, 3, 4, 6, 8, 9, 10, 11, 12
+"""Places among the drafts. A deal takes two."""
+SHOT_STATE = 8
+DELAY_BINS = 640
+BEARING_BINS = 64
+ELEVATION_BINS, RELIABILITY_BINS, LEVEL_BINS, DURATION_BINS = 17, 11, 24, 21
+CARRIES = (1.0, 0.78, 0.6, 0.46, 0.35)
+"""How far a sound may carry, as a share of the usual for its kind. It may be faint, or masked by rain."""
+CALM_CARRY = 0.88
+"""The learned laws allow for faint sounds already. They make the mean carry about this."""
+REFUSALS = ("uncovered", "untimely", "flooding", "doubled", "overloaded", "unsearched")
+"""The causes for which a report is turned away, or for the last one starts no search. Each is counted."""
+
+# Here and in LISTENER, what every search reads comes first, to share cache lines.
+TRACK = in_lines(
+    [
+        ("serial", "i8"),  # NOBODY once it is dissolved
+        ("number", "i8"),  # of the event that it bears, or NOBODY
+        ("count", "i4"),
+        ("frame", "i4"),
+        ("family", "i4"),
+        ("kind", "i4"),
+        ("source", "f8", 4),  # x, y, z and time
+        ("speed_mps", "f8"),
+        ("wind_mps", "f8", 2),
+        ("half_range_m", "f8"),
+        ("onset_var", "f8"),
+        ("speed_var", "f8"),
+        ("wind_var", "f8"),
+        ("gap_s", "f8"),  # since the shot before it in a volley: see volleys.py
+        ("covariance", "f8", (4, 4)),
+        ("odds", "f8"),  # log odds against both of the explanations in `support` and `originality`
+        ("born_s", "f8"),
+        ("fading_s", "f8"),  # from when a report may be its last of any weight
+        ("support", "f8"),  # log odds against chance reports
+        ("originality", "f8"),  # log odds against an image of a known sound
+        ("fitted_at", "f8", 2),  # where it was last linearised
+        ("log_volume", "f8"),  # of its Gaussian
+        ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
+        ("crack_spread", "f8", 3),  # xx, xy and yy, for the chance that it has cracks: see readings.py
+        ("nearest_m", "f8"),
+        ("ground_m", "f8"),  # at `ground_at`, from where it rises by `ground_gradient`
+        ("ground_at", "f8", 2),
+        ("ground_gradient", "f8", 2),
+        ("ground_var", "f8"),
+        ("hill_m", "f8"),  # how far from that plane a hill could put it: see hills.py
+        ("region", "i4"),
+        ("placement", "i4"),  # the nearest member's
+        ("members", "i8", MAX_MEMBERS),
+        ("gains", "f4", MAX_MEMBERS),
+    ]
+)
+
+# A lasting source, such as a running saw or an engine. Its members are the reports that it was last fitted
+# to, and it holds none of them. Its source and covariance are those for the report that it last met.
+RUN = extended(
+    TRACK,
+    ("state", "f8", 5),  # x, y, z and the horizontal velocity, at the next
+    ("state_s", "f8"),
+    ("state_covariance", "f8", (5, 5)),
+    ("swerve_mps2", "f8"),  # the sigma of its acceleration
+    ("sort_odds", "f8", 3),  # log chances that it is still, moving and aloft
+    ("labels", "f8", FAMILIES),  # how many of its recent reports had each; an engine is often given several
+    ("label_odds", "f8", FAMILIES),  # of each, against a chance report's
+    ("kinds", "i4", FAMILIES),  # the newest label in each family
+    ("loudness", "f8"),  # a factor on its family's half range
+    ("rate_hz", "f8"),  # how often an array that hears it well reports it
+    ("began_s", "f8"),
+    ("heard_s", "f8"),  # when it was last surely sounding
+    ("due_s", "f8"),  # when it is next followed
+    ("listed_s", "f8"),  # its reports up to this time have had their line
+    ("shown_s", "f8"),  # when it last had one
+    ("anchor", "f8", 3),  # x and y when it was last seen to have moved, and their variance
+    ("moved_s", "f8"),  # that time, or -inf
+    ("anchored_s", "f8"),  # when the anchor was set, as it also is when the run's place becomes much surer
+    ("kin_ids", "i8", MAX_KIN),  # some of the reports that its last line listed
+    ("num_kin", "i4"),
+    ("crag_odds", "f8"),  # log odds that it is only the echoes of other sounds: see sustained/crags.py
+    ("confirmed", "?"),  # it has lasted, so no chance or single sound made it
+)
+
+# A name in proposals, and its newest line.
+EVENT = np.dtype(
+    [
+        ("number", "i8"),
+        ("track", "i8"),  # the serial of its bearer; NOBODY for an orphan; a run's with its sign turned
+        ("line", "i8"),  # a serial; NOBODY once it is retracted
+        ("born_s", "f8"),
+        ("orphaned_until_s", "f8"),
+        ("source", "f8", 4),
+        ("xx", "f8"),  # this and the next two are its covariance as published
+        ("xy", "f8"),
+        ("yy", "f8"),
+        ("spread", "f8"),  # the trace of the fit's own horizontal covariance
+        ("count", "i4"),
+        ("kind", "i4"),
+        ("region", "i4"),
+    ],
+    align=True,
+)
+
+# One array's recent past: two rings, each kept in order of time.
+LISTENER = in_lines(
+    [
+        ("reachable", "?"),
+        ("usable", "?"),
+        ("unread", "?"),  # no clock covered its last report
+        ("surging", "?"),  # whether its district's strays are mostly a surge
+        ("raining", "?"),  # whether that surge is rain: see marks.py
+        ("counts", "f4", 3),  # of its strays, as they stood at the next: see clutter.py
+        ("reach", "f4"),  # the share of its usual range that it has: see activity.py
+        ("counted_s", "f8"),
+        ("listening_s", "f8"),  # since when they have been counted; infinite until then
+        ("newest_s", "f8"),  # the last time in `heard_s`
+        ("num_heard", "i8"),
+        ("clock_sigma_s", "f8"),
+        # The second line and the third, which neighbours also read.
+        ("num_expected", "i8"),
+        ("dead_s", "f8"),  # how long it is deaf after a report
+        ("perches", "f4", 2),  # how many of its last strays in a surge came from a perch, and of how many
+        ("sounded_s", "f8"),  # the sounds that were nearest to it, as they stood at this time
+        ("sounds", "f4", 2),
+        ("carried", "f4", (2, len(CARRIES))),
+        # The rest is seldom read but for its own reports.
+        ("allowance", "f4"),  # reports that it may still send at once
+        ("allowance_s", "f8"),
+        ("shortest_gap_s", "f4"),  # between two of its reports lately: see detectors.py
+        ("creep", "f4"),  # a factor on the site's dead time
+        ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
+        ("beam_hz", "f4", BEAMS),
+        ("pooled_s", "f8"),  # when the next four were set
+        ("lull", "f4"),  # a factor on its usual clutter
+        ("surge_hz", "f4"),
+        ("district_surge_hz", "f4"),
+        ("district_hz", "f4"),  # all the strays of the average array near it
+        ("spent", "f8"),  # on searches, and not yet earned back by the next: see budget.py
+        ("spent_s", "f8"),
+        ("activity_s", "f8"),  # when the next two and `reach` were set: see activity.py
+        ("activity", "f4"),  # a factor on the usual rate of sounds
+        ("carry", "f4", len(CARRIES)),  # the chance of each
+        ("front_s", "f8"),  # when it last heard a far front, and the bearing of that: see fronts.py
+        ("front_rad", "f4"),
+        ("steady_s", "f8"),  # when a faint run was last sought from it: see sustained/faint.py
+        ("settled_s", "f8"),  # its reports up to this time are counted in the next three
+        ("chains", CHAINS),
+        ("num_strays", "f4"),
+        ("strays", "f4", BEARING_BINS),
+        ("heard_s", "f8", RECENT),
+        ("heard", "i8", RECENT),
+        ("expected_s", "f8", AWAITED),  # when a track's sound reaches it
+        ("expected", "i8", AWAITED),
+    ]
+)
+
+HABITS = (
+    *("dead_s", "shortest_gap_s", "creep", "chains", "num_strays", "strays"),
+    *("counts", "counted_s", "listening_s", "sounds", "carried", "sounded_s"),
+)
+"""What is learned of an array."""
+
+PROPOSED = np.dtype(
+    [
+        ("track", "i8"),
+        ("decided_s", "f8"),
+        ("first", "i8"),  # its reports are proposed_ids[first:stop]
+        ("stop", "i8"),
+        ("kind", "i8"),
+        ("time_s", "f8"),
+        ("region", "i8"),
+        ("x_m", "f8"),
+        ("y_m", "f8"),
+        ("z_m", "f8"),
+        ("xx", "f8"),
+        ("xy", "f8"),
+        ("yy", "f8"),
+        ("log_odds", "f8"),
+        ("merged_into", "i8"),
+        ("sort", "i8"),
+        ("num_kin", "i8"),  # they follow its reports
+    ]
+)
+
+DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
+"""`track` is a serial, or an orphaned event's number with its sign turned."""
+
+# The tallies of a surge's reports: see marks.py.
+MARKS = np.dtype(
+    [
+        ("total", "f8"),
+        ("recent", "f8"),  # the same, but faded with time, as it stood at the next
+        ("recent_s", "f8"),
+        ("calm_s", "f8"),  # when that was last no more than in a calm forest
+        ("calm_hz", "f8"),  # the calibration's clutter before the last chorus: see singers.py
+        ("blind", "f8"),
+        ("labels", "f8", FAMILIES),
+        ("elevated", "f8"),  # those with an elevation
+        ("elevations", "f8", ELEVATION_BINS),
+        ("causes", "f8", 3),
+        ("cued", "f8", 4),  # by which cues they have
+        ("cues", "f8", (RELIABILITY_BINS + 1, LEVEL_BINS + 1)),
+        ("reliabilities", "f8", RELIABILITY_BINS),  # the same, whatever the level
+        ("durations", "f8", (2, FAMILIES, DURATION_BINS + 1)),  # and those of sounds: see durations.py
+    ]
+)
+
+# The supersonic shot that is being fitted: see bullets.py.
+_SHOT = np.dtype(
+    [
+        ("state", "f8", SHOT_STATE),
+        ("covariance", "f8", (SHOT_STATE, SHOT_STATE)),
+        ("mean", "f8", SHOT_STATE),  # the prior's, and its information
+        ("prior", "f8", (SHOT_STATE, SHOT_STATE)),
+        ("prior_volume", "f8"),  # the determinant of the prior's covariance
+        ("half_range_m", "f8"),  # this and the next are the blast's
+        ("onset_var", "f8"),
+        ("behind", "f8"),  # what its cracks from behind the muzzle have lost, in log odds
+        ("gradient", "f8", SHOT_STATE),
+        ("slopes", "f8", SHOT_STATE),
+        ("moves", "f8", (SHOT_STATE, 4)),
+        ("units", "f8", (2, 3)),  # its heading and its pitch as last used, each with its cosine and sine
+        ("headings_rad", "f8", MAX_MEMBERS),  # that its reports suggest
+        ("readings", [("odds", "f8"), ("urge", "f8"), ("square", "f8", 3)], 32),
+    ]
+)
+
+# A near array's reports that could be partners: see search.py.
+_WINDOW = np.dtype(
+    [
+        ("array", "i8"),
+        ("apart_m", "f8"),
+        ("from_s", "f8"),
+        ("until_s", "f8"),
+        ("first", "i8"),  # this and the next are places in its ring
+        ("stop", "i8"),
+    ]
+)
+
+# Counters, and working space for the kernels.
+SCRATCH = np.dtype(
+    [
+        ("now_s", "f8"),
+        ("streaming", "?"),  # false in a batch, which proposes nothing and knows of no radio
+        ("last_heard", "i8"),
+        ("last_track", "i8"),
+        ("last_run", "i8"),
+        ("last_seed", "i8"),  # the reports up to this one have had their chance to start a run
+        ("sweep_s", "f8"),  # when the runs are next attended to; infinite if there is nothing to do
+        ("runs_seen", "f8", FAMILIES),  # lately, and the tracks made meanwhile, up to this one
+        ("tracks_seen", "f8"),
+        ("last_counted", "i8"),
+        ("steady_share", "f8"),  # of the seeds lately: see sustained/faint.py
+        ("shots_seen", "f8", FAMILIES),  # lately, and those of them that had a bullet: see cracks.py
+        ("bullets_seen", "f8", FAMILIES),
+        ("last_number", "i8"),
+        ("last_line", "i8"),
+        ("num_deadlines", "i8"),
+        ("num_proposed", "i8"),
+        ("num_proposed_ids", "i8"),
+        *((cause, "i8") for cause in REFUSALS),
+        ("delay_counts", "f8", DELAY_BINS),
+        ("delivered", "f8", DELAY_BINS),  # the share of reports received within each delay
+        ("num_delays", "i8"),
+        ("median_delay_s", "f8"),
+        ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
+        ("retrigger_s", "f4", 2),  # the window of the last array that has proven to retrigger, or zeros
+        ("marks", MARKS),
+        ("rain_marks", MARKS),  # only its tallies of looks are used
+        (
+            "masking",
+            "f8",
+            (2, 2),
+        ),  # for each cue, the sums that say how it follows the reach: see activity.py
+        ("num_joined", "i8"),
+        ("num_joined_blind", "i8"),
+        ("work", "i8"),  # of the search in hand, and of all before it
+        ("total_work", "i8"),
+        ("pooled", "f8", (4, 3)),
+        ("carry_chances", "f8", len(CARRIES)),
+        ("near", "i8", MAX_NEAR),
+        ("num_near", "i8"),
+        ("windows", _WINDOW, MAX_NEAR),
+        ("partners", "i8", MAX_PARTNERS),
+        ("partner_agrees", "u1", MAX_PARTNERS),
+        ("partner_ranks", "f8", MAX_PARTNERS),
+        ("pool", "i8", 2 * MAX_MEMBERS),  # reports being dealt to two sources, and the side of each
+        ("sides", "i8", 2 * MAX_MEMBERS),
+        ("losers", "i8", MAX_MEMBERS),
+        ("start_merit", "f8", MAX_STARTS),
+        ("start_at", "f8", (MAX_STARTS, 2)),
+        ("start_partners", "i8", (MAX_STARTS, 2)),
+        ("point", "f8", 4),
+        ("shot", _SHOT),
+        ("front", "f8", 4),
+        ("gradient", "f8", 4),
+        ("air_shift", "f8", (3, 2)),
+    ],
+    align=True,
+)
+
+RADIO_LAW = ("delay_counts", "delivered", "num_delays", "median_delay_s", "usual_delay_s")
+"""What is learned of the radio."""
+RIFLES = ("shots_seen", "bullets_seen")
+"""What is learned of the site's shots."""
+
+# One step may revise every track that it gathers from or robs, and retract their events.
+PROPOSALS_PER_STEP = 3 * MAX_MEMBERS + 8
+_OUTBOX = 8 * PROPOSALS_PER_STEP
+_REPORTS_PER_TRACK = 4
+_FIRST_STEADY_SHARE = 0.5  # as in a chorus, until the site shows that it has none
+_LONG_AGO_S = -1e12  # before any report's time, and finite so that it can be faded from
+# Few arrays tell more than three runs apart, and a run takes a dozen arrays.
+_ARRAYS_PER_RUN, _LEAST_RUNS = 4, 64
+
+
+class Memory(NamedTuple):
+    scratch: Record
+    reports: Table
+    """`REPORT` rows, slot for slot beside `heard`."""
+    heard: Table
+    tracks: Table
+    drafts: Table
+    """Tracks that hold no reports: the one being tried, the best so far, and those from LINE on."""
+    runs: Table
+    """Each lies in its serial's slot, for however long it lasts."""
+    events: Table
+    listeners: Table
+    """By array."""
+    degraded: Table
+    """By region."""
+    deadlines: Table
+    """A heap, as long as `tracks`."""
+    proposed: Table
+    proposed_ids: Ints
+
+
+def empty_memory(streaming: bool) -> Memory:
+    scratch = np.zeros(1, SCRATCH)[0]
+    scratch["streaming"], scratch["now_s"], scratch["sweep_s"] = streaming, -np.inf, np.inf
+    scratch["steady_share"] = _FIRST_STEADY_SHARE
+    return Memory(
+        scratch=scratch,
+        reports=np.zeros(_REPORTS_PER_TRACK, REPORT),
+        heard=np.zeros(_REPORTS_PER_TRACK, HEARD),
+        tracks=np.zeros(1, TRACK),
+        drafts=np.zeros(WITHOUT + 1, TRACK),
+        runs=np.zeros(_LEAST_RUNS, RUN),
+        events=np.zeros(1, EVENT),
+        listeners=_new_listeners(1),
+        degraded=np.zeros(0, np.bool_),
+        deadlines=np.zeros(1, DEADLINE),
+        proposed=np.zeros(_OUTBOX, PROPOSED),
+        proposed_ids=np.zeros(_OUTBOX * MAX_MEMBERS, np.int64),
+    )
+
+
+def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
+    """Return the same memory with room for at least this much. New arrays count as reachable."""
+    if num_arrays > len(memory.listeners):
+        listeners = _new_listeners(max(num_arrays, len(memory.listeners) * 5 // 4))
+        listeners[: len(memory.listeners)] = memory.listeners
+        memory = memory._replace(listeners=listeners)
+    if num_arrays // _ARRAYS_PER_RUN > len(memory.runs):
+        runs = np.zeros(1 << (num_arrays // _ARRAYS_PER_RUN - 1).bit_length(), RUN)
+        live = memory.runs[memory.runs["serial"] != NOBODY]
+        runs[live["serial"] % len(runs)] = live
+        memory = memory._replace(runs=runs)
+    if num_reports > len(memory.heard):
+        size = 1 << (num_reports - 1).bit_length()
+        deadlines = np.zeros(size // _REPORTS_PER_TRACK, DEADLINE)
+        deadlines[: len(memory.deadlines)] = memory.deadlines
+        last_heard, last_track = memory.scratch["last_heard"], memory.scratch["last_track"]
+        memory = memory._replace(
+            reports=_widen(memory.reports, last_heard, size),
+            heard=_widen(memory.heard, last_heard, size),
+            tracks=_widen(memory.tracks, last_track, len(deadlines)),
+            events=_widen(memory.events, memory.scratch["last_number"], len(deadlines)),
+            deadlines=deadlines,
+        )
+    return memory
+
+
+def _new_listeners(count: int) -> Table:
+    listeners = zeros_on_lines(count, LISTENER)
+    listeners["reachable"] = True
+    listeners["settled_s"] = listeners["newest_s"] = -np.inf
+    listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
+    listeners["creep"] = 1.0
+    for name in ("pooled_s", "activity_s", "counted_s", "sounded_s", "spent_s", "steady_s"):
+        listeners[name] = _LONG_AGO_S
+    return listeners
+
+
+def _widen(ring: Table, last_serial: int, size: int) -> Table:
+    serials = np.arange(max(last_serial - len(ring), 0), last_serial) + 1
+    wider = zeros_on_lines(size, ring.dtype)
+    wider[serials % size] = ring[serials % len(ring)]
+    return wider
+
+
+@kernel
+def at(ring: Table, serial: int) -> Record:
+    """Return the serial's slot, which holds another serial if this one is gone."""
+    # An unsigned index spares the test for a negative one.
+    return ring[np.uintp(serial & (len(ring) - 1))]
+
+
+@kernel
+def is_listening(listener: Record) -> bool:
+    """Return whether the array's reports would come and be used, so that their absence says something."""
+    return bool(listener["reachable"] and listener["usable"] and not listener["unread"])
+
+
+@kernel
+def note_heard(listener: Record, time_s: float, serial: int) -> None:
+    _insert(listener["heard_s"], listener["heard"], listener["num_heard"], time_s, serial)
+    listener["num_heard"] += 1
+    listener["newest_s"] = max(listener["newest_s"], time_s)
+
+
+@kernel
+def note_expected(listener: Record, time_s: float, serial: int) -> None:
+    _insert(listener["expected_s"], listener["expected"], listener["num_expected"], time_s, serial)
+    listener["num_expected"] += 1
+
+
+@inlined
+def heard_between(listener: Record, from_s: float, until_s: float) -> range:
+    """Return the places in `heard`, to be taken modulo RECENT, of the reports between two times."""
+    if listener["newest_s"] < from_s:
+        return range(listener["num_heard"], listener["num_heard"])
+    return _between(listener["heard_s"], listener["num_heard"], from_s, until_s)
+
+
+@inlined
+def expected_between(listener: Record, from_s: float, until_s: float) -> range:
+    """Return the places in `expected`, to be taken modulo AWAITED, of the tracks due between two times."""
+    return _between(listener["expected_s"], listener["num_expected"], from_s, until_s)
+
+
+@kernel
+def _insert(times_s: Floats, serials: Ints, count: int, time_s: float, serial: int) -> None:
+    """Put one more entry in order into one of a listener's rings, which has had `count`."""
+    place, last = count, len(times_s) - 1
+    while place > max(count - last, 0) and times_s[(place - 1) & last] > time_s:
+        times_s[place & last] = times_s[(place - 1) & last]
+        serials[place & last] = serials[(place - 1) & last]
+        place -= 1
+    times_s[place & last], serials[place & last] = time_s, serial
+
+
+@inlined
+def _between(times_s: Floats, count: int, from_s: float, until_s: float) -> range:
+    oldest, stop, last = max(count - len(times_s), 0), count, len(times_s) - 1
+    while stop > oldest and times_s[(stop - 1) & last] > until_s:
+        stop -= 1
+    first = stop
+    while first > oldest and times_s[(first - 1) & last] >= from_s:
+        first -= 1
+    return range(first, stop)
+
+
+@kernel
+def push_deadline(memory: Memory, due_s: float, track: int) -> None:
+    heap, place = memory.deadlines, memory.scratch["num_deadlines"]
+    memory.scratch["num_deadlines"] += 1
+    while place > 0 and heap[(place - 1) // 2]["due_s"] > due_s:
+        heap[place] = heap[(place - 1) // 2]
+        place = (place - 1) // 2
+    heap[place]["due_s"], heap[place]["track"] = due_s, track
+
+
+@kernel
+def pop_deadline(memory: Memory) -> int:
+    """Remove the earliest deadline, and return its track's serial."""
+    heap, track = memory.deadlines, memory.deadlines[0]["track"]
+    last = memory.scratch["num_deadlines"] = memory.scratch["num_deadlines"] - 1
+    place, child = 0, 1
+    while child < last:
+        if child + 1 < last and heap[child + 1]["due_s"] < heap[child]["due_s"]:
+            child += 1
+        if heap[last]["due_s"] <= heap[child]["due_s"]:
+            break
+        heap[place] = heap[child]
+        place, child = child, 2 * child + 1
+    heap[place] = heap[last]
+    return int(track)

@@ -1,0 +1,258 @@
+"""Fits a run's position and velocity to its members' directions, and weighs which sort of source it is.
+
+The sorts differ only in their priors on height and velocity. So the reports are linearised once, and each
+sort's evidence is a Gaussian integral.
+"""
+
+import math
+
+from soundfix.locate.beams import place_for, swerve_var
+from soundfix.locate.fit.fuse import settle
+from soundfix.locate.fit.hills import height_var_m2
+from soundfix.locate.fit.measure import Row, compare, foreseen, robust_weights
+from soundfix.locate.kernels.inverse import invert
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import Memory, at
+from soundfix.locate.state.scene import Scene
+from soundfix.locate.sustained.labels import keep_kind
+from soundfix.locate.sustained.workspace import ALOFT, STATE
+
+# By sort: the sigmas of velocity on each axis and of acceleration. A sawyer walks round a tree, a motorbike
+# follows a track, and a helicopter cruises at up to 70 m/s.
+_VELOCITY_MPS = (0.4, 9.0, 35.0)
+_SWERVE_MPS2 = (0.05, 1.2, 2.0)
+_SORT_SHARES = (0.6, 0.3, 0.1)
+# An aircraft's height above the ground, and its sigma.
+_ALOFT_M, _ALOFT_SIGMA_M = 250.0, 250.0
+# Over the canopy nothing absorbs a sound, so the odds on an aircraft grow as this power of the loudness.
+_ALOFT_IF_LOUD = 5.0
+# Keeps the fit solvable when all the rays are parallel. No run is heard much farther.
+_DAMPING_M = 1000.0
+# The share of a direction's variance that comes from its path, and so is the same in the array's next report.
+_REPEATING_SHARE = 0.7
+# A steady tone arrives mixed with its reflections, which bend it by this much more than an onset.
+_STEADY_TONE_RAD = math.radians(1.5)
+# The sigmas of a run's extent, with their chances: one sawyer, or several whom directions cannot tell apart.
+_EXTENTS = ((3.0, 0.8), (12.0, 0.15), (25.0, 0.05))
+_MAX_ITERATIONS = 6
+# A step shorter than this, in squared sigmas, is the last.
+_CONVERGED = 0.1
+# A step may always be this long, or a source that starts beside an array could not leave it.
+_SAFE_STEP_M = 30.0
+# No sort is ever ruled out by more than these log odds: a vehicle stops, and a helicopter lands.
+_MOST_CONVICTION = 10.0
+
+
+@kernel
+def begin(scene: Scene, memory: Memory, run: Record, x_m: float, y_m: float, sigma_m: float) -> None:
+    """Put a run with members at a first guess, of no sort yet, on the ground."""
+    state, known = run["state"], run["state_covariance"]
+    state[0], state[1], state[3], state[4] = x_m, y_m, 0.0, 0.0
+    _settle(scene, memory, run)
+    state[2], run["swerve_mps2"] = run["ground_m"], 0.0
+    for i in range(STATE):
+        for j in range(STATE):
+            known[i, j] = 0.0
+    known[0, 0] = known[1, 1] = sigma_m**2
+    known[2, 2] = run["ground_var"]
+    for sort in range(3):
+        run["sort_odds"][sort] = math.log(_SORT_SHARES[sort])
+
+
+@kernel
+def _settle(scene: Scene, memory: Memory, run: Record) -> None:
+    for axis in range(3):
+        run["source"][axis] = run["state"][axis]
+    run["source"][3] = run["state_s"]
+    family = run["family"]
+    settle(scene, memory, run)
+    keep_kind(scene.laws, run, family)
+
+
+@kernel
+def move_to(run: Record, time_s: float) -> None:
+    """Make the state that of another moment."""
+    state, known, since_s = run["state"], run["state_covariance"], time_s - run["state_s"]
+    for i in range(2):
+        state[i] += state[3 + i] * since_s
+        for j in range(STATE):
+            known[i, j] += since_s * known[3 + i, j]
+    for i in range(2):
+        for j in range(STATE):
+            known[j, i] += since_s * known[j, 3 + i]
+    for i in range(2):
+        known[i, i] += swerve_var(run, since_s)
+        known[3 + i, 3 + i] += (run["swerve_mps2"] * since_s) ** 2
+    run["state_s"] = time_s
+
+
+@kernel
+def fit(scene: Scene, memory: Memory, work: Record, run: Record, news: float) -> float:
+    """Fit a run as its likeliest sort, and return the log of the area, in m², that its members allow it.
+
+    `news` is the share of the members that its `sort_odds` have not yet counted. They are not changed.
+    """
+    _prepare(scene, memory, work, run)
+    work["extent_var"] = _EXTENTS[0][0] ** 2
+    total = 0.0
+    for _ in range(_MAX_ITERATIONS):
+        _linearise(scene, memory, work, run)
+        best, most = 0, -math.inf
+        for sort in range(3):
+            work["sort_evidence"][sort] = _solve(work, run, sort)
+            if run["sort_odds"][sort] + news * work["sort_evidence"][sort] > most:
+                best, most = sort, run["sort_odds"][sort] + news * work["sort_evidence"][sort]
+        total = run["sort_odds"][best] + _solve(work, run, best)
+        if _step(work, run, best) < _CONVERGED:
+            break
+    return total
+
+
+@kernel
+def fit_as(scene: Scene, memory: Memory, work: Record, run: Record, sort: int) -> None:
+    """Fit a run as one sort, allowing for its extent."""
+    _prepare(scene, memory, work, run)
+    for _ in range(_MAX_ITERATIONS):
+        work["extent_var"] = _extent_var(scene, memory, work, run)
+        _linearise(scene, memory, work, run)
+        _solve(work, run, sort)
+        if _step(work, run, sort) < _CONVERGED:
+            break
+
+
+@kernel
+def _extent_var(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
+    """Return the expected square of a run's extent. Two saws side by side are one run that is wide."""
+    dof, total, weights = scene.laws["direction_dof"], 0.0, 0.0
+    for extent_m, chance in _EXTENTS:
+        odds = 0.0
+        for k in range(run["count"]):
+            heard = at(memory.heard, run["members"][k])
+            place_for(run, heard)
+            seen = compare(scene.laws, run, heard)
+            least = seen.azimuth.variance + _STEADY_TONE_RAD**2
+            variance = least + (extent_m / seen.range_m) ** 2
+            misfit = (dof + seen.azimuth.residual**2 / least) / (dof + seen.azimuth.residual**2 / variance)
+            odds += ((dof + 1) * math.log(misfit) - math.log(variance / least)) / (
+                2 * math.sqrt(work["member_repeats"][k])
+            )
+        weight = chance * math.exp(odds)
+        total, weights = total + weight * extent_m**2, weights + weight
+    return total / weights
+
+
+@kernel
+def aloft_by_loudness(run: Record) -> float:
+    """Return the log odds on an aircraft from how far a run carries. Far off, nothing else shows one."""
+    return _ALOFT_IF_LOUD * math.log(max(run["loudness"], 1.0))
+
+
+@kernel
+def learn_sort(work: Record, run: Record, news: float) -> None:
+    """Count the evidence of the last `fit` toward the run's sort."""
+    odds = run["sort_odds"]
+    odds[ALOFT] += news * aloft_by_loudness(run)
+    for sort in range(3):
+        odds[sort] += news * work["sort_evidence"][sort]
+    most = max(odds[0], odds[1], odds[2])
+    total = most + math.log(math.exp(odds[0] - most) + math.exp(odds[1] - most) + math.exp(odds[2] - most))
+    for sort in range(3):
+        odds[sort] = max(odds[sort] - total, -_MOST_CONVICTION)
+
+
+@kernel
+def _prepare(scene: Scene, memory: Memory, work: Record, run: Record) -> None:
+    _settle(scene, memory, run)
+    for k in range(run["count"]):
+        heard, repeats, later_s = at(memory.heard, run["members"][k]), 0, 0.0
+        for place in range(run["count"]):
+            other = at(memory.heard, run["members"][place])
+            if other["array"] == heard["array"]:
+                repeats, later_s = repeats + 1, later_s + other["time_s"] - heard["time_s"]
+        work["member_repeats"][k], work["member_mean_s"][k] = repeats, later_s / repeats
+
+
+@kernel
+def count_arrays(work: Record, run: Record) -> int:
+    """Return the number of arrays among a fitted run's members."""
+    total = 0.0
+    for k in range(run["count"]):
+        total += 1 / work["member_repeats"][k]
+    return round(total)
+
+
+@kernel
+def _linearise(scene: Scene, memory: Memory, work: Record, run: Record) -> None:
+    information, gradient = work["information"], work["gradient"]
+    for i in range(STATE):
+        gradient[i] = 0.0
+        for j in range(STATE):
+            information[i, j] = 0.0
+    misfit, weights = 0.0, 0.0
+    for k in range(run["count"]):
+        heard = at(memory.heard, run["members"][k])
+        place_for(run, heard)
+        seen, since_s = compare(scene.laws, run, heard), run["source"][3] - run["state_s"]
+        weight = run["gains"][k] * robust_weights(scene.laws, foreseen(run, seen))[1]
+        repeats = 1 + _REPEATING_SHARE * (work["member_repeats"][k] - 1)
+        swerve = (swerve_var(run, since_s) + work["extent_var"]) / seen.range_m**2 + _STEADY_TONE_RAD**2
+        mean_s, precision = since_s + work["member_mean_s"][k], weight / (seen.azimuth.variance + swerve)
+        _accumulate(work, seen.azimuth, 1.0, mean_s, precision / repeats)
+        _accumulate(
+            work, seen.elevation, 1.0, mean_s, weight / (repeats * (seen.elevation.variance + swerve))
+        )
+        # The error of a path drops out of how one array's bearing changes, which shows only the velocity.
+        _accumulate(work, seen.azimuth, 0.0, since_s - mean_s, precision)
+        misfit += weight / repeats * seen.azimuth.residual**2 / (seen.azimuth.variance + swerve)
+        weights += run["gains"][k] / repeats
+    work["misfit"] = misfit / weights
+
+
+@kernel
+def _accumulate(work: Record, row: Row, by_position: float, since_s: float, precision: float) -> None:
+    x, y, z, _ = row.slopes
+    slopes = (x * by_position, y * by_position, z * by_position, x * since_s, y * since_s)
+    for i in range(STATE):
+        work["gradient"][i] += precision * slopes[i] * row.residual
+        for j in range(STATE):
+            work["information"][i, j] += precision * slopes[i] * slopes[j]
+
+
+@kernel
+def _solve(work: Record, run: Record, sort: int) -> float:
+    """Set the covariance and the next step under a sort's prior, and return the log of its evidence."""
+    state, known, pull, step = run["state"], run["state_covariance"], work["pull"], work["step"]
+    height_m, height_var = run["ground_m"], height_var_m2(run, state[2] - run["ground_m"])
+    if sort == ALOFT:
+        height_m, height_var = height_m + _ALOFT_M, run["ground_var"] + _ALOFT_SIGMA_M**2
+    velocity_var = _VELOCITY_MPS[sort] ** 2
+    means = (state[0], state[1], height_m, 0.0, 0.0)
+    variances = (_DAMPING_M**2, _DAMPING_M**2, height_var, velocity_var, velocity_var)
+    squares = 0.0
+    for i in range(STATE):
+        for j in range(STATE):
+            known[i, j] = work["information"][i, j]
+        known[i, i] += 1 / variances[i]
+        pull[i] = work["gradient"][i] + (means[i] - state[i]) / variances[i]
+        squares -= (means[i] - state[i]) ** 2 / variances[i]
+    determinant = invert(known, STATE)
+    for i in range(STATE):
+        step[i] = 0.0
+        for j in range(STATE):
+            step[i] += known[i, j] * pull[j]
+        squares += step[i] * pull[i]
+    return (squares - math.log(determinant * height_var * velocity_var**2)) / 2 + math.log(math.tau)
+
+
+@kernel
+def _step(work: Record, run: Record, sort: int) -> float:
+    """Take the step that was last solved, and return its squared length in sigmas."""
+    step, squares = work["step"], 0.0
+    # Directions are far from linear over a step as long as the range.
+    longest_m = 0.5 * math.hypot(run["nearest_m"], run["state"][2] - run["ground_m"]) + _SAFE_STEP_M
+    share = min(1.0, longest_m / (math.hypot(step[0], step[1]) + 1e-9))
+    for i in range(STATE):
+        run["state"][i] += share * step[i]
+        squares += step[i] * work["pull"][i]
+    run["swerve_mps2"] = _SWERVE_MPS2[sort]
+    return squares

@@ -1,0 +1,276 @@
+"""Locates afterwards what the live locator could not: backlogs, and sounds heard before calibration.
+
+A report that comes too late, or from an array that has no clock yet, is a debt of its array. A sweep reads
+the debts back, associates each with everything heard around it at the time, and offers the sounds to the
+arbiter. Reading and association run on the executor, and the rest in small steps, so live events never wait
+long. A debt stays in the checkpoint until its sweep ends.
+
+A report that no sound clock has read is owed again when its clocks change: see `doubts.py`. One that makes
+association fail holds back only its own array's part in one window. Whatever cannot be read or associated
+stays owed, and is tried again later, while the sweep goes on without it.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.locate.locator import Locator
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
+from soundfix.site.backfill.backfill_queue import LAST_ID, BackfillQueue, Debtors, swept_to
+from soundfix.site.backfill.copies import Copies
+from soundfix.site.backfill.misreadings import Misreadings
+from soundfix.site.backfill.passages import newest_first
+from soundfix.site.backfill.second_look import (
+    AFTER_S,
+    BEFORE_S,
+    SETTLE_S,
+    Window,
+    gather_debts,
+    look_again,
+    open_parcel,
+)
+from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, find_doubts
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.arbiter import Arbiter
+from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.storage.labels import Labels
+
+# A part's locator may run on another node, whose clock is some seconds further on when it reads a report.
+_LATE_S = Locator.HORIZON_S - 3.0
+_WAY_S = 3.0  # the arrays that locate a sound hear it within this
+_WINDOW_S = 30.0  # on the largest site this is half a million reports
+_MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
+_LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
+
+_Sounds = tuple[list[bytes], Epoch]
+
+
+class _Found(NamedTuple):
+    """Some sounds that wait to be offered."""
+
+    sounds: list[Proposal]
+    reports: Table
+    epoch: Epoch
+    num_gross: int
+    """`Misreadings.num_gross` before they were looked for."""
+
+
+class Backfill:
+    """Keeps the debts, and sweeps them while this node leads."""
+
+    def __init__(
+        self,
+        jobs: Jobs,
+        arbiter: Arbiter,
+        copies: Copies,
+        labels: Labels,
+        misreadings: Misreadings,
+        debts: BackfillQueue,
+        doubts: list[Doubt],
+    ) -> None:
+        self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
+        self._copies = copies
+        self._debtors, self._doubts = Debtors(debts), UnreadReports(doubts)
+        self._noted: list[Table] = []
+        self._read_s: list[Floats] = []
+        self._noted_epoch = jobs.epoch
+        self.whole_from_s = -np.inf
+        """A live locator has passed over the sounds before this time, however promptly they were reported."""
+        self._sweeps: list[Iterator[bool]] = []
+        """Newest first."""
+        self._now_s = -np.inf
+        self.busy = False
+        """Whether `work` has more to do at once."""
+
+    @property
+    def debts(self) -> BackfillQueue:
+        """What is owed a look."""
+        return self._debtors.outstanding()
+
+    @property
+    def doubts(self) -> list[Doubt]:
+        """What will be owed a look once its clocks have changed."""
+        return self._doubts.outstanding()
+
+    @property
+    def settled(self) -> bool:
+        """Whether all that is owed waits for a clock, or for another try."""
+        return not self._sweeps and self.swept_id() == LAST_ID and self._misreadings.settled
+
+    @property
+    def idle_until_s(self) -> float:
+        """A time before which it will do nothing, unless it is told more."""
+        return -np.inf if self._sweeps or not self._misreadings.settled else self._debtors.next_sweep_s()
+
+    def swept_id(self) -> int:
+        """Return an id before which all that is owed waits for a clock, or for another try."""
+        return self._debtors.swept_id()
+
+    def note(self, reports: Table, epoch: Epoch, read_s: float) -> None:
+        """Take new reports, which the live locator has read with this epoch, at this time or on receipt."""
+        if epoch is not self._noted_epoch:
+            self._take_noted()
+        self._noted.append(reports)
+        self._read_s.append(np.maximum(reports["received_s"], read_s))
+        self._noted_epoch = epoch
+
+    def owe(self, arrays: Iterable[int], first_id: int, stop_id: int) -> None:
+        """Owe a second look to every report of these arrays in this span of ids."""
+        if first_id < stop_id:
+            self._debtors.owe(np.fromiter(arrays, np.int64), first_id, stop_id - 1)
+
+    def owe_reports(self, reports: Table) -> None:
+        """Owe a second look to these `REPORT` rows."""
+        self._debtors.owe(reports["array"], reports["id"], reports["id"])
+
+    def plan(self, now_s: float, leapt: bool) -> None:
+        """Start a sweep if one is due. Call it about once a second, and say if the clock may have leapt."""
+        epoch = self._jobs.epoch
+        self._take_noted()
+        for doubt, misread_s in self._doubts.lift(epoch, leapt):
+            self._debtors.owe(np.array([doubt.array]), doubt.first_id, doubt.last_id, doubt.since_s)
+            if misread_s:
+                self._misreadings.suspect(doubt.array, doubt.first_id, doubt.last_id, misread_s)
+        self._debtors.note_frames(epoch.frame_names, now_s)
+        if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
+            self._sweeps.insert(0, self._run(spans))
+
+    def work(self, now_s: float) -> None:
+        """Take one small step of the newest sweep that is not waiting."""
+        self._now_s, self.busy = now_s, self._misreadings.work(now_s)
+        for sweep in [] if self._misreadings.holds_sweeps else list(self._sweeps):
+            if (busy := next(sweep, None)) is None:
+                self._sweeps.remove(sweep)
+            elif busy:
+                self.busy = True
+                break
+
+    def _take_noted(self) -> None:
+        """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""
+        if not self._noted:
+            return
+        reports, read_s, epoch = joined(*self._noted), np.concatenate(self._read_s), self._noted_epoch
+        time_s, self._noted, self._read_s = epoch.clock_index.read(reports)[1], [], []
+        # An array that has never had a clock needs no doubts, as its debt is not due until it has one.
+        clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
+        late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
+        cut_short = time_s < self.whole_from_s + _WAY_S
+        self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
+        self._doubts.add(find_doubts(reports.compress(clocked), epoch))
+        if (late & sounded).any():
+            self._debtors.expect_more(float(reports["received_s"][late & sounded][-1]))
+
+    def _run(self, spans: Table) -> Steps[None]:
+        first_id, stop_id = int(spans["first_id"].min()), int(spans["last_id"].max()) + 1
+        reach_id = stop_id
+        while first_id < stop_id:
+            if found := (yield from self._jobs.run(gather_debts, spans, first_id, reach_id, self._now_s)):
+                (ids, site_time_s, doubts, first_id), _ = found
+                self._doubts.add(doubts)
+                yield from self._sweep_group(spans, ids, site_time_s)
+            elif reach_id - first_id > _LEAST_PUT_OFF:
+                reach_id = (first_id + reach_id) // 2
+            else:
+                self._debtors.put_off(spans, first_id, reach_id - 1, self._now_s)
+                first_id = reach_id
+            reach_id = reach_id if first_id < reach_id else stop_id
+            swept_to(spans, first_id)
+        self._debtors.end_sweep(spans)
+
+    def _sweep_group(self, spans: Table, ids: Ints, site_time_s: Floats) -> Steps[None]:
+        start, runs = 0, list[_Found]()
+        while start < len(ids):
+            stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
+            while site_time_s[stop - 1] > self._now_s - SETTLE_S:
+                yield False
+            since_s, until_s = site_time_s[start] - BEFORE_S, site_time_s[stop - 1] + AFTER_S
+            missed, near = ids[start:stop], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
+            if not (yield from self._sweep_window(Window(missed, ids[near], since_s, until_s), runs)):
+                self._debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
+            start = stop
+        yield from self._copies.merge(waiting=True)
+        yield from self._offer_runs(runs)
+
+    def _offer_runs(self, runs: list[_Found]) -> Steps[None]:
+        """Offer the events that carry on a saw of the feed's, oldest first, and then the rest."""
+        rest = []
+        for run in sorted(runs, key=lambda each: each.sounds[0].time_s):
+            for _ in self._arbiter.prepare(run.sounds[0].time_s):
+                yield True
+            if self._arbiter.carries_on(run.sounds[0], run.epoch):
+                yield from self._offer(run)
+            else:
+                rest.append(run)
+        for index, event in newest_first([run.sounds[0] for run in rest]):
+            yield from self._offer(rest[index]._replace(sounds=[event]))
+
+    def _sweep_window(self, window: Window, runs: list[_Found]) -> Steps[bool]:
+        """Offer a window's bangs, and add its runs' events to `runs`. Return whether all arrays counted."""
+        shunned, num_gross = np.zeros(len(self._jobs.epoch.clocked), bool), self._misreadings.num_gross
+        if not (looked := (yield from self._look(window, shunned))):
+            return False
+        (parcels, epoch), offered_ids, divided = looked, set[int](), list[_Found]()
+        for sounds, used in map(open_parcel, parcels):
+            runs += [
+                _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, num_gross)
+                for each in sounds
+                if each.sort != Sort.BANG
+            ]
+            bangs = [each for each in sounds if each.sort == Sort.BANG]
+            yield from self._offer(_Found(bangs, used, epoch, num_gross))
+            offered_ids.update(*(each.report_ids for each in bangs))
+            if again := list(filter(self._arbiter.is_divided, bangs)):
+                divided.append(_Found(again, used, epoch, num_gross))
+        # Other sounds may since have taken their own reports back, and left two events of one.
+        for found in divided:
+            yield from self._offer(found)
+        self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
+        yield from self._copies.merge(waiting=False)
+        return not shunned.any()
+
+    def _offer(self, found: _Found) -> Steps[None]:
+        """Offer some sounds. Their reports are owed again if their frame or their clocks have since gone."""
+        self._labels.recall(found.reports)
+        ids, received_s = found.reports["id"].tolist(), found.reports["received_s"].tolist()
+        receipts_s = dict(zip(ids, received_s, strict=True))
+        for sound in found.sounds:
+            # If its reports came promptly, an event may hold them at that time, whatever the clocks say now.
+            for time_s in (receipts_s[sound.report_ids[0]], sound.time_s):
+                for _ in self._arbiter.prepare(time_s):
+                    yield True
+            if not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross:
+                self.owe_reports(found.reports)
+                break
+            self._arbiter.offer(sound, found.epoch)
+        yield True
+
+    def _look(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
+        """Find a window's sounds, and add to `shunned` any arrays whose reports make that fail."""
+        # The first failure may be bad luck, such as a process killed from outside.
+        found = yield from self._try(window, shunned)
+        while found is None and (found := (yield from self._try(window, shunned))) is None:
+            if shunned.sum() == _MOST_HARMFUL or not (yield from self._try(window, np.ones_like(shunned))):
+                return None
+            harmful = yield from self._find_harmful(window, shunned)
+            if found := (yield from self._try(window, shunned)):
+                break
+            if shunned[harmful]:
+                return None
+            shunned[harmful] = True
+        return found
+
+    def _find_harmful(self, window: Window, shunned: Mask) -> Steps[int]:
+        """Return the first array with which the look fails, if it does with all."""
+        num_safe, num_failing = 0, len(shunned)
+        while num_failing - num_safe > 1:
+            count = (num_safe + num_failing) // 2
+            found = yield from self._try(window, shunned | (np.arange(len(shunned)) >= count))
+            num_safe, num_failing = (num_safe, count) if found is None else (count, num_failing)
+        return num_safe
+
+    def _try(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
+        return self._jobs.run(look_again, window, shunned, self._jobs.workers)

@@ -1,0 +1,257 @@
+"""Finds the events that are one sound, which two groups of clocks have each located for themselves.
+
+Clocks that differ by a fraction of a second may never be set right for the past, and their copies share no
+report. But the arrays round two sounds at one spot hear both. If each has heard only one, there was only one.
+Detectors that are deaf after a report hear one of two nearby guns too, so copies must also be at one spot,
+by the errors that they do not share and by their directions. And an array may have heard both after all:
+`site/backfill/unreported.py` says when its counter or its dead time shows why it gave only one report.
+"""
+
+import math
+from collections import deque
+from functools import cache
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.locate.sources.onsets import FEWEST_AIMED
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
+from soundfix.model.handling import with_doubts
+from soundfix.model.location import Ellipse, Location
+from soundfix.model.noise import with_defaults
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
+from soundfix.site.backfill.corrections import Corrections
+from soundfix.site.backfill.second_look import Opener
+from soundfix.site.backfill.unreported import were_deaf, were_lost
+from soundfix.site.epochs.epoch import Epoch, geolocate
+from soundfix.site.epochs.restating import EpochPlacements
+from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.refit import read_reports
+from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.storage.history import History, Revision
+
+# Clocks that differ by more than this, and these sigmas of their errors, are told apart by their receipts.
+_APART_S, _CLOCK_SIGMAS = 2.0, 3.0
+_MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to within the second
+# Where more events than this are so near in place and time, a vague one may well be a sound of its own.
+_MOST_NEAR, _NEAR_M, _NEAR_S = 3, 1000.0, 6.0
+_MOST_LOG_ODDS, _NUM_SPOTS = 5.0, 11  # of two spots by the directions, against the best of those between them
+_LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
+# An array has heard both if it has a second report from that way, at most this much further off in time.
+_SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
+_DELIVERY_S = 4.0  # two such reports are received within this
+_FAR_BOTH_SHARE = 0.4  # no detector is still deaf for a second sound so much later, so most hear both
+_LONGEST_STEP_S = 120.0  # the receipts of a report say on which side of a longer step it was made
+_LEAST_STEPPED = 3  # fewer clocks could make no copy of their own
+_UNNOTICED_S = 900.0  # a step in an outage or among few sounds may be dated this far from its moment
+_MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
+
+_Part = tuple[Location, Table, Epoch]
+"""An event's line, its reports, and the epoch that solved it."""
+
+
+class Copies:
+    """One leader's."""
+
+    def __init__(self, feed_writer: FeedWriter, jobs: Jobs, corrections: Corrections) -> None:
+        self._feed_writer, self._jobs, self._corrections = feed_writer, jobs, corrections
+        self._unmerged = deque[tuple[int, float, float, set[int]]]()
+
+    def note(self, since_s: float, until_s: float, report_ids: set[int]) -> None:
+        """Say that these reports of a span of time have just had a second look."""
+        self._unmerged.append((self._feed_writer.cursor, since_s, until_s, report_ids))
+
+    def merge(self, *, waiting: bool) -> Steps[None]:
+        """Leave one event of each sound that was noted. Unless `waiting`, only as far as history has come."""
+        while self._unmerged and (waiting or self._unmerged[0][0] <= self._jobs.history.head().cursor):
+            cursor, *span = self._unmerged.popleft()
+            yield from self._jobs.await_lines(cursor)
+            found = yield from self._jobs.run(find_copies, *span)
+            for copy, kept in found[0] if found else ():
+                if (yield from self._stands(kept)) and (yield from self._stands(copy)):
+                    self._feed_writer.retract(copy, merged_into=kept.location.event)
+
+    def _stands(self, line: Revision) -> Steps[bool]:
+        event = yield from self._corrections.standing(line)
+        return event is not None and event.location.cursor == line.location.cursor
+
+
+def find_copies(
+    opener: Opener, calibration: Calibration, since_s: float, until_s: float, report_ids: set[int]
+) -> list[tuple[Revision, Revision]]:
+    """Return each copy in a span of time with the event to keep, if either holds any of these reports."""
+    history = opener()
+
+    @cache
+    def epoch(number: int) -> Epoch:
+        return Epoch(*next(history.calibrations(number, number + 1), (0, calibration)))
+
+    step_s = _largest_step_s(calibration, since_s, until_s)
+    events = [
+        event.outline()
+        for event in history.events_between(since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
+        if event.location.status == "located" and event.location.sort is None
+    ]
+    points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
+    near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
+    near |= _pairs_across_steps(events, points, step_s)
+    lone = _lone_pairs(points)
+    pairs = [
+        (events[k], events[j], (k, j) in near, (k, j) in lone)
+        for k, j in sorted(near | lone)
+        if not report_ids.isdisjoint(events[k].report_ids + events[j].report_ids)
+        and _may_be_one(events[k], events[j], float(np.hypot(*(points[k] - points[j])[:2])))
+    ]
+    if not pairs:
+        return []
+    reports = read_reports(
+        sorted({each for pair in pairs for event in pair[:2] for each in event.report_ids}), history
+    )
+    found = []
+    for one, other, is_near, is_lone in pairs:
+        own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
+        lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
+        solved = [epoch(each.solved_epoch or each.epoch) for each in lines]
+        parts = list(zip(lines, held, solved, strict=True))
+        if (copy := _find_copy(parts, history, near=is_near, lone=is_lone)) is not None:
+            found.append((other, one) if copy else (one, other))
+    return found
+
+
+def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
+    """Return which of two events is a copy of the other, if either is."""
+    apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
+    reports, is_across_step = joined(parts[0][1], parts[1][1]), near and apart_s > _APART_S
+    sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
+    near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
+    disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
+    if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
+        return None
+    most_share = _FAR_BOTH_SHARE if is_across_step else _BOTH_SHARE
+    if _share_heard_twice(parts, history, is_across_step) >= most_share:
+        return None
+    (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
+    if is_across_step:
+        # One may be read by the clocks that its own deliveries bear out.
+        widths_s = [_width_s(line) for line, _, _ in parts]
+        if 2 * min(widths_s) < max(widths_s):
+            return int(widths_s[0] < widths_s[1])
+    elif were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
+        return None
+    mistimed = apart_s > _MISTIMED_S
+    ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
+    return int(ranks[0] >= ranks[1])
+
+
+def _largest_step_s(calibration: Calibration, since_s: float, until_s: float) -> float:
+    """Return how far apart two copies may be, by the clocks that stepped about a span of time; else 0."""
+    changes = calibration.changes
+    about = (changes["time_s"] > since_s - _UNNOTICED_S) & (changes["time_s"] < until_s + _UNNOTICED_S)
+    sizes_s = np.abs(changes["step_s"][about])
+    sizes_s = sizes_s[(sizes_s > _APART_S / 2) & (sizes_s < _LONGEST_STEP_S)]
+    return float(sizes_s.max()) + _APART_S if len(sizes_s) >= _LEAST_STEPPED else 0.0
+
+
+def _pairs_across_steps(events: list[Revision], points: Floats, step_s: float) -> set[tuple[int, int]]:
+    """Return the near pairs that are no further apart in time than this, and whose bounds on it overlap."""
+    lines = [each.location for each in events]
+    wide = [k for k, line in enumerate(lines) if step_s and _width_s(line) > _APART_S]
+    if not wide:
+        return set()
+    tree = KDTree(points / (_MOST_APART_M, _MOST_APART_M, step_s))
+    bounds_s = np.array([(line.time_earliest, line.time_latest) for line in lines], float)
+    return {
+        (min(k, j), max(k, j))
+        for k, others in zip(wide, tree.query_ball_point(tree.data[wide], 1.0, np.inf), strict=True)
+        for j in others
+        if j != k and bounds_s[j, 0] < bounds_s[k, 1] and bounds_s[k, 0] < bounds_s[j, 1]
+    }
+
+
+def _width_s(line: Location) -> float:
+    return (line.time_latest or 0.0) - (line.time_earliest or 0.0)
+
+
+def _lone_pairs(points: Floats) -> set[tuple[int, int]]:
+    """Return the pairs of (n, 3) places and times that are near, with hardly any other near them."""
+    tree = KDTree(points / (_NEAR_M, _NEAR_M, _NEAR_S))
+    lone = np.flatnonzero(tree.query_ball_point(tree.data, 1.0, np.inf, return_length=True) <= _MOST_NEAR)
+    return {(int(lone[k]), int(lone[j])) for k, j in KDTree(tree.data[lone]).query_pairs(1.0, np.inf)}
+
+
+def _clock_sigma_s(part: _Part) -> float:
+    """Return the usual error of the clocks that an event was solved with."""
+    _, reports, epoch = part
+    rows, sigmas_s = epoch.clock_index.read(reports)[0], np.zeros(len(reports))
+    read = rows != NO_ROW
+    sigmas_s[read] = clock_sigma_s(epoch.calibration.clocks[rows[read]], reports["array_time_s"][read])
+    return float(np.median(sigmas_s))
+
+
+def _may_be_one(one: Revision, other: Revision, apart_m: float) -> bool:
+    reach_m = sum(each.location.ellipse.semi_major_m for each in (one, other) if each.location.ellipse)
+    alike = (one.location.frame, one.location.kind) == (other.location.frame, other.location.kind)
+    return alike and apart_m < reach_m + _SLACK_M
+
+
+def _at_one_spot(parts: list[_Part]) -> bool:
+    """Return whether two events' directions fit one spot between them about as well as their own."""
+    ends_m = np.array([(line.x, line.y, line.z) for line, _, _ in parts])
+    spots_m = np.linspace(ends_m[0], ends_m[1], _NUM_SPOTS)
+    first, second = (_aim_log_likelihoods(own, spots_m, each) for _, own, each in parts)
+    return bool(first[0] + second[-1] - (first + second).max() < _MOST_LOG_ODDS)
+
+
+def _own_ellipses_meet(parts: list[_Part]) -> bool:
+    # Without directions, the locator has widened the shared error too, and the rest cannot be told from it.
+    aimed = [(line, each) for line, own, each in parts if np.sum(own["reliability"] > 0) >= FEWEST_AIMED]
+    reach_m = sum(_own_reach_m(line, each.calibration) for line, each in aimed)
+    return math.dist(*((line.x or 0.0, line.y or 0.0) for line, _, _ in parts)) < reach_m + _SLACK_M
+
+
+def _own_reach_m(line: Location, calibration: Calibration) -> float:
+    """Return its semi-major without the error of the map and the ties, which every event near it shares."""
+    assert line.ellipse and line.frame and line.x is not None and line.y is not None
+    survey, xy_m = EpochPlacements(calibration), complex(line.x, line.y)
+    if not len(rows := survey.rows_of_frame(line.frame)):
+        return 0.0
+    row = int(rows[np.abs(survey.xy_m[rows] - xy_m).argmin()])
+    whole_m2 = line.ellipse.covariance(geolocate(survey.frames[survey.frame[row]], line.x, line.y)[2])
+    xx, xy, yy = np.subtract(whole_m2, survey.map_covariance_m2(row, xy_m)).tolist()
+    return Ellipse.from_covariance(max(xx, 0.0), xy, max(yy, 0.0)).semi_major_m
+
+
+def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Floats:
+    """Return how well the azimuths of some reports fit each of (n, 3) spots."""
+    calibration, rows = epoch.calibration, epoch.clock_index.read(reports)[0]
+    reports, noise = reports[rows != NO_ROW], calibration.noise
+    placements = calibration.placements[calibration.clocks["placement"][rows[rows != NO_ROW]]]
+    paths_m = np.vecmat(spots_m[:, None] - placements["position_m"], placements["frame_from_array"])
+    aims, range_m = reports["doa"][:, :2] @ [1, 1j], np.linalg.norm(paths_m, axis=2).mean(axis=0)
+    errors_rad = np.angle(paths_m[..., :2] @ [1, 1j] * aims.conj()) * np.abs(aims)
+    scale = with_defaults(placements, noise)["direction_scale"]
+    sigma_rad = noise.sigmas(reports["reliability"], reports["kind"], range_m, scale)[1]
+    squares = np.square(errors_rad / np.hypot(sigma_rad, with_doubts(placements)["heading_sigma_rad"]))
+    return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
+
+
+def _share_heard_twice(parts: list[_Part], history: History, is_across_step: bool) -> float:
+    """Return the share of two events' reports whose array has made one like it for the other event."""
+    reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
+    apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
+    received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
+    reach_s = _DELIVERY_S + max(apart_s - _APART_S, 0.0)
+    for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
+        others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
+        others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
+        own = reports[:, None]
+        alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
+        after_s = others["array_time_s"] - own["array_time_s"]
+        alike &= np.abs(after_s) < apart_s + _SLACK_S
+        # Across a long step, a busy array has heard other sounds from that way between the two.
+        alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (not is_across_step)
+        aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
+        both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
+    return float(both.mean())

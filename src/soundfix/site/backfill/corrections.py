@@ -1,0 +1,73 @@
+"""Puts right an event that rests on reports which do not count, or which were read with a wrong clock.
+
+It is located again from what is left of its own reports. If those are too few, the free reports round it
+join them, since a line often lists only the first few. Only if that fails too is it retracted. If
+that look cannot be made at all, it is retracted, and all the reports round it are owed one.
+"""
+
+from collections.abc import Callable
+
+from soundfix.locate.proposal import Proposal
+from soundfix.site.backfill.second_look import AFTER_S, BEFORE_S, look_round
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.arbiter import Arbiter, Refit, sort_of
+from soundfix.site.feed.published import Published
+from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.storage.history import Revision
+
+Found = tuple[Proposal, Epoch]
+
+_TRIES = 3  # a job fails once if its process has died at any time since the last
+
+
+class Corrections:
+    """One leader's."""
+
+    def __init__(
+        self,
+        published: Published,
+        arbiter: Arbiter,
+        refit: Refit,
+        jobs: Jobs,
+        owe: Callable[[list[int]], None],
+    ) -> None:
+        """`owe` is given the good reports of each event that is retracted."""
+        self._published, self._arbiter, self._refit, self._jobs, self._owe = (
+            published,
+            arbiter,
+            refit,
+            jobs,
+            owe,
+        )
+
+    def standing(self, line: Revision) -> Steps[Revision | None]:
+        """Return a line's event as it stands, if that is live and still near the line's time."""
+        assert line.location.time is not None
+        for _ in self._published.prepare(line.location.time):
+            yield True
+        self._published.recall(line.location.time)
+        event = self._published.events.get(line.location.event)
+        return event if event and event.report_ids else None
+
+    def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
+        """Revise or retract a standing event, unless something else revises it meanwhile."""
+        found = found or self._refit(good_ids, sort_of(event))
+        if not found and event.location.status == "located":
+            for _ in range(_TRIES):
+                if looked := (yield from self._jobs.run(look_round, event, good_ids, self._jobs.workers)):
+                    break
+            if (yield from self.standing(event)) != event:
+                return
+            if looked and (sound := looked[0]) and self._jobs.keeps(looked[1]):
+                found = sound, looked[1]
+            elif not looked or looked[0]:
+                good_ids = self._with_those_round(event, good_ids)
+        if not self._arbiter.correct(event, found):
+            self._owe(good_ids)
+        yield True
+
+    def _with_those_round(self, event: Revision, good_ids: list[int]) -> list[int]:
+        time_s = event.location.time
+        assert time_s is not None
+        near = self._jobs.history.reports_around(time_s - BEFORE_S, time_s + BEFORE_S + AFTER_S)
+        return sorted({*good_ids, *near["id"].tolist()})

@@ -1,0 +1,188 @@
+"""The reports that no sound clock has read yet. They wait here, and are owed again when their clocks change.
+
+They are kept as spans of ids, each of one array, one boot and one cause. A span remembers how its boot's
+clocks stood and how they read its last report, which is enough to tell when another look is worth taking.
+"""
+
+from enum import IntEnum
+from functools import reduce
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from soundfix.locate.locator import Locator
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import EVERY_BOOT, NO_ROW, clock_sigma_s
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.site.backfill.past_calibration import STALE_S, reading_error_s
+from soundfix.site.epochs.epoch import Epoch
+
+_FRESH_S = 60.0  # a clock that was set this shortly before a report has not run on
+MISREAD_S = 0.5
+"""Two readings of a report that differ by more than this, and their errors, cannot both be right."""
+GROSS_S = 5.0
+"""An event that is misdated by less is among those that the arbiter recalls for its reports."""
+# Reports this far apart get spans of their own, so that what lies between them is not swept again.
+_SPAN_GAP_S, _MOST_SPANS = 3600.0, 16
+_ANY_BOOT = -1
+
+
+class Cause(IntEnum):
+    """Why a report's reading is not to be trusted."""
+
+    NONE = 0
+    UNREAD = 1
+    ROUGH = 2
+    STALE = 3
+    EARLY = 4
+    """It seems to have been made after the present."""
+
+
+class Doubt(msgspec.Struct, frozen=True, array_like=True):
+    """Some reports of one array. The last four fields are of the last of them."""
+
+    array: int
+    boot: int
+    cause: int
+    coverage: int
+    first_id: int
+    since_s: float
+    last_id: int
+    received_s: float
+    array_time_s: float
+    read_s: float | None
+
+
+class Lifted(NamedTuple):
+    """A doubt whose reports are owed a look."""
+
+    doubt: Doubt
+    misread_s: float
+    """By how much they were read wrongly: 0 if they were not, and infinite if their clock has gone."""
+
+
+def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> list[Doubt]:
+    """Return the doubts about `REPORT` rows in order of id, as of now or of each one's receipt."""
+    rows, time_s = epoch.clock_index.read(reports)
+    causes = _causes(
+        reports, epoch.calibration.clocks, rows, time_s - (reports["received_s"] if now_s is None else now_s)
+    )
+    chosen = np.flatnonzero((causes != Cause.NONE) & (reports["kind"] != HEARTBEAT_KIND))
+    if not len(chosen):
+        return []
+    newest_boots = np.append(epoch.calibration.arrays["boot"], NO_ROW).take(reports["array"], mode="clip")
+    boots = np.where(newest_boots == EVERY_BOOT, EVERY_BOOT, reports["boot"])
+    keys = np.stack([causes[chosen], boots[chosen], reports["array"][chosen]])
+    order = np.lexsort(keys)
+    chosen, keys = chosen[order], keys[:, order]
+    breaks = np.diff(keys).any(axis=0) | (np.diff(reports["received_s"][chosen]) > _SPAN_GAP_S)
+    return [
+        Doubt(
+            int(reports["array"][last]),
+            int(boots[last]),
+            int(causes[last]),
+            _coverage(epoch, int(reports["array"][last]), int(boots[last])),
+            int(reports["id"][first]),
+            float(reports["received_s"][first]),
+            int(reports["id"][last]),
+            float(reports["received_s"][last]),
+            float(reports["array_time_s"][last]),
+            None if rows[last] == NO_ROW else float(time_s[last]),
+        )
+        for first, last in zip(chosen[np.append(True, breaks)], chosen[np.append(breaks, True)], strict=True)
+    ]
+
+
+class UnreadReports:
+    """All of a site's."""
+
+    def __init__(self, inherited: list[Doubt]) -> None:
+        self._by_array: dict[int, list[Doubt]] = {}
+        self._reviewed: Epoch | None = None
+        self._unreviewed: set[int] = set()
+        self.add(inherited)
+
+    def outstanding(self) -> list[Doubt]:
+        """Return them all."""
+        return [doubt for doubts in self._by_array.values() for doubt in doubts]
+
+    def add(self, doubts: list[Doubt]) -> None:
+        """Take more, which may be by an older epoch."""
+        for new in doubts:
+            own = self._by_array.setdefault(new.array, [])
+            if near := [old for old in own if _adjoin(old, new)]:
+                own[own.index(near[0])] = _joined(near[0], new)
+            else:
+                own.append(new)
+            self._unreviewed.add(new.array)
+
+    def lift(self, epoch: Epoch, leapt: bool) -> list[Lifted]:
+        """Remove and return those that this epoch reads anew, and the early ones if the present has leapt."""
+        arrays = self._unreviewed if epoch is self._reviewed and not leapt else set(self._by_array)
+        self._reviewed, self._unreviewed = epoch, set()
+        if not (doubts := [doubt for array in sorted(arrays) for doubt in self._by_array.pop(array)]):
+            return []
+        lasts, clocks = np.zeros(len(doubts), REPORT), epoch.calibration.clocks
+        for name in ("array", "boot", "array_time_s", "received_s"):
+            lasts[name] = [getattr(doubt, name) for doubt in doubts]
+        lasts["id"] = [doubt.last_id for doubt in doubts]
+        rows, time_s = epoch.clock_index.read(lasts)
+        causes, lifted = _causes(lasts, clocks, rows, np.zeros(len(doubts))), []
+        for doubt, cause, read_s, error_s in zip(
+            doubts, causes, time_s, reading_error_s(lasts, clocks, rows), strict=True
+        ):
+            moved_s = (
+                0.0 if doubt.read_s is None else float(np.nan_to_num(abs(read_s - doubt.read_s), nan=np.inf))
+            )
+            misread_s = 0.0 if moved_s <= MISREAD_S + min(np.nan_to_num(error_s), GROSS_S) else moved_s
+            mended = leapt if doubt.cause == Cause.EARLY else cause != doubt.cause
+            if mended or misread_s or doubt.coverage != _coverage(epoch, doubt.array, doubt.boot):
+                lifted.append(Lifted(doubt, 0.0 if doubt.cause == Cause.EARLY else misread_s))
+            else:
+                self._by_array.setdefault(doubt.array, []).append(doubt)
+        for array in arrays:
+            if len(self._by_array.get(array, ())) > _MOST_SPANS:
+                self._by_array[array] = _fewer(self._by_array[array], epoch)
+        return lifted
+
+
+def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
+    causes, covered = np.full(len(reports), Cause.UNREAD.value), rows != NO_ROW
+    own, shown_s = clocks.take(rows[covered]), reports["array_time_s"][covered]
+    stale = (shown_s > own["reference_array_time_s"] + _FRESH_S) & (clock_sigma_s(own, shown_s) > STALE_S)
+    causes[covered] = np.where(own["rough"], Cause.ROUGH.value, Cause.STALE.value * stale)
+    causes[ahead_s >= Locator.HORIZON_S] = Cause.EARLY
+    return causes
+
+
+def _coverage(epoch: Epoch, array: int, boot: int) -> int:
+    """Return a number that changes when the rows of this boot cover other reports, or are no longer rough."""
+    index = epoch.clock_index
+    rows = index.order[slice(*index.starts.take([array, array + 1], mode="clip"))]
+    spans = index.clocks[["boot", "from_array_time_s", "until_array_time_s", "rough"]][rows].tolist()
+    spans = [span for span in spans if span[0] in (boot, EVERY_BOOT) or boot == _ANY_BOOT]
+    # The hash of numbers is the same in every process.
+    return hash(tuple(sorted(span for span in spans if span[1] < span[2])))
+
+
+def _adjoin(one: Doubt, other: Doubt) -> bool:
+    """Return whether two doubts are close together, and were read alike."""
+    apart_s = max(one.since_s, other.since_s) - min(one.received_s, other.received_s)
+    offsets_s = [0.0 if each.read_s is None else each.array_time_s - each.read_s for each in (one, other)]
+    alike = (one.boot, one.cause, one.coverage) == (other.boot, other.cause, other.coverage)
+    return alike and apart_s <= _SPAN_GAP_S and abs(offsets_s[0] - offsets_s[1]) <= MISREAD_S
+
+
+def _joined(one: Doubt, other: Doubt) -> Doubt:
+    last = other if other.last_id > one.last_id else one
+    return replace(last, first_id=min(one.first_id, other.first_id), since_s=min(one.since_s, other.since_s))
+
+
+def _fewer(doubts: list[Doubt], epoch: Epoch) -> list[Doubt]:
+    """Return one array's doubts with the oldest made one, which any change to its clocks' spans lifts."""
+    oldest = reduce(_joined, doubts[: 1 - _MOST_SPANS])
+    coverage = _coverage(epoch, oldest.array, _ANY_BOOT)
+    oldest = replace(oldest, boot=_ANY_BOOT, cause=Cause.UNREAD.value, coverage=coverage, read_s=None)
+    return [oldest, *doubts[1 - _MOST_SPANS :]]

@@ -1,0 +1,62 @@
+"""Says whether the arrays round two events at one spot had a cause to report only one of them each.
+
+Without such a cause the events are copies of one sound. Two causes leave a trace: a report that the radio
+lost leaves a gap in its array's counter, and a dead time silences exactly the arrays that heard the first.
+"""
+
+import math
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.location import Location
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.storage.history import History
+
+# An array's neighbouring reports are sought this far either side, which spans the usual heartbeat.
+_AROUND_S = 60.0
+# Of the arrays that gave no report of a sound at the spot of one that they heard, this share had made one.
+_LOST_SHARE = 0.8
+# A cause must be this much likelier than chance, in log odds, since a copy that is left is a twin.
+_LEAST_LOG_ODDS = 3.0
+# Arrays' dead times differ by about this factor from the site's.
+_DEAD_MARGIN = 1.5
+# Among pairs of arrays, one that heard the first sound is the nearer in at least this share, if it was faint.
+_NEARER_SHARE = 0.9
+
+
+def were_lost(first: Table, second: Table, history: History) -> bool:
+    """Return whether counters skip just where each array's report of the other event would be.
+
+    `first` and `second` are the reports of the earlier event and of the later. Skips elsewhere in the same
+    counters show how often that happens by chance, or by the way in which the firmware counts.
+    """
+    received_s = np.sort(np.concatenate([first["received_s"], second["received_s"]]))
+    spans_s = np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _AROUND_S) + 1)
+    arrays = np.concatenate([first["array"], second["array"]])
+    parts = (history.reports_around(each[0] - _AROUND_S, each[-1] + _AROUND_S) for each in spans_s)
+    reports = np.concatenate([part[np.isin(part["array"], arrays)] for part in parts])
+    reports = reports[np.lexsort((reports["array_time_s"], reports["boot"], reports["array"]))]
+    before, after = reports[:-1], reports[1:]
+    steps = after["seq"] - before["seq"]
+    counted = (after["array"] == before["array"]) & (after["boot"] == before["boot"]) & (steps > 0)
+    between = np.isin(before["id"], first["id"]) | np.isin(after["id"], second["id"])
+    skipped, elsewhere = steps[counted & between] > 1, steps[counted & ~between] > 1
+    chance = min((elsewhere.sum() + 0.5) / (len(elsewhere) + 2), _LOST_SHARE)
+    log_odds = np.where(skipped, math.log(_LOST_SHARE / chance), math.log((1 - _LOST_SHARE) / (1 - chance)))
+    return bool(log_odds.sum() > _LEAST_LOG_ODDS)
+
+
+def were_deaf(earlier: Location, first: Table, second: Table, apart_s: float, epoch: Epoch) -> bool:
+    """Return whether a faint sound left its arrays deaf to a louder one, which only those beyond reported."""
+    calibration = epoch.calibration
+    if apart_s > _DEAD_MARGIN * calibration.noise.dead_s:
+        return False
+    rows = (epoch.clock_index.read(reports)[0] for reports in (first, second))
+    places_m = (
+        calibration.placements["position_m"][calibration.clocks["placement"][each[each != NO_ROW]]]
+        for each in rows
+    )
+    near_m, far_m = (np.linalg.norm(each - (earlier.x, earlier.y, earlier.z), axis=1) for each in places_m)
+    return bool(np.count_nonzero(near_m[:, None] < far_m) > _NEARER_SHARE * len(first) * len(second))

@@ -1,0 +1,1 @@
+"""Bounds the time at which each sound was made."""

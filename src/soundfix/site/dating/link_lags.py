@@ -1,0 +1,86 @@
+"""How much slower than it seems each array's link may be.
+
+When an array's lead falls within one boot, its clock has stepped back or its link has become slower, and its
+receipts are the same either way. So the fall is kept as a *possible lag* of the link, whatever the
+calibration makes of it, and through any later reboot. It is given up when the lead rises again, when the
+calibrator has proof of a step, or when sounds tie the array to others that have none.
+"""
+
+import numpy as np
+
+from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.model.arrays import Table
+from soundfix.model.jit import compiled
+
+_LONGEST_LAG_S = 60.0  # no link holds every report for longer than this, and each for just as long
+_PROOF_REACH_S = 60.0  # clocks that step together do so within this of each other
+_REFUTING_SOUNDS = 3  # in a row; a report that a wrong clock reads may fit one or two by chance
+_SAME_SOUND_S = 1.0  # lines that are this near in time may be revisions of one
+
+LINK_LAG = np.dtype(
+    [
+        ("lag_s", "f8"),
+        ("lead_s", "f8"),  # follows the array's lead, but no faster than a clock can drift
+        ("heard_s", "f8"),  # when it last did
+        ("is_inherited", "?"),  # that lead is a calibration's, and may be from before the lag
+        ("watched_since_s", "f8"),  # from then on, no fall of its lead can have gone unseen
+        ("fall_s", "f8"),  # the last fall, and the receipts between which it came
+        ("fell_after_s", "f8"),
+        ("fell_before_s", "f8"),
+        ("num_refuting", "i8"),
+        ("refuted_s", "f8"),  # the time of the last such sound
+    ],
+    align=True,
+)
+
+
+@kernel
+def follow_lead(link: Record, lead_s: float, heard_s: float, tolerance_s: float) -> None:
+    """Take the steady lead of the clock that was last followed, as of a receipt."""
+    drift_s = MOST_DRIFT * max(heard_s - link["heard_s"], 0.0)
+    fall_s = link["lead_s"] - lead_s
+    if abs(fall_s) < drift_s + tolerance_s / 2:
+        link["lead_s"] -= min(max(fall_s, -drift_s), drift_s)
+    else:
+        if 0 < fall_s < _LONGEST_LAG_S:
+            link["lag_s"] = max(link["lag_s"], fall_s) if link["is_inherited"] else link["lag_s"] + fall_s
+            link["fall_s"], link["fell_after_s"], link["fell_before_s"] = fall_s, link["heard_s"], heard_s
+        elif fall_s < 0 and _is_recovery(link, -fall_s, tolerance_s + drift_s):
+            left_s = link["lag_s"] + fall_s
+            link["lag_s"] = left_s if left_s > tolerance_s / 2 else 0.0
+        link["lead_s"], link["num_refuting"] = lead_s, 0
+    if drift_s > tolerance_s / 2 or abs(fall_s) > drift_s + tolerance_s / 2 or link["is_inherited"]:
+        link["watched_since_s"] = heard_s
+    link["heard_s"], link["is_inherited"] = max(heard_s, link["heard_s"]), False
+
+
+@kernel
+def _is_recovery(link: Record, rise_s: float, reach_s: float) -> bool:
+    """Return whether a rise is gradual, or undoes the lag or its last fall. Any other is a clock's step."""
+    return bool(min(rise_s, abs(rise_s - link["lag_s"]), abs(rise_s - link["fall_s"])) < reach_s)
+
+
+@kernel
+def heed_proof(link: Record, proven_lag: tuple[float, float], tolerance_s: float) -> None:
+    """Give up a link's last fall if it is `Calibration.proven_lag`."""
+    at_s, size_s = proven_lag
+    was_then = link["fell_after_s"] - _PROOF_REACH_S < at_s < link["fell_before_s"] + _PROOF_REACH_S
+    if was_then and link["fall_s"] > 0 and abs(link["fall_s"] - size_s) < tolerance_s:
+        link["lag_s"], link["fall_s"] = max(link["lag_s"] - link["fall_s"], 0.0), 0.0
+
+
+@compiled
+def heed_proof_in_all(rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
+    """Do `heed_proof` for the `link` of each row."""
+    for index in range(len(rows)):
+        heed_proof(rows[index]["link"], proven_lag, tolerance_s)
+
+
+@kernel
+def heed_sound(link: Record, time_s: float, was_prompt: bool) -> None:
+    """Take a sound that the array has lately reported, and whether others show that it came promptly."""
+    if link["lag_s"] > 0 and abs(time_s - link["refuted_s"]) > _SAME_SOUND_S:
+        link["num_refuting"], link["refuted_s"] = was_prompt * (link["num_refuting"] + 1), time_s
+        if link["num_refuting"] >= _REFUTING_SOUNDS:
+            link["lag_s"], link["fall_s"], link["watched_since_s"] = 0.0, 0.0, -np.inf

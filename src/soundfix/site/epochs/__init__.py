@@ -1,0 +1,1 @@
+"""Numbered calibrations as the core reads them, and as clients see them."""

@@ -1,0 +1,1 @@
+"""Turns the locators' proposals into the feed's lines, events and incidents."""

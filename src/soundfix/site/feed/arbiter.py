@@ -1,0 +1,240 @@
+"""Decides which event each proposal is about, and who keeps a contested report.
+
+Proposals come from the live locator, from a former leader's twin of it, and from the backfill. None
+knows the feed, so the arbiter recognises an event by its reports. Proposing the same sound again is
+therefore harmless, which is what makes a takeover, a restart and a backlog safe.
+
+Invariants: a report is in at most one live event; the line that frees it comes before the line that
+takes it; a line lists exactly the reports that its position was computed from.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
+from soundfix.model.location import Ellipse
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.published import Published
+from soundfix.site.storage.history import Revision
+
+Refit = Callable[[list[int], Sort], tuple[Proposal, Epoch] | None]
+"""Locates a sound of this sort from some of these reports and no others, if they are enough."""
+
+# A second opinion is worth a revision when its ellipse is at most this share of the published area.
+_SHARPER = 0.5
+# A mended map may not have all its arrays back yet, so a fix from so many, this far off, corrects a line.
+_CORRECTING_REPORTS, _CORRECTED_SEMI_MAJORS = 5, 2.0
+_UNMIXED_SHARE = 0.8  # an event is of one sound if a second look keeps this share of its reports
+_MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
+
+
+class Arbiter:
+    """Turns proposals into lines."""
+
+    def __init__(self, published: Published, feed_writer: FeedWriter, refit: Refit) -> None:
+        self._published = published
+        self._feed_writer = feed_writer
+        self._refit = refit
+        self._track_events: OrderedDict[int, str] = OrderedDict()
+
+    def follow(self, proposal: Proposal, solved: Epoch) -> None:
+        """Publish the next step of one of the live locator's tracks."""
+        self._published.recall(proposal.time_s)
+        own = self._live(self._track_events.get(proposal.track))
+        if not proposal.report_ids:
+            if own:
+                heir = None if proposal.merged_into is None else self._track_events.get(proposal.merged_into)
+                self._feed_writer.retract(own, heir if heir != own.location.event else None)
+            self._track_events.pop(proposal.track, None)
+            return
+        if own is None:
+            own = self._same_sound(proposal)
+            if own and set(own.report_ids).issuperset(proposal.report_ids) and not _is_news(proposal, own):
+                # Another leader got as far. A track that has seen less must not take the event over.
+                if own.report_ids == proposal.report_ids:
+                    self._track_events[proposal.track] = own.location.event
+                return
+        if event := self._publish(proposal, solved, own):
+            self._track_events[proposal.track] = event
+
+    def offer(self, proposal: Proposal, solved: Epoch) -> None:
+        """Publish a sound found afterwards, unless the feed already has it about as well."""
+        self._published.recall(proposal.time_s)
+        twins = self._twins(proposal)
+        if twins and proposal.sort != Sort.BANG:
+            # The feed has that stretch of the run, though perhaps cut into other events.
+            return
+        if not twins and self._is_mixture(proposal):
+            return
+        if swapped := self._swapped(proposal, twins):
+            if rest := self._refit(sorted(set(proposal.report_ids) - swapped), proposal.sort):
+                self.offer(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1])
+            return
+        if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
+            self._publish(proposal, solved, twins[0] if twins else None)
+
+    def has_event(self, proposal: Proposal) -> bool:
+        """Return whether the feed has an event for this live track, or for its sound."""
+        self._published.recall(proposal.time_s)
+        return bool(self._live(self._track_events.get(proposal.track)) or self._same_sound(proposal))
+
+    def is_divided(self, proposal: Proposal) -> bool:
+        """Return whether several events hold its reports."""
+        return len(set(map(self._published.owners.get, proposal.report_ids)) - {None}) > 1
+
+    def correct(self, event: Revision, found: tuple[Proposal, Epoch] | None) -> bool:
+        """Replace an event's line with what was found, or else retract it. Return whether it still stands."""
+        name = event.location.event
+        if found:
+            self._publish(*found, event)
+        if self._published.events[name].location.cursor == event.location.cursor:
+            self._feed_writer.retract(event)
+        return bool(self._published.events[name].report_ids)
+
+    def carries_on(self, proposal: Proposal, solved: Epoch) -> bool:
+        """Return whether a still run's event follows one of an engine at its spot."""
+        if proposal.sort != Sort.LASTING or (fix := proposal.fix) is None:
+            return False
+        self._published.recall(proposal.time_s)
+        frame = solved.region_frames[proposal.region].name
+        return self._published.incidents.awaits_engine(frame, fix.x_m, fix.y_m, proposal.time_s)
+
+    def disown(self, proposal: Proposal) -> None:
+        """Retract the event that a withdrawn track had, unless an open track has since taken it over."""
+        self._published.recall(proposal.time_s)
+        own = self._same_sound(proposal)
+        if (
+            own
+            and own.report_ids == proposal.report_ids
+            and own.location.event not in self._track_events.values()
+        ):
+            self._feed_writer.retract(own)
+
+    def prepare(self, time_s: float) -> Iterator[None]:
+        """Read, in small steps, the events that may hold the reports of a sound at this time."""
+        return self._published.prepare(time_s)
+
+    def age(self) -> None:
+        """Forget the tracks of the events that have left the cache."""
+        tracks = self._track_events
+        while tracks and next(iter(tracks.values())) not in self._published.events:
+            tracks.popitem(last=False)
+
+    def _live(self, event: str | None) -> Revision | None:
+        revision = self._published.events.get(event or "")
+        return revision if revision and revision.report_ids else None
+
+    def _twins(self, proposal: Proposal) -> list[Revision]:
+        """Return the events that are this same sound."""
+        if self._published.owners.keys().isdisjoint(proposal.report_ids):
+            return []
+        claims = self._published.owning(proposal.report_ids)
+        return [rival for rival, shared in claims if _is_twin(proposal, rival, shared)]
+
+    def _is_mixture(self, proposal: Proposal) -> bool:
+        """Return whether stronger events hold most of its reports. The rest are then of their sounds."""
+        claims = self._published.owning(proposal.report_ids)
+        return 2 * sum(shared for rival, shared in claims if _outweighs(rival, proposal)) > len(
+            proposal.report_ids
+        )
+
+    def _swapped(self, proposal: Proposal, twins: list[Revision]) -> set[int]:
+        """Return its reports that are a second sound's, which rough clocks have let it take for the first's.
+
+        An array reports a sound once. So where the first event has other reports of those same arrays, the
+        second is no copy of it. But two events that each mix both sounds must be let swap.
+        """
+        swapped: set[int] = set()
+        if len(twins) < 2:
+            return swapped
+        first = twins[0].report_ids
+        if len(set(first).intersection(proposal.report_ids)) < _UNMIXED_SHARE * len(first):
+            return swapped
+        for twin in twins[1:]:
+            taken = sorted(set(twin.report_ids).intersection(proposal.report_ids))
+            arrays = self._feed_writer.arrays_of(taken)
+            if twin.location.status == "located" and arrays <= self._feed_writer.arrays_of(first):
+                swapped.update(taken)
+        return swapped
+
+    def _same_sound(self, proposal: Proposal) -> Revision | None:
+        return next(iter(self._twins(proposal)), None)
+
+    def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> str | None:
+        """Settle contested reports, then write the line. The stronger event keeps them."""
+        self._published.recall(proposal.time_s)
+        event = own.location.event if own else None
+        if set(map(self._published.owners.get, proposal.report_ids)) <= {None, event}:
+            return self._feed_writer.write(proposal, solved, own)
+        rivals = [
+            claim for claim in self._published.owning(proposal.report_ids) if claim[0].location.event != event
+        ]
+        stronger = [rival for rival, _ in rivals if _outweighs(rival, proposal)]
+        if stronger:
+            taken = {report_id for rival in stronger for report_id in rival.report_ids}
+            rest = self._refit(
+                [report_id for report_id in proposal.report_ids if report_id not in taken], proposal.sort
+            )
+            if rest is None:
+                return event
+            return self._publish(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1], own)
+        for rival, shared in rivals:
+            if _is_twin(proposal, rival, shared):
+                self._feed_writer.retract(rival, merged_into=event)
+            elif rest := self._refit(
+                sorted(set(rival.report_ids).difference(proposal.report_ids)), sort_of(rival)
+            ):
+                self._feed_writer.write(*rest, rival)
+            else:
+                self._feed_writer.retract(rival)
+        return self._feed_writer.write(proposal, solved, own)
+
+
+def sort_of(event: Revision) -> Sort:
+    """Return the model that an event was located with."""
+    return Sort(SORT_NAMES.index(event.location.sort))
+
+
+def _is_twin(proposal: Proposal, event: Revision, shared: int) -> bool:
+    return 2 * shared > min(len(proposal.report_ids), len(event.report_ids))
+
+
+def _outweighs(event: Revision, proposal: Proposal) -> bool:
+    """A run has reports to spare, and a bang's are the surer, so between the two numbers do not count."""
+    if _is_news(proposal, event):
+        return False
+    if (event.location.sort is None) != (proposal.sort == Sort.BANG):
+        return event.location.sort is None
+    return len(event.report_ids) >= len(proposal.report_ids)
+
+
+def _is_news(proposal: Proposal, event: Revision) -> bool:
+    """Whether this is the first position for an event that was only `delayed`."""
+    return proposal.fix is not None and event.location.status != "located"
+
+
+def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
+    """Whether a new calibration corrects the time or the place, or more reports give a much better fix."""
+    old, fix = event.location, proposal.fix
+    if fix and old.solved_epoch != solved.number and abs(proposal.time_s - (old.time or 0.0)) > _MISTIMED_S:
+        return len(proposal.report_ids) >= len(event.report_ids)
+    if fix is None:
+        return False
+    assert old.ellipse is not None and old.x is not None and old.y is not None
+    new, more = Ellipse.from_covariance(*fix.covariance_m2), len(proposal.report_ids) > len(event.report_ids)
+    if (
+        more
+        and new.semi_major_m * new.semi_minor_m
+        < _SHARPER * old.ellipse.semi_major_m * old.ellipse.semi_minor_m
+    ):
+        return True
+    same_frame = old.frame == solved.region_frames[proposal.region].name
+    moved = same_frame * math.hypot(fix.x_m - old.x, fix.y_m - old.y) / old.ellipse.semi_major_m
+    if old.solved_epoch == solved.number:
+        return more and moved > 1
+    enough = len(proposal.report_ids) >= min(len(event.report_ids), _CORRECTING_REPORTS)
+    return moved > (1 if more else _CORRECTED_SEMI_MAJORS) and enough

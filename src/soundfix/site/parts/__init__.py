@@ -1,0 +1,1 @@
+"""Cuts a large site into parts, each of which has a locator of its own."""

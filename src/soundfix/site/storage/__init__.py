@@ -1,0 +1,1 @@
+"""What the core asks of stored history, and the history that a replay keeps in memory."""

@@ -1,0 +1,142 @@
+"""A site's history held in memory, for a replay."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import Calibration
+from soundfix.site.storage.history import Batch, Head, History, Revision, showing
+
+_BUCKET_S = 0.5
+# A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
+_NEAR_S = 8.0
+_LINES_AT_ONCE = 256
+# A large site's epochs take megabytes each. Past so many rows of clocks, the closest in time are let go.
+_KEPT_CLOCKS = 200_000
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Revision).decode
+
+
+class Shelf:
+    """Keeps encoded lines, each for a ticket. Here the ticket is the line itself."""
+
+    def put(self, line: bytes) -> Any:
+        return line
+
+    def get(self, ticket: Any) -> bytes:
+        return bytes(ticket)
+
+
+class MemoryHistory:
+    """Implements `History` over a recording, of which only the reports received so far can be seen."""
+
+    def __init__(self, reports: Table, shelf: Shelf | None = None) -> None:
+        """`reports` are `REPORT` rows, each at the index of its id."""
+        self._shelf = shelf or Shelf()
+        self._reports = reports
+        self._far_ids = np.zeros(0, np.int64)
+        self._far_times_s = np.zeros(0)
+        """The times of the far reports among the first `_num_indexed`, row for row and rising."""
+        self._num_indexed = 0
+        self._next_report_id = 0
+        self._head = Head()
+        self._events: defaultdict[int, dict[str, Any]] = defaultdict(dict)
+        """By bucket of time and event: the shelf's ticket for its newest line."""
+        self._buckets: dict[str, int] = {}
+        self._lines: list[Any] = []
+        """The shelf's ticket for every line."""
+        self._epochs: list[tuple[float, int, Calibration]] = [(-math.inf, 0, Calibration())]
+
+    def receive_until(self, now_s: float) -> Table:
+        """Return the further reports received by this time, which are then part of history."""
+        first_id = self._next_report_id
+        self._next_report_id = bisect.bisect_right(self._reports["received_s"], now_s, first_id)
+        return self._reports[first_id : self._next_report_id]
+
+    def store(self, epoch: int, calibration: Calibration, published_s: float) -> None:
+        """Keep an epoch that comes into force at this time."""
+        epochs = self._epochs
+        epochs.append((published_s, epoch, calibration))
+        if len(epochs) > max(_KEPT_CLOCKS // max(len(calibration.clocks), 1), 4):
+            times_s = np.array([each[0] for each in epochs[1:]])
+            del epochs[2 + int((times_s[2:] - times_s[:-2]).argmin())]
+
+    def commit(self, batch: Batch) -> None:
+        """Store the next batch of the feed."""
+        for revision in batch.revisions:
+            event, time_s = revision.location.event, revision.location.time
+            assert time_s is not None
+            bucket = math.floor(time_s / _BUCKET_S)
+            self._events[self._buckets.get(event, bucket)].pop(event, None)
+            self._buckets[event] = bucket
+            self._lines.append(ticket := self._shelf.put(_encode(revision.outline())))
+            self._events[bucket][event] = ticket
+        head = self._head
+        self._head = Head(
+            cursor=head.cursor + len(batch.revisions),
+            epoch=batch.epoch,
+            published_s=batch.published_s,
+            regions=head.regions if batch.regions is None else batch.regions,
+            checkpoint=batch.checkpoint or head.checkpoint,
+        )
+
+    def head(self) -> Head:
+        return msgspec.structs.replace(self._head, next_report_id=self._next_report_id)
+
+    def reports_by_id(self, first_id: int, stop_id: int) -> Table:
+        return self._reports[first_id : min(stop_id, self._next_report_id)]
+
+    def reports_around(self, since_s: float, until_s: float) -> Table:
+        self._index_far_reports()
+        received_s = self._reports["received_s"][: self._next_report_id]
+        first, stop = (
+            bisect.bisect_left(received_s, at_s) for at_s in (since_s - _NEAR_S, until_s + _NEAR_S)
+        )
+        near = self._reports[first:stop]
+        inside = (since_s <= near["received_s"]) & (near["received_s"] < until_s)
+        inside |= (since_s <= near["array_time_s"]) & (near["array_time_s"] < until_s)
+        far = np.sort(self._far_ids[slice(*self._far_times_s.searchsorted([since_s, until_s]))])
+        return self._reports.take(
+            np.concatenate([far[far < first], first + np.flatnonzero(inside), far[far >= stop]])
+        )
+
+    def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
+        reports = self.reports_by_id(first_id, stop_id)
+        return reports.compress(showing(reports, spans_s))
+
+    def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
+        return ((number, calibration) for _, number, calibration in self._epochs if first <= number < stop)
+
+    def calibration_at(self, time_s: float) -> Calibration:
+        return self._epochs[bisect.bisect_right(self._epochs, time_s, key=lambda each: each[0]) - 1][2]
+
+    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
+        buckets = range(math.floor(since_s / _BUCKET_S), math.ceil(until_s / _BUCKET_S))
+        tickets = (ticket for bucket in buckets for ticket in self._events.get(bucket, {}).values())
+        revisions = [_decode(self._shelf.get(ticket)) for ticket in tickets]
+        return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
+
+    def lines_between(self, after: int, last: int) -> list[Revision]:
+        return [_decode(self._shelf.get(ticket)) for ticket in self._lines[after:last]]
+
+    def lines_before(self, cursor: int) -> list[Revision]:
+        last = min(cursor - 1, self._head.cursor)
+        return self.lines_between(max(last - _LINES_AT_ONCE, 0), last)
+
+    def opener(self) -> Callable[[], History]:
+        return lambda: self
+
+    def _index_far_reports(self) -> None:
+        new, self._num_indexed = self._reports[self._num_indexed : self._next_report_id], self._next_report_id
+        far = new.compress(np.abs(new["array_time_s"] - new["received_s"]) >= _NEAR_S)
+        far = far.take(np.argsort(far["array_time_s"]))
+        places = self._far_times_s.searchsorted(far["array_time_s"])
+        self._far_ids = np.insert(self._far_ids, places, far["id"])
+        self._far_times_s = np.insert(self._far_times_s, places, far["array_time_s"])
