@@ -82,9 +82,14 @@ class Cluster:
     """A `soundfix up` or a given site, the nodes restarted since, and what their processes here have used."""
 
     def __init__(
-        self, folder: Path, num_nodes: int, stack: contextlib.ExitStack, site: Path | None = None
+        self,
+        folder: Path,
+        num_nodes: int,
+        stack: contextlib.ExitStack,
+        site: Path | None = None,
+        soundfix: tuple = SOUNDFIX,
     ) -> None:
-        self._stack = stack
+        self._stack, self._soundfix = stack, soundfix
         self._log = stack.enter_context((folder / "service.log").open("wb"))
         self._cpu_s: dict[tuple[str, psutil.Process], float] = {}
         self.peak_memory_mb: Counter = Counter()
@@ -95,7 +100,7 @@ class Cluster:
         self._nodes_here = [] if site else self.nodes
 
     def _bring_up(self, folder: Path, num_nodes: int) -> Path:
-        up = self._start([*SOUNDFIX, "up", "--dir", str(folder / "cluster"), "--nodes", str(num_nodes)])
+        up = self._start([*self._soundfix, "up", "--dir", str(folder / "cluster"), "--nodes", str(num_nodes)])
         description, deadline_s = folder / "cluster/cluster.json", time.monotonic() + START_TIMEOUT_S
         while not description.exists():
             if up.poll() is not None or time.monotonic() > deadline_s:

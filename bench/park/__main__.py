@@ -9,6 +9,7 @@
 The scenarios `province` and `reserve` are made, played and scored by districts, so no process holds either.
 `judge DIR --scenario reserve --start T ...` scores such a record again, or one made with --no-judge.
 
+`local` ends with the cost of a report, by process. With --checkout it plays the same work to another release.
 Without --crowd-at, `play` is `soundfix simulate park --shard I/N --to URL...`.
 """
 
@@ -44,7 +45,9 @@ def parse_arguments():
     here = commands.add_parser("local", parents=[world], help="run everything on this machine")
     here.add_argument("folder", type=Path)
     here.add_argument("--nodes", type=int, default=8)
-    here.add_argument("--cores", type=int, default=4, help="for each node")
+    here.add_argument("--cores", type=int, default=4, help="for each node; 0 for any")
+    here.add_argument("--players", type=int, default=4, help="processes that send the reports")
+    here.add_argument("--checkout", type=Path, help="run the nodes from the .venv of this other checkout")
     here.add_argument("--clients", type=int, default=2000)
     here.add_argument("--lead", type=float, default=25.0, help="seconds from the nodes' start to the world's")
     here.add_argument("--lose-at", type=float, help="seconds until a node is lost for good")

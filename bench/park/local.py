@@ -2,34 +2,43 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
-from pathlib import Path
 
 from bench.live import SOUNDFIX, Cluster
-from bench.park import calibrated, usage
+from bench.park import usage
 from soundfix.client import Client
 
 BENCH = (sys.executable, "-m", "bench.park")
-NUM_SHARDS = 4
+WARM_UP_S = 20.0  # left out of the cost of a report
 
 
 def run(options, scenario):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    folder = options.folder
+    folder = options.folder.resolve()
     folder.mkdir(parents=True)
+    python = options.checkout.resolve() / ".venv/bin/python" if options.checkout else sys.executable
     with contextlib.ExitStack() as laying_out:
-        cluster = Cluster(folder, options.nodes, laying_out)
-    if options.cache:
-        calibrated.make(scenario, options.seed, options.cache)
+        cluster = Cluster(folder, options.nodes, laying_out, soundfix=(python, "-m", "soundfix"))
+    world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration")]
+
+    def calibrate(node_dir, start_s):
+        command = [python, *BENCH[1:], "calibrate", node_dir, f"--scenario={scenario.name}", *world]
+        command += [f"--start={start_s}", f"--cache={options.cache.resolve()}"]
+        subprocess.run(command, cwd=options.checkout, check=True)
+
+    if options.cache and not options.cache.exists():
+        with tempfile.TemporaryDirectory() as scratch:
+            calibrate(scratch, time.time())
     start_s = time.time() + options.lead
     if options.cache:
-        calibrated.store(Path(cluster.nodes[0]["dir"]), scenario, options.seed, start_s, options.cache)
-    world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration", "via")]
-    world.append(f"--start={start_s}")
+        calibrate(cluster.nodes[0]["dir"], start_s)
+    world += [f"--start={start_s}", f"--via={options.via}"]
     with contextlib.ExitStack() as stack:
 
         def start(*command, log=None):
@@ -43,11 +52,11 @@ def run(options, scenario):
 
         for number, node in enumerate(cluster.nodes):
             cores = [(number * options.cores + each) % os.cpu_count() for each in range(options.cores)]
-            confined = ["taskset", "--cpu-list", ",".join(map(str, cores)), *node["command"]]
-            node["process"] = start(*confined, log=f"{node['name']}.log")
+            confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+            node["process"] = start(*confined, *node["command"], log=f"{node['name']}.log")
             start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
-        for shard in range(NUM_SHARDS):
-            sharing = [f"--shard={shard}/{NUM_SHARDS}", "--to", *cluster.urls]
+        for shard in range(options.players):
+            sharing = [f"--shard={shard}/{options.players}", "--to", *cluster.urls]
             traffic = "--uneven" if scenario.uneven else "--even"
             start(*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
@@ -65,6 +74,9 @@ def run(options, scenario):
     for node in cluster.nodes:
         print(node["name"])
         usage.summarise(folder / f"{node['name']}.usage")
+    players = [line for line in (folder / "players.log").read_text().splitlines() if line.startswith("{")]
+    rate = sum(json.loads(line)["reports"] for line in players) / options.duration
+    usage.account(sorted(folder.glob("*.usage")), start_s + WARM_UP_S, start_s + options.duration, rate)
 
 
 def is_leading(node, token):

@@ -23,19 +23,21 @@ def processes_of(process, role):
 
 def sample(pid, path):
     """Write a line now and then: the CPU seconds so far, and the largest process, of each role."""
-    node, used_s = psutil.Process(pid), {}
+    node, used_s, written = psutil.Process(pid), {}, {}
     with path.open("a", buffering=1) as file:
         while node.is_running() and node.status() != psutil.STATUS_ZOMBIE:
             cpu_s, memory_mb = Counter(), Counter()
             with contextlib.suppress(psutil.Error):
                 for role, process in processes_of(node, "node"):
                     used_s[role, process] = sum(process.cpu_times()[:2])
+                    written[process] = process.io_counters().write_bytes
                     memory_mb |= Counter({role: process.memory_info().rss >> 20})
             for (role, _), seconds in used_s.items():
                 cpu_s[role] += seconds
             times = psutil.cpu_times()
             cpu_s["machine"] = sum(times) - times.idle - times.iowait
-            print(json.dumps({"time": time.time(), "cpu_s": cpu_s, "memory_mb": memory_mb}), file=file)
+            line = {"time": time.time(), "cpu_s": cpu_s, "memory_mb": memory_mb}
+            print(json.dumps(line | {"written": sum(written.values())}), file=file)
             time.sleep(EVERY_S)
 
 
@@ -51,3 +53,19 @@ def summarise(path):
         largest_mb = max(each["memory_mb"].get(role, 0) for each in samples)
         print(f"{role:12}{largest_mb:5} MB {samples[-1]['cpu_s'][role]:6.0f} s", *(f"{n:.2f}" for n in busy))
         print(f"{'':12}MB:", *(each["memory_mb"].get(role, 0) for each in marks[1:]))
+
+
+def account(paths, since_s, until_s, reports_per_s):
+    """Print what the nodes together used in this span: by role, and then in all."""
+    cores, written_per_s, largest_mb = Counter(), 0.0, 0
+    for path in paths:
+        samples = [json.loads(line) for line in path.read_text().splitlines()]
+        largest_mb = max(largest_mb, *(mb for each in samples for mb in each["memory_mb"].values()))
+        first, *_, last = (each for each in samples if since_s <= each["time"] <= until_s)
+        span_s = last["time"] - first["time"]
+        written_per_s += (last["written"] - first["written"]) / span_s
+        for role in last["cpu_s"].keys() - {"machine"}:
+            cores[role] += (last["cpu_s"][role] - first["cpu_s"].get(role, 0)) / span_s
+    print(f"{reports_per_s:,.0f} reports/s, {written_per_s / 1e6:.1f} MB/s written, largest {largest_mb} MB")
+    for role, busy in (*sorted(cores.items()), ("all", cores.total())):
+        print(f"{role:12}{busy:6.2f} cores {1e6 * busy / reports_per_s:7.1f} µs a report")
