@@ -57,6 +57,16 @@ def test_an_undo_takes_back_its_own_author_s_changes_and_leaves_another_s(node):
     assert node.ask("POST", "/v1/ties/undo", "{}", token=other).json["ties"] == []
 
 
+def test_an_undo_of_what_a_later_set_has_replaced_makes_no_version(node):
+    add(node, ties_file("a1"))
+    replaced = add(node, ties_file("a2"))["version"]
+    last = node.ask("PUT", "/v1/ties", ties_file("a1", "b3"), token=another_admin(node)).json["version"]
+    answer = node.ask("POST", "/v1/ties/undo", json.dumps({"version": replaced})).json
+    assert (answer["version"], answer["changed"], answer["to_undo"]["added"]) == (last, False, ["a1"])
+    assert "Removed or changed: a1." in command(node, "ties", "--undo").output
+    assert tied(node) == ["b3"]
+
+
 @pytest.mark.parametrize("wrong", ["-2.47,54.31", "54.31,2.47"], ids=["swapped", "sign dropped"])
 def test_a_right_tie_is_taken_after_wrong_ones_and_replaces_only_its_own(node, wrong):
     add(node, HEADER + "".join(f"a{number},{wrong},8\n" for number in range(3)))

@@ -121,8 +121,7 @@ class Fixes(Generic[Row]):
             before = self._kept(change.undo)
             if change.version == old.kept.version:
                 return Edited(self._register.rows(self._settings, before.pieces), before)
-            added, removed = self._register.difference(self._settings, before, change)
-            return Edited(without(old.rows, added) + without(removed, old.rows), undoes=change.first_version)
+            return Edited(self._taken_back(change, old.rows), undoes=change.first_version)
 
         return await self._change(undone, by, None, caller)
 
@@ -131,14 +130,24 @@ class Fixes(Generic[Row]):
         return await self._steadily(functools.partial(self._to_undo, present, by), present.version)
 
     def _to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
+        """A change that later ones have wholly replaced no longer stands."""
         undone, made = set[int](), present
         while made.undo is not None:
             if made.undoes is not None:
                 undone.add(made.undoes)
             elif made.first_version not in undone and self._kept(made.first_version).by in (by, None):
-                return made
+                if made is present:
+                    return made
+                rows = self._register.rows(self._settings, present.pieces)
+                if self._taken_back(made, rows) != rows:
+                    return made
             made = self._kept(made.undo)
         return None
+
+    def _taken_back(self, change: KeptSet[Row], rows: list[Row]) -> list[Row]:
+        assert change.undo is not None
+        added, removed = self._register.difference(self._settings, self._kept(change.undo), change)
+        return without(rows, added) + without(removed, rows)
 
     def _kept(self, version: int) -> KeptSet[Row]:
         if (kept := self._register.kept(self._settings, version)) is None:
@@ -186,7 +195,7 @@ class Fixes(Generic[Row]):
         register = self._register
         old_rows = register.rows(self._settings, old.pieces)
         rows, back_to, undoes = edit(FixSet(old, old_rows))
-        if rows == old_rows and undoes is None:
+        if rows == old_rows:
             return _Plan(old.version, None, {}, {})
         if seen not in (None, old.version):
             raise Conflict(
