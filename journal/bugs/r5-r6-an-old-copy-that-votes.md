@@ -1,4 +1,4 @@
-# An old copy can vote after a memory snapshot, or after `recover --without` (open)
+# An old copy can vote after a snapshot (open), or after `recover --without` (refused)
 
 - **Found by** a review of the known limits (by a model). Neither has been seen outside a test.
 - **How it shows.** Records are on two disks of three. One of those goes back to an old copy, and the other is away. If the old copy
@@ -7,9 +7,12 @@
 - **Why the snapshot has no fix.** To itself and to the lagging member, the resumed machine is exactly one that was paused at the moment of
   the snapshot, which must be let vote. Treating each long pause as a restart would come too late, as etcd can vote before its node has
   read a clock. While a leader lives it does notice: the member exits, and is replaced.
-- **Why `--without` has none.** If the disk is lost, no copy of those records exists. If it is only away, the nodes already
-  [wait for it](r52-one-dead-replica.md), and the command is how the operator ends that wait.
-- **Test.** `test_an_old_copy_loses_nothing_though_the_only_newer_disk_is_away`, which is expected to fail.
+- **`--without` now refuses.** If the disk is lost, no copy of those records exists, but the operator may not know that a disk which is left is old.
+  No tool that copies files can keep their time of last change, so a replica notes that time of one file whenever it has caught up. The command refuses
+  if the lost, empty and copied disks make a majority, until `--accept-loss` is given. A recursive `chown` looks like a copy until the node next votes.
+  A snapshot of a whole disk keeps that time too, and is not recognised.
+- **Tests.** `test_going_on_without_the_only_newer_disk_is_refused_beside_an_old_copy`.
+  `test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away` is expected to fail.
 
 ## Also open
 

@@ -10,3 +10,5 @@
 - **An option that lost,** by reasoning. Waiting 10 s before the removal only moves the window, since the buffer fills at a time that depends on the traffic. It would also leave each
   restarted replica without a vote for that long.
 - **Test.** `test_a_member_is_removed_only_once_the_others_have_no_old_stream_to_it` in `tests/cluster/test_etcd_peers.py`.
+- **Checked again.** The soak test's script later gave no result twice. Its nodes serve plain HTTP beyond loopback, which must now be chosen, so they
+  refused to start. With `plain = true` the longest gap in 4 more returns was 0.1 s.

@@ -13,6 +13,9 @@
 - **Second fix.** What can be had is that the lost history's cursors are refused. They were reused wherever the clock did not set the jump, as when
   it was behind the backup: two restores then began at the very same cursor. Such a jump is now drawn at random, from at least 720 million
   places. Where the clock sets it, its microseconds do the same, unless two clocks agree to within a second for each million lines.
+- **Third fix.** The operator has what the disks lack. A real restore with no surviving archive already refuses until it is told what changed since the
+  backup, and an earlier restore is now among the things that it asks for. One cursor of the lost history bounds all three counters, since a restore raises them
+  by one span of time. `test_counters_pass_those_of_a_lost_history_that_a_fast_clock_began` replaces a test that expected the jump with no such word.
 - **An option that lost.** An id of the history inside each cursor would be exact. But clients compare cursors as integers, event ids are made of them, and
   below 2^53 there is no room for an id beside a part that rises with time.
 - **Test.** `test_a_fast_clock_does_not_let_a_restore_overrule_what_was_served_after_it` and

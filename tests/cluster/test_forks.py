@@ -150,7 +150,7 @@ def test_a_returning_node_keeps_what_only_its_log_had(check):
             shutil.rmtree(cluster.folder(name))
             copy.rename(cluster.folder(name))
         await cluster.start(*others)
-        await recovery.go_on_without(cluster.settings, ["n1"])
+        await recovery.go_on_without(cluster.settings, ["n1"], accept_loss=True)
         [log] = await cluster.voting("n2")
         await log.trim(max(await write(cluster, "n2", b"instead", 200)))
         await cluster.start("n1", archived=archived)
@@ -184,7 +184,7 @@ def test_a_node_does_not_rejoin_with_records_that_the_site_has_gone_on_without(s
         shutil.move(tmp_path / node["name"], site.folder)
         site.start(node["command"])
     without = ("recover", "--settings", site.folder / SETTINGS_FILE, "--without", away["name"])
-    eventually(lambda: invoke(*without).exit_code == 0)
+    eventually(lambda: invoke(*without, "--accept-loss").exit_code == 0)
     while position(others[0]) <= position(away):
         site.report(others[0])
     back = site.start(away["command"], stderr=subprocess.PIPE)

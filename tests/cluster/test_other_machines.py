@@ -248,12 +248,15 @@ def test_counters_pass_those_of_the_other_machines_whatever_the_clocks_were(apar
     assert state.revision_floor > seen.revision_floor
 
 
-@pytest.mark.xfail(strict=True, reason="with no disk of the first left, only clocks can order two restores")
-def test_the_epoch_passes_that_of_a_lost_history_that_a_fast_clock_began(one, monkeypatch):
+def test_counters_pass_those_of_a_lost_history_that_a_fast_clock_began(one, monkeypatch):
     seen = restore_by_a_fast_clock(one, one.dir, monkeypatch)
     shutil.rmtree(one.n1)
-    soundfix(*one.restore)
-    assert history_of(one.n1).state.epoch > seen.epoch
+    assert "--restored-since" in refusal("restore", "--real", one.backup, "--dir", one.dir)
+    assert "not a cursor of this site" in refusal(*one.restore, "--restored-since", 2**60)
+    soundfix(*one.restore, "--restored-since", seen.cursor + 1)
+    state = history_of(one.n1).state
+    assert state.cursor > seen.cursor and state.epoch > seen.epoch
+    assert state.revision_floor > seen.revision_floor
 
 
 def is_refused(cursor, node_dir):

@@ -256,17 +256,27 @@ def test_the_naive_restart_on_an_old_disk_does_lose_records(check, monkeypatch):
     raises=AssertionError,
     reason="No node can tell: journal/bugs/r5-r6-an-old-copy-that-votes.md",
 )
-@pytest.mark.parametrize("how", ["memory snapshot", "recover --without"])
-def test_an_old_copy_loses_nothing_though_the_only_newer_disk_is_away(check, how):
+def test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away(check):
+    async def test(cluster):
+        acknowledged, _, others = await lose_a_disk_and_the_leader(cluster, "old")
+        await cluster.start(*others)
+        for name in others:
+            cluster.backings[name]._voter._interrupted = True
+        assert min(await write(cluster, others[0], b"after", 1)) > max(acknowledged)
+
+    check(test)
+
+
+def test_going_on_without_the_only_newer_disk_is_refused_beside_an_old_copy(check):
     async def test(cluster):
         acknowledged, leader, others = await lose_a_disk_and_the_leader(cluster, "old")
         await cluster.start(*others)
-        if how == "memory snapshot":
-            for name in others:
-                cluster.backings[name]._voter._interrupted = True
-        else:
+        with pytest.raises(InputError, match=f"data of {others[1]} was put back from a copy"):
             await recovery.go_on_without(cluster.settings, [leader])
-        assert min(await write(cluster, others[0], b"after", 1)) > max(acknowledged)
+        for name in others:
+            await until_waiting(cluster, name, f"{leader} may hold the newest records")
+        await cluster.start(leader)
+        await assert_kept(cluster, acknowledged, [*others, leader])
 
     check(test)
 

@@ -18,7 +18,10 @@ from soundfix.cluster.files.settings import load_settings
     "--without",
     metavar="NAME",
     multiple=True,
-    help="Tell the waiting nodes to go on without this one. Nothing is lost unless another disk is old too.",
+    help="Tell the waiting nodes to go on without this one. It is refused beside a disk that is a copy.",
+)
+@click.option(
+    "--accept-loss", is_flag=True, help="With --without: go on though a disk that is left may be an old copy."
 )
 @click.option(
     "--from-archive",
@@ -31,7 +34,12 @@ from soundfix.cluster.files.settings import load_settings
     "--trust-clock", is_flag=True, help="Go on though the history is over an hour ahead of the clock."
 )
 def recover(
-    path: Path, without: tuple[str, ...], from_archive: str | None, remove: str | None, trust_clock: bool
+    path: Path,
+    without: tuple[str, ...],
+    accept_loss: bool,
+    from_archive: str | None,
+    remove: str | None,
+    trust_clock: bool,
 ) -> None:
     """Go on when a node will never return."""
     if sum(map(bool, (without, from_archive, remove))) != 1:
@@ -44,5 +52,5 @@ def recover(
         asyncio.run(recovery.remove_replica(settings, remove))
         click.echo(f"{remove} no longer has a vote.")
     else:
-        told = asyncio.run(recovery.go_on_without(settings, without))
+        told = asyncio.run(recovery.go_on_without(settings, without, accept_loss))
         click.echo(f"{', '.join(told)} will go on without {', '.join(without)}.")

@@ -55,9 +55,15 @@ from soundfix.store.settings import Token
     "--places", type=click.Choice(["keep", "forget"]), help="As for `withdraw`. Needed with those two."
 )
 @click.option(
+    "--restored-since",
+    type=int,
+    metavar="CURSOR",
+    help="The site was restored or recovered since the backup, and gave this cursor after that.",
+)
+@click.option(
     "--no-other-changes",
     is_flag=True,
-    help="No other gateway was revoked or limited since the backup, and no other reports were withdrawn.",
+    help="Since the backup there was no other revocation, limit, withdrawal, restore or recovery.",
 )
 @click.option(
     "--keep-tokens", is_flag=True, help="Keep every viewer and admin token that is not known to be revoked."
@@ -102,8 +108,10 @@ def restore(
         raise InputError(
             f"no archive on this machine shows what admins took away after {error}, so nothing was changed. "
             "A gateway that was revoked or limited since would be trusted again, and withdrawn reports would "
-            "count. Give any such change with --revoke, --limit, --withdraw-token or --withdraw-array, and "
-            "then add --no-other-changes. What another replica's disk has is taken when the nodes start"
+            "count. Give any such change with --revoke, --limit, --withdraw-token or --withdraw-array. "
+            "If the site was restored or recovered since, cursors and epochs could fall: give "
+            "--restored-since with any cursor that a client got after that. "
+            "Then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
     click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored, trial)
@@ -117,6 +125,7 @@ def _later_changes(
     withdraw_token: Sequence[tuple[str, str]],
     withdraw_array: Sequence[tuple[str, str]],
     places: Places | None,
+    restored_since: int | None,
     no_other_changes: bool,
 ) -> LaterChanges:
     limits = defaultdict(list)
@@ -128,7 +137,7 @@ def _later_changes(
     ]
     if withdrawn and not places:
         raise InputError("give --places, to keep or forget any places that were learned from those reports")
-    return LaterChanges(list(map(id_of, revoke)), limits, withdrawn, places, no_other_changes)
+    return LaterChanges(list(map(id_of, revoke)), limits, withdrawn, places, restored_since, no_other_changes)
 
 
 def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bool) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 from aetcd import rpc
@@ -12,7 +12,7 @@ from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
-from soundfix.cluster.quorum.rejoin import majority
+from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.model.errors import InputError
 from soundfix.store.etcd_quorum import Member
 
@@ -21,19 +21,40 @@ _FEWEST_VOTERS = 3
 _SEARCHES = 8
 
 
-async def go_on_without(settings: Settings, lost: Sequence[str]) -> list[str]:
-    """Tells every other replica to stop waiting for the `lost` ones, and returns their names."""
+async def go_on_without(settings: Settings, lost: Sequence[str], accept_loss: bool = False) -> list[str]:
+    """Tells every other replica to stop waiting for the `lost` ones, and returns their names.
+
+    Unless `accept_loss`, it refuses if the disks that are left may lack an acknowledged record.
+    """
     lost_nodes = [settings.node(name) for name in lost]
     left = [node for node in settings.replicas if node not in lost_nodes]
     if len(left) < majority(len(settings.replicas)):
         raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+        if not accept_loss:
+            _check_disks(await peers.holdings(left), len(settings.replicas))
         for node in left:
             try:
                 await peers.tell_to_go_on(node, lost)
             except (aiohttp.ClientError, OSError) as error:
                 raise InputError(f"{node.name} must be running, but did not answer: {error}") from error
     return [node.name for node in left]
+
+
+def _check_disks(left: Mapping[str, Holding | None], num_replicas: int) -> None:
+    """A record is on a majority of the disks, so every majority must have one that is sound."""
+    copies, num_sound = [], 0
+    for name, holding in left.items():
+        if holding is None:
+            raise InputError(f"{name} must be running, but did not answer")
+        copies += [name] * holding.copied
+        num_sound += holding.end is not None and not holding.copied
+    if copies and num_replicas - num_sound >= majority(num_replicas):
+        raise InputError(
+            f"the data of {', '.join(copies)} was put back from a copy, so only the missing disks may have "
+            "the newest acknowledged reports. Start a missing replica if you can. To give those reports up, "
+            "add --accept-loss"
+        )
 
 
 async def remove_replica(settings: Settings, name: str) -> None:

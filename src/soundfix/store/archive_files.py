@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
+from soundfix.model.errors import InputError
 from soundfix.store.archive import (
     CHUNK_LINES,
     CHUNK_REPORTS,
@@ -54,6 +55,7 @@ UNION SELECT m.name, c.seqno, c.name, c.cid FROM sqlite_master AS m, pragma_inde
 # Clients may have seen counters that no archive here holds. So a new log begins above a level that rises with
 # the site's age faster than any site can count, and that is the same whichever backup it begins from.
 _CURSORS_PER_S = 1_000_000
+_MOST_CURSOR = 2**53  # JavaScript holds no larger whole number exactly.
 _EPOCHS_PER_S = 10
 _REVISIONS_PER_S = 10
 # It also passes what each archive at hand could have reached by now. Sites count at under this share of those
@@ -259,6 +261,19 @@ def restore_archive(
         _write(draft, changes)
         check_archive(draft, whole=True)
     return state
+
+
+def restored_to(source: State, cursor: int) -> State:
+    """Return the most that a restore can have made of the source's counters, given a cursor that followed it.
+
+    A restore raises all of them by the same span of time, at their own rates.
+    """
+    if not source.cursor_base <= cursor < _MOST_CURSOR:
+        raise InputError(f"{cursor} is not a cursor of this site")
+    span_s = max(cursor - source.cursor, 0) / _CURSORS_PER_S
+    return _past(
+        source, source.position, [_counters_after(source, span_s + source.num_lines / _CURSORS_PER_S)]
+    )
 
 
 def amend_restored(path: Path, kept: Iterable[Setting], others: Iterable[State]) -> None:

@@ -26,8 +26,10 @@ class LaterChanges:
     """A sender or an array, and since when its reports are withdrawn."""
     places: Places | None = None
     """As in a `Withdrawal`."""
+    restored_cursor: int | None = None
+    """A cursor that the site gave after the last restore or recovery, if one followed the backup."""
     are_all: bool = False
-    """The operator's word that no other gateway was revoked or limited, and no other reports withdrawn."""
+    """The operator's word that there was no other revocation, limit, withdrawal, restore or recovery."""
 
     def apply(self, settings: dict[str, Setting], now_s: float) -> None:
         """Make the limits and the withdrawals. Raises `InputError` for a token that is not in force."""

@@ -10,7 +10,7 @@ import math
 import os
 import socket
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -58,6 +58,7 @@ from soundfix.store.archive_files import (
     check_archive,
     read_enclosure,
     restore_archive,
+    restored_to,
 )
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.senders import SENDER_PREFIX, read_all
@@ -107,11 +108,13 @@ class _StoppedSite:
         settings: Mapping[str, Setting],
         position: int,
         replaces: bool,
-        revoke: Collection[str] = (),
+        later: LaterChanges,
     ) -> Iterator[State]:
         """Yield the state of a checked archive, which becomes the site's history if the block succeeds."""
         kept = [setting for key, setting in settings.items() if setting != source.settings.get(key)]
         others = [(each.state, each.counted_s()) for each in (*self.present, *self.set_aside)]
+        if later.restored_cursor is not None:
+            others.append((restored_to(source.state, later.restored_cursor), source.counted_s()))
         heard_s = [word.heard_s or 0.0 for word in map(load_untried, self.folders) if word]
         known_s = max([0.0, *heard_s, *(each.served_s() for each in self.present)])
         now_s, uptime = time.time(), machine_uptime()
@@ -135,7 +138,7 @@ class _StoppedSite:
                 given_s=now_s,
                 known_s=known_s,
                 provisional=True,
-                revoked=list(revoke),
+                revoked=list(later.revoked),
                 uptime=uptime,
                 from_trial=source.is_trial(),
             )
@@ -209,7 +212,7 @@ def restore(
             version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
             mark = str(kept.known_until_s).encode() if purpose == "trial" else None
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
-        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later.revoked) as state:
+        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
@@ -242,7 +245,8 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
                     )
             same_log = [each for each in site.present if each.shares_log(source)]
             kept = outlast(source, same_log, [], keep_tokens=True)
-            with site.beginning_from(source, kept.settings, source.state.position, replaces=True) as state:
+            position = source.state.position
+            with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
                 return state.position
         except ArchiveDamaged as error:
             raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error

@@ -46,6 +46,8 @@ class Holding(msgspec.Struct, frozen=True):
     wall_s: float = 0.0
     # The last position in its stopped member's log, or 0.
     logged: int = 0
+    # Its etcd folder was put back from a copy, and has not caught up since.
+    copied: bool = False
 
     @property
     def reach(self) -> int:

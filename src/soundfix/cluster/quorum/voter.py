@@ -21,6 +21,7 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers
+from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
@@ -130,6 +131,7 @@ class Voter:
             served_s=folder.served_s,
             wall_s=now_s,
             logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
+            copied=is_copy(folder.path / ETCD_FOLDER),
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
@@ -397,6 +399,8 @@ class Voter:
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""
         await self._until_voting()
+        with contextlib.suppress(OSError):  # A full disk must not cost the vote.
+            await asyncio.to_thread(note_current, self._folder.path / ETCD_FOLDER)
         while True:
             voted_s = time.monotonic()
             self._note_wait(None)
