@@ -99,9 +99,11 @@ def timed_replay(reports: Path, result: Path, *options: object) -> dict[str, flo
     return None if status else cost
 
 
-def replay_and_score(world: Path, tied: bool) -> dict[str, float] | None:
+def replay_and_score(world: Path, tied: bool, *options: str) -> dict[str, float] | None:
     result = world / ("tied" if tied else "untied")
-    cost = timed_replay(world / "reports.jsonl", result, *(["--ties", world / "ties.csv"] if tied else []))
+    cost = timed_replay(
+        world / "reports.jsonl", result, *(["--ties", world / "ties.csv"] if tied else []), *options
+    )
     if cost is None:
         return None
     figures = json.loads(call(*SOUNDFIX, "score", world, result, "--json"))
@@ -117,12 +119,14 @@ def run_world(generator: str, scenario: str, seed: int, folder: Path, args: argp
     if args.effects:
         listed = ["--with", *args.effects]
         options += listed if generator == "second" else [f"--with={effect}" for effect in args.effects]
+    # Left-handed arrays give the same input as ties without their signs, so their operator must speak up.
+    told = ["--left-handed"] * ("mirrored" in (scenario, *(args.effects or ())))
     figures = dict.fromkeys(TIES[args.ties])
     with suppress(subprocess.CalledProcessError):
         call(*GENERATORS[generator], scenario, "--seed", seed, "--out", world, *options)
         for tied in figures:
             with suppress(subprocess.CalledProcessError):
-                figures[tied] = replay_and_score(world, tied)
+                figures[tied] = replay_and_score(world, tied, *told)
     if not args.keep:
         shutil.rmtree(world, ignore_errors=True)
     return [Run(generator, scenario, seed, tied, own) for tied, own in figures.items()]

@@ -1,4 +1,4 @@
-"""A map from ties notices that they are its mirror image, and stops saying so once they are put right."""
+"""A map from ties notices that they are its mirror image, and is untied until they are put right."""
 
 import numpy as np
 import pytest
@@ -8,7 +8,8 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.locate.batch import associate
-from soundfix.model.calibration import Calibration, are_mirrored, has_heading
+from soundfix.model.calibration import MIRROR, Calibration, are_mirrored, has_heading
+from soundfix.model.tie import MIRRORED
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from tests.calibrate.driving import Drive
 from tests.calibrate.plain import Plain
@@ -25,10 +26,10 @@ def quiet_plain(seed=1):
     return plain
 
 
-def started(plain, ties, previous=None, start_s=0.0):
+def started(plain, ties, previous=None, start_s=0.0, left_handed=False):
     drive = Drive(plain, start_s=start_s)
     drive.calibrator = SiteCalibrator(
-        plain.roster, previous or Calibration(), CalibratorOptions(true_clocks=True)
+        plain.roster, previous or Calibration(), CalibratorOptions(true_clocks=True, left_handed=left_handed)
     )
     drive.calibrator.set_ties(ties)
     return drive
@@ -43,17 +44,47 @@ def aimed_share(plain, found):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_right_ties_are_never_taken_for_a_mirror_image(seed):
     drive = started(plain := quiet_plain(seed), survey(plain)).until(8 * GAP_S)
-    assert not any(are_mirrored(found.placements).any() for _, found in drive.epochs)
+    assert all(found.frames[0].origin_lat_lon for _, found in drive.epochs)
 
 
-def test_ties_without_their_signs_are_called_mirrored_through_a_restart_and_until_they_are_put_right():
+def assert_untied(plain, found, ties):
+    """The map has no place on the Earth, and each tie says why."""
+    lines = [line for line in calibration_lines(1, 0.0, found, plain.roster) if line.frame]
+    assert len(lines) > 20 and not any(line.lat or line.mirrored for line in lines)
+    assert [cause for _, cause in found.rejected_ties] == [MIRRORED] * len(found.ties)
+    assert set(found.ties["lon"]) <= {tie.lon for tie in ties}
+
+
+def assert_tied(plain, found):
+    assert found.frames[0].origin_lat_lon == (54.3, -2.5) and not found.rejected_ties
+    assert aimed_share(plain, found) > 0.9
+
+
+def test_ties_without_their_signs_give_no_latitude_through_a_restart_and_until_they_are_put_right():
     right = survey(plain := quiet_plain())
     signless = [replace(tie, lon=-tie.lon) for tie in right]
-    found = started(plain, signless).until(8 * GAP_S).last
-    assert all(line.mirrored for line in calibration_lines(1, 0.0, found, plain.roster) if line.frame)
+    drive = started(plain, signless)
+    assert_untied(plain, drive.until(8 * GAP_S).last, signless)
+    found = drive.until(13 * GAP_S).last
+    assert plain.map_errors_m(found, found.placements["array"]).max() < 15
     assert aimed_share(plain, found) > 0.9
-    drive = started(plain, signless, found, 8 * GAP_S).until(10 * GAP_S)
-    assert all(are_mirrored(each.placements).all() for _, each in drive.epochs)
+    drive = started(plain, signless, found, 13 * GAP_S).until(15 * GAP_S)
+    for _, each in drive.epochs:
+        assert_untied(plain, each, signless)
+    assert drive.last.frames == found.frames and aimed_share(plain, drive.last) > 0.9
     drive.calibrator.set_ties(right)
-    found = drive.until(18 * GAP_S).last
-    assert not are_mirrored(found.placements).any() and aimed_share(plain, found) > 0.9
+    assert drive.until(15 * GAP_S + 5).last.frames[0].origin_lat_lon
+    assert_tied(plain, drive.until(23 * GAP_S).last)
+
+
+def test_left_handed_arrays_are_untied_until_the_operator_says_what_they_are():
+    ties = survey(plain := quiet_plain())
+    for reports in plain._parts:
+        reports["doa"] *= MIRROR
+    assert_untied(plain, found := started(plain, ties).until(8 * GAP_S).last, ties)
+    drive = started(plain, ties, found, 8 * GAP_S, left_handed=True).until(16 * GAP_S)
+    assert all(each.frames[0].origin_lat_lon for _, each in drive.epochs)
+    assert_tied(plain, drive.last)
+    assert are_mirrored(drive.last.placements).all()
+    unsaid = started(plain, ties, drive.last, 16 * GAP_S).until(16 * GAP_S + 5)
+    assert_untied(plain, unsaid.epochs[0][1], ties)

@@ -7,8 +7,10 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.calibrator import Calibrator
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.calibration import MIRROR
 from soundfix.model.measurement import Sensing
+from soundfix.model.tie import MIRRORED
 from soundfix.simulator.truth import make_world
 from tests.calibrate.driving import Drive, calibrated, grove, present
 from tests.calibrate.test_calibrator import tied_errors_m
@@ -93,14 +95,26 @@ def left_handed():
 
 
 def test_ties_mirror_the_map_of_left_handed_arrays_and_that_survives_a_restart(left_handed):
-    tied = Drive(left_handed, ties=left_handed.ties).until(150).last
-    restarted = Drive(left_handed, previous=tied, start_s=150, ties=left_handed.ties).until(300).last
+    told = {"ties": left_handed.ties, "options": CalibratorOptions(left_handed=True)}
+    tied = Drive(left_handed, **told).until(150).last
+    restarted = Drive(left_handed, previous=tied, start_s=150, **told).until(300).last
+    unsaid = Drive(left_handed, previous=tied, start_s=150, ties=left_handed.ties).until(160).epochs[0][1]
+    assert unsaid.frames[0].origin_lat_lon is None
     assert tied.frames[0].name == restarted.frames[0].name
     for found in (tied, restarted):
         assert found.frames[0].mirrored
         assert found.rejected_ties == ()
         assert len(calibrated(found)) >= 58
         assert tied_errors_m(found).max() < 20
+
+
+def test_ties_with_the_wrong_sign_tie_nothing_until_they_are_put_right():
+    signless = [msgspec.structs.replace(tie, lat=-tie.lat) for tie in grove().ties]
+    drive = Drive(grove(), ties=signless).until(150)
+    assert not any(frame.origin_lat_lon for _, found in drive.epochs for frame in found.frames)
+    assert [cause for _, cause in drive.last.rejected_ties] == [MIRRORED] * len(signless)
+    drive.calibrator.set_ties(grove().ties)
+    assert tied_errors_m(drive.until(170).last).max() < 20
 
 
 def test_three_ties_name_the_cause_and_tie_nothing(left_handed):
@@ -119,7 +133,7 @@ def test_two_ties_that_disagree_are_both_named_and_tie_nothing():
 
 
 def test_a_mirrored_site_gets_right_latitudes_and_its_lines_say_so(tmp_path):
-    trial = run_trial(tmp_path, "mirrored", 1, tied=True, **SMALL)
+    trial = run_trial(tmp_path, "mirrored", 1, tied=True, options=["--left-handed"], **SMALL)
     assert trial.failures == {}
     placed = [line for line in trial.lines("calibration") if line.get("lat") is not None]
     assert placed

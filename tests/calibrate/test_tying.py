@@ -6,9 +6,10 @@ from soundfix.calibrate.georeference.tying import Tying
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import PLACEMENT, REGION, Calibration, Frame
 from soundfix.model.earth import projection
+from soundfix.model.location import SIGMAS_95
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
-from soundfix.model.tie import Tie
+from soundfix.model.tie import MIRRORED, Tie
 
 SHIFT_M, NUM_TIES = 40.0, 12
 
@@ -87,8 +88,8 @@ def test_a_few_ties_leave_the_bending_in_doubt():
     assert bent_site(8, 0.0) > 5.0
 
 
-def islands(*counts):
-    """Return the frames, and the usual shared sigma of each, of islands that have so many ties."""
+def islands(*counts, blunder_m=0j, sign=1):
+    """Tie islands that have so many ties, of which the first is a blunder. Return the true places too."""
     rng, placements, roster = np.random.default_rng(0), np.zeros(40 * len(counts), PLACEMENT), Roster()
     placements["array"] = [roster.arrays.add(f"a{row}") for row in range(len(placements))]
     placements["region"], placements["until_s"] = placements["array"] // 40, np.inf
@@ -102,14 +103,30 @@ def islands(*counts):
     lon, lat = projection((10.0, 20.0))(x_m + 4000 * placements["region"], y_m, inverse=True)
     rows = [40 * frame + k for frame, count in enumerate(counts) for k in range(count)]
     tying = Tying(working_map, roster, (), 0.0)
-    tying.set_ties([Tie(f"a{row}", lat[row], lon[row], 5.0) for row in rows])
-    tied = tying.apply(working_map.placements["shown"])
-    major_m2 = np.linalg.eigvalsh(tied.placements["shared_covariance_m2"])[:, 1]
-    return tied.frames, np.median(major_m2.reshape(-1, 40), axis=1) ** 0.5
+    ties = [Tie(f"a{row}", sign * lat[row], lon[row], 5.0) for row in rows]
+    out_lon, out_lat = projection((10.0, 20.0))(
+        x_m[0] + blunder_m.real, y_m[0] + blunder_m.imag, inverse=True
+    )
+    tying.set_ties([Tie("a0", sign * out_lat, out_lon, 5.0), *ties[1:]])
+    return tying.apply(working_map.placements["shown"]), (lon, lat)
 
 
-def test_a_frame_with_too_few_ties_is_widened_or_else_says_so():
-    (alone,), (alone_m,) = islands(2)
-    (few, many), (few_m, _) = islands(2, 6)
-    assert (alone.unconfirmed, few.unconfirmed, many.unconfirmed) == (False, True, False)
-    assert alone_m > 25 and few_m < alone_m / 2
+@pytest.mark.parametrize("count", [2, 3])
+def test_an_island_with_few_of_the_ties_covers_a_blunder_among_them_or_is_not_tied(count):
+    covered = []
+    for blunder_m in 60 * np.exp(2j * np.pi * np.arange(24) / 24):
+        tied, lon_lat = islands(count, 8 - count, blunder_m=blunder_m)
+        if origin := tied.frames[0].origin_lat_lon:
+            own = tied.placements[:40]
+            error_m = own["position_m"][:, :2] - np.column_stack(projection(origin)(*lon_lat))[:40]
+            weighed = np.linalg.solve(own["shared_covariance_m2"], error_m[:, :, None])[:, :, 0]
+            covered.append(np.mean(np.vecdot(error_m, weighed) < SIGMAS_95**2))
+    assert covered and min(covered) >= 0.95
+
+
+@pytest.mark.parametrize("counts", [(2, 6), (3, 3, 2)])
+def test_an_island_with_two_ties_is_not_tied_while_another_shows_that_they_lack_their_signs(counts):
+    assert all(frame.origin_lat_lon for frame in islands(*counts)[0].frames)
+    tied = islands(*counts, sign=-1)[0]
+    assert not any(frame.origin_lat_lon for frame in tied.frames)
+    assert [MIRRORED in cause for _, cause in tied.rejected] == [True] * 8

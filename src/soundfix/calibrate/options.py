@@ -23,6 +23,8 @@ class CalibratorOptions:
     """The site's usual relative humidity, with which every temperature is turned into a speed."""
     true_clocks: bool = False
     """The arrays' clocks are right, so ties that cover them give a map before any sound does."""
+    left_handed: bool = False
+    """The arrays give their directions in left-handed axes. Without this word, their ties look mirrored."""
 
     thermometer_error_c: float = THERMOMETER_ERROR_C
     """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""

@@ -23,7 +23,7 @@ from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
 from soundfix.formats.ties import parse_ties
-from soundfix.model.calibration import Refusal, are_mirrored
+from soundfix.model.calibration import Refusal
 from soundfix.model.errors import InputError
 from soundfix.model.tie import MIRRORED
 from soundfix.site import replay as core
@@ -65,6 +65,7 @@ class _Logged(core.Inline):
 )
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
 @click.option("--true-clocks", is_flag=True, help="The clocks are right: start from ties for most arrays.")
+@click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
 def replay(
     reports: Path,
@@ -75,6 +76,7 @@ def replay(
     thermometer_error: float,
     humidity: float,
     true_clocks: bool,
+    left_handed: bool,
     workers: int | None,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
@@ -82,6 +84,7 @@ def replay(
         temperature_c=temperature,
         humidity_percent=humidity,
         true_clocks=true_clocks,
+        left_handed=left_handed,
         thermometer_error_c=thermometer_error,
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
@@ -123,9 +126,10 @@ def replay(
     for warning in describe_unfit(unfit.items()):
         click.echo(warning, err=True)
     for array, cause in folder.calibration.rejected_ties:
-        click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
-    if are_mirrored(folder.calibration.placements).any():
-        click.echo(f"Check the ties: {MIRRORED}.", err=True)
+        if cause != MIRRORED:
+            click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
+    if any(cause == MIRRORED for _, cause in folder.calibration.rejected_ties):
+        click.echo(f"There is no latitude or longitude, because {MIRRORED}.", err=True)
     if unknown := sorted({fix.array for fix in fixes}.difference(recording.roster.arrays.names)):
         click.echo(f"These ties name no array in the recording: {', '.join(unknown)}", err=True)
 

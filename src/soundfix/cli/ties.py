@@ -9,7 +9,6 @@ from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.text import plain
 from soundfix.formats.times import format_time
-from soundfix.model.tie import MIRRORED
 
 _NO_ROWS = b"array,lat,lon\n"
 _MAX_NAMES = 5  # So many of the arrays that a change touched are named.
@@ -101,8 +100,6 @@ async def _print_states(client: Client) -> None:
     calibration = b"".join([piece async for piece in client.download("/v1/calibration")])
     arrays = {line["array"]: line for line in msgspec.json.Decoder().decode_lines(calibration)}
     _print_ties(stored, arrays)
-    if any(line.get("mirrored") for line in arrays.values()):
-        click.echo(f"Check the ties: {MIRRORED}.", err=True)
 
 
 def _print_ties(stored: dict[str, Any], arrays: dict[str, dict[str, Any]] | None) -> None:

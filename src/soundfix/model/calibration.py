@@ -285,7 +285,7 @@ class Frame:
     tie_tilt: tuple[float, float] = (0.0, 0.0)
     """How far the ties leaned it, to the east and to the north, for each metre of height."""
     mirrored: bool = False
-    """The ties showed that its arrays' axes are left-handed. Each `frame_from_array` is then a reflection."""
+    """It is tied, and its arrays' axes are left-handed. Each `frame_from_array` is then a reflection."""
     founded_s: float = -math.inf
     """When it was linked. A calibrator that restarts treats a young frame as it did before."""
     air_lasts_s: float = 0.0
@@ -297,6 +297,8 @@ class Frame:
     """Its arrays are flat, so its hills may really be hollows."""
     by_receipts: bool = False
     """Its clocks rest on receipts. Their stated errors outweigh a report's own, and need no margin."""
+    reflected_origin_lat_lon: tuple[float, float] | None = None
+    """Of an untied map that was laid out from the reflection of mirrored ties. It is no real place."""
 
     @property
     def is_surveyed(self) -> bool:
@@ -352,7 +354,7 @@ def has_heading(placements: Any) -> Any:
 
 
 def are_mirrored(placements: Table) -> Mask:
-    """Return which `PLACEMENT` rows are reflections, because the ties are the mirror image of their map."""
+    """Return which `PLACEMENT` rows are reflections, because their arrays' axes are left-handed."""
     return np.asarray(np.linalg.det(placements["frame_from_array"]) < 0)
 
 

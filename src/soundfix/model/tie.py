@@ -12,10 +12,10 @@ from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 
 SWAPPED = "latitude and longitude look swapped"
 MIRRORED = (
-    "they are the map's mirror image, so either the arrays' axes are left-handed, or the minus signs of "
-    "a southern latitude or a western longitude were dropped, or latitude and longitude are swapped"
+    "the ties are the map's mirror image: their minus signs were dropped, or latitude and longitude are "
+    "swapped, or the setting for left-handed arrays is wrong"
 )
-"""What an operator is told of the ties of a mirrored frame. No fit can tell those causes apart."""
+"""The cause against each of such ties. No fit can tell those three apart."""
 
 _SAME_SPOT_DEG = 0.002  # This is about 200 m, within which any two fixes of one array lie.
 _SITE_SPAN_DEG = 1.0  # Few sites reach further than this from their middle.

@@ -65,7 +65,14 @@ class Publisher:
     ) -> None:
         self._working_map, self._intake, self._last = working_map, intake, previous
         last_frame = max(last_numbers(previous)[FRAME_LETTER], options.frame_floor)
-        self._tying = Tying(working_map, roster, previous.frames, options.thermometer_error_c, last_frame)
+        self._tying = Tying(
+            working_map,
+            roster,
+            previous.frames,
+            options.thermometer_error_c,
+            last_frame,
+            left_handed=options.left_handed,
+        )
         self._straying = Straying(previous)
         # The published rows, with their ids.
         self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)

@@ -16,7 +16,7 @@ _SAMPLE_TIES = 12  # So many show the shape as well as more would.
 _MAP_SIGMA_M = 10.0  # Swapping mirrors the ties, which a rough fit shows.
 
 
-def find_swapped(ties: Sequence[Tie], positions_m: Floats, scale_sigma: float) -> Mask:
+def find_swapped(ties: Sequence[Tie], positions_m: Floats, scale_sigma: float, left_handed: bool) -> Mask:
     """Return which of some ties, whose arrays are at `positions_m`, are surely swapped unlike the rest."""
     none = np.zeros(len(ties), bool)
     if not ties:
@@ -32,7 +32,7 @@ def find_swapped(ties: Sequence[Tie], positions_m: Floats, scale_sigma: float) -
     def num_agreeing(swapped: Mask) -> int:
         read = [unswapped(ties[row]) if swapped[row] else ties[row] for row in rows.tolist()]
         map_m2 = np.tile(_MAP_SIGMA_M**2 * np.eye(2), (len(rows), 1, 1))
-        fit = georeference(positions_m[rows], read, scale_sigma, map_m2)
+        fit = georeference(positions_m[rows], read, scale_sigma, map_m2, mirrored=left_handed)
         return len(rows) - len(fit.rejected) if fit else 0
 
     lead = num_agreeing(like) - num_agreeing(unlike)

@@ -10,13 +10,12 @@ from soundfix.calibrate.georeference.distortion import share_left
 from soundfix.calibrate.georeference.georeference import Georeference, georeference, project, sigmas_m
 from soundfix.calibrate.georeference.swaps import unswapped
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.tie import SWAPPED, Tie
+from soundfix.model.tie import MIRRORED, SWAPPED, Tie
 
 _NO_AGREEMENT = "its frame has no two ties that are well apart and agree with most of the others"
-_MIRRORED = "the ties are the map's mirror image, so the arrays' axes look left-handed"
 _MORE_TIES = "; two more ties, well off the line of the others, will settle it"
-# Three ties are also a mirror image if two of them were given each other's names. So a map is mirrored on the
-# word of this many, and this many more than agree with it as it stands.
+# Three ties are also a mirror image if two of them were given each other's names. So more are asked for until
+# this many show it, and this many more than agree with the map as it stands.
 _MIRRORING_TIES, _MIRRORING_LEAD = 4, 2
 _SLIGHT_SHARE = 0.1  # of a tie's variance; a lesser distortion is not worth a second fit
 # Ties that crest shifts should have moved, and did not, leave at least this share of the shifts' variance,
@@ -44,7 +43,8 @@ class TieFit(NamedTuple):
 class TieFitter:
     """For one map. Ties that disagree take most of a second to explain, so the last answer is kept."""
 
-    def __init__(self) -> None:
+    def __init__(self, left_handed: bool) -> None:
+        self._left_handed = left_handed
         self._asked: object = None
         self._explained: tuple[Georeference | None, str] = None, ""
 
@@ -73,8 +73,9 @@ class TieFitter:
 
         def fitting(ties: list[Tie], mirrored: bool = False, share: float = 1.0) -> Georeference | None:
             covariance_m2 = (map_m2 + shift_m2 + share * possible_m2)[:, None, None] * np.eye(2)
+            reflected = mirrored != self._left_handed
             return georeference(
-                tied["position_m"], ties, scale_sigma, covariance_m2, origin, tilt_sigma_rad, mirrored
+                tied["position_m"], ties, scale_sigma, covariance_m2, origin, tilt_sigma_rad, reflected
             )
 
         asked = ties, tied["position_m"].tobytes(), round(math.log(scale_sigma * tilt_sigma_rad), 1)
@@ -86,7 +87,7 @@ class TieFitter:
         share, misses = 1.0, _PatchMisses(fit, ties, tied, patches, spread_m2)
         if (possible_m2 > _SLIGHT_SHARE * (sigmas_m(ties) ** 2 + map_m2 + shift_m2)).any():
             share = misses.share_left(possible_m2, bending_m2 + shift_m2)
-            fit = fitting(ties, fit.mirrored, share) or fit
+            fit = fitting(ties, share=share) or fit
             misses = _PatchMisses(fit, ties, tied, patches, spread_m2)
         shift_share = max(misses.share_left(shift_m2, bending_m2), _LEAST_SHIFT_SHARE)
         # Ties say nothing of the patches that have none.
@@ -148,10 +149,10 @@ def _explain(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> tu
         (len(ties) - len(each.rejected), -each.doubt) if each else (0, 0.0) for each in (fit, image)
     )
     if (fit is None or fit.rejected) and _look_swapped(fitting, ties):
-        return None, f"{SWAPPED}, or {_MIRRORED}" if mirrored > plain else SWAPPED
+        return None, f"{SWAPPED}, or {MIRRORED}" if mirrored > plain else SWAPPED
     if mirrored[0] >= max(_MIRRORING_TIES, plain[0] + _MIRRORING_LEAD):
-        return image, ""
-    return (None, _MIRRORED + _MORE_TIES) if mirrored > plain else (fit, _NO_AGREEMENT)
+        return None, MIRRORED
+    return (None, MIRRORED + _MORE_TIES) if mirrored > plain else (fit, _NO_AGREEMENT)
 
 
 def _look_swapped(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> bool:

@@ -28,7 +28,7 @@ from soundfix.model.calibration import FRAME_LETTER, NO_ROW, Frame
 from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
-from soundfix.model.tie import SWAPPED, Tie, judged
+from soundfix.model.tie import MIRRORED, SWAPPED, Tie, judged
 
 _SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
 # Ties are judged by the scale that shaded thermometers in a box give, since a looser one would hide wrong
@@ -72,10 +72,12 @@ class Tying:
         previous: Sequence[Frame],
         thermometer_error_c: float,
         last_number: int = 0,
+        left_handed: bool = False,
     ) -> None:
         self._working_map, self._roster, self._thermometer_error_c = working_map, roster, thermometer_error_c
         self._usual_error_c = min(thermometer_error_c, _USUAL_THERMOMETER_ERROR_C)
         self._ties: list[Tie] = []
+        self._left_handed = left_handed
         self._fitters: dict[int, dict[tuple[int, ...], TieFitter]] = {}
         """By frame, then by the choice of its ties that was last fitted."""
         self.last_number = last_number
@@ -92,11 +94,15 @@ class Tying:
         arrays = [self._roster.arrays.index.get(tie.array, NO_ROW) for tie in self._ties]
         pairs, held = pair_ties(self._ties, arrays, working_map, self._scale_sigmas())
         verdicts = dict(held)
-        for frame in np.unique(frame_of).tolist():
-            own = placements[frame_of == frame]
-            distortion = possible_distortion(own)
-            working_map.placements["tie_sigma_m"][working_map.frame_of_placements() == frame] = 0.0
-            eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs, now_s)
+        owns = {frame: placements[frame_of == frame] for frame in np.unique(frame_of).tolist()}
+        distortions = {frame: possible_distortion(own) for frame, own in owns.items()}
+        found = {frame: self._eras(frame, owns[frame], distortions[frame], pairs, now_s) for frame in owns}
+        is_mirrored = _is_site_mirrored([axes for eras, _, _ in found.values() for axes in eras])
+        for frame, own in owns.items():
+            distortion, (eras, followed, stayed_m2) = distortions[frame], found[frame]
+            if is_mirrored and eras[-1].stated.origin_lat_lon:
+                verdicts |= {index: MIRRORED for axes in eras for index in axes.verdicts}
+                eras, followed, stayed_m2 = self._eras(frame, own, distortion, [], now_s)
             stated = replace(eras[-1].stated, z_unsure=distortion.z_unsure)
             frames.append(self._name(frame, own, eras[-1].motion, stated))
             moved = np.array([_moved(own, axes) for axes in eras])[followed, np.arange(len(own))]
@@ -131,16 +137,18 @@ class Tying:
     ) -> tuple[list[_Axes], Ints, Floats]:
         """Return a frame's axes in each era of its ties, and what `share_out` does. Most frames have one."""
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
+        working_map.placements["tie_sigma_m"][working_map.frame_of_placements() == frame] = 0.0
         indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
         rows = find_rows(own["id"], working_map.placements["id"][rows])
-        num_elsewhere = len(np.setdiff1d(indices, indices[rows != NO_ROW]))
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
         speed_mps = float(working_map.regions["speed_mps"][own["region"]].mean())
         scale_sigma, stretch_sigma = (
             math.hypot(on_the_earth(frame_state.scale_sigma, speed_mps, error_c), distortion.scale_sigma)
             for error_c in (self._usual_error_c, self._thermometer_error_c)
         )
-        wrong = find_swapped([self._ties[index] for index in indices], own["position_m"][rows], scale_sigma)
+        wrong = find_swapped(
+            [self._ties[index] for index in indices], own["position_m"][rows], scale_sigma, self._left_handed
+        )
         swapped, indices, rows = indices[wrong], indices[~wrong], rows[~wrong]
         ties, patches = [self._ties[index] for index in indices], patches_of(own)
         origin = (
@@ -153,7 +161,7 @@ class Tying:
 
         @cache
         def fitted(*chosen: int) -> TieFit:
-            fitters[chosen], some = earlier.get(chosen) or TieFitter(), rows[list(chosen)]
+            fitters[chosen], some = earlier.get(chosen) or TieFitter(self._left_handed), rows[list(chosen)]
             return fitters[chosen].fit(
                 [ties[index] for index in chosen],
                 own[some],
@@ -172,15 +180,7 @@ class Tying:
         eras = eras[: len(eras) - len(to_come)]
         groups = [era.ties for era in eras] or [np.arange(len(ties))]
         axes = [
-            self._tied(
-                own,
-                distortion,
-                stretch_sigma,
-                indices[group].tolist(),
-                rows[group],
-                fitted(*group),
-                num_elsewhere,
-            )
+            self._tied(own, distortion, stretch_sigma, indices[group].tolist(), rows[group], fitted(*group))
             for group in groups
         ]
         axes[0].verdicts.update(
@@ -204,12 +204,8 @@ class Tying:
         indices: list[int],
         rows: Ints,
         found: TieFit,
-        num_elsewhere: int,
     ) -> _Axes:
-        """Return the axes that some ties, of these rows, give to a frame, or its own.
-
-        `num_elsewhere` ties are of the site's other frames.
-        """
+        """Return the axes that some ties, of these rows, give to a frame, or its own."""
         working_map, ties = self._working_map, [self._ties[index] for index in indices]
         fit, share, shift_share, bending_share, refused = found
         verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
@@ -218,15 +214,11 @@ class Tying:
             return _Axes(Sim3(), stated, distortion.untied_m2, shift_share, bending_share, verdicts)
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
-        # Eight ties must give a site ellipses of 50 m, however its frames share them. A frame whose share
-        # is too few to show a blunder therefore says so, instead of widening them.
-        if unchecked := len(ties) < CHECKED_TIES <= len(ties) + num_elsewhere:
-            fit = replace(fit, doubting=())
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
         used = np.delete(np.arange(len(ties)), [index for index, _ in fit.rejected])
         in_use = [ties[index] for index in used]
         added_m2 += np.multiply.outer(carried_m2(own, working_map.gaps.table, in_use, rows[used]), np.eye(2))
-        stated = replace(stated, unconfirmed=unchecked or is_carried(own, working_map.gaps.table, in_use))
+        stated = replace(stated, unconfirmed=is_carried(own, working_map.gaps.table, in_use))
         return _Axes(fit.motion, stated, added_m2, shift_share, bending_share, verdicts)
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:
@@ -251,6 +243,16 @@ class Tying:
         else:
             frame_state.published = replace(stated, name=old.name) if _differ(old, stated) else old
         return frame_state.published
+
+
+def _is_site_mirrored(frames: list[_Axes]) -> bool:
+    """Return whether some frame's ties are mirrored, and no frame has enough in use to show the opposite.
+
+    Two ties fit a mirror image as well as the ground, so a frame with few must go by the site's other frames.
+    """
+    causes = [list(axes.verdicts.values()) for axes in frames]
+    is_shown = any(MIRRORED in cause for each in causes for cause in set(each))
+    return is_shown and all(each.count("") < CHECKED_TIES for each in causes)
 
 
 def _moved(own: Table, axes: _Axes) -> Table:

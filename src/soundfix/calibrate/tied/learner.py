@@ -14,7 +14,6 @@ from soundfix.calibrate.tied.adjust import adjust
 from soundfix.calibrate.tied.chance import without_chance_bangs
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.habits import Habits
-from soundfix.calibrate.tied.handedness import with_other_hand
 from soundfix.calibrate.tied.misses import Misses
 from soundfix.calibrate.tied.plan import Plan
 from soundfix.calibrate.tied.receipts import Receipts
@@ -132,14 +131,6 @@ class Learner:
         """Fit every station and sound again."""
         evidence = self._evidence
         self._adjust(np.arange(len(evidence.stations)), np.arange(len(evidence.sounds)), effort)
-
-    def change_hand(self, effort: Effort) -> None:
-        """Mirror every direction that is held, and find the headings again."""
-        evidence = self._evidence
-        self.unsettled, self._unmatched = with_other_hand(self.unsettled), with_other_hand(self._unmatched)
-        evidence.seen, evidence.stations["frame_from_array"] = with_other_hand(evidence.seen), np.eye(3)
-        evidence.stations["heading_sigma_rad"] = UNKNOWN_HEADING_RAD
-        self.fit_all(effort)
 
     def _may_hold_sound(self, reports: Table) -> bool:
         """Return whether enough arrays for a sound have delivered within the time that one takes."""

@@ -19,14 +19,14 @@ from soundfix.calibrate.tied.checks import check_ties
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
-from soundfix.calibrate.tied.handedness import looks_mirrored, reflected, with_other_hand
+from soundfix.calibrate.tied.handedness import Handedness, looks_mirrored
 from soundfix.calibrate.tied.headings import doubted_headings
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, are_mirrored
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
@@ -51,9 +51,8 @@ class TiedMap:
         self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int] = ()
     ) -> None:
         """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`."""
-        self._is_mirrored = is_from_ties(previous) and bool(are_mirrored(previous.placements).any())
-        """Whether it works with mirrored directions. Only what it publishes is reflected."""
-        previous = reflected(previous) if self._is_mirrored else previous
+        self._hand = Handedness(previous, options.left_handed)
+        previous = self._hand.resumed(previous) if is_from_ties(previous) else previous
         self._roster, self._plan = roster, Plan(roster, previous, options, refuted)
         self._last = previous = previous if is_from_ties(previous) else Calibration()
         self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
@@ -75,7 +74,7 @@ class TiedMap:
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
-        self._plan.set_ties(ties)
+        self._plan.set_ties(self._hand.read_ties(ties))
         self._is_told = True
 
     def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
@@ -86,7 +85,7 @@ class TiedMap:
         """Take `REPORT` rows, without repeats and in order of id."""
         if len(reports):
             self._waiting.update(self._receipts.observe(reports))
-            self._learner.observe(with_other_hand(reports) if self._is_mirrored else reports)
+            self._learner.observe(self._hand.read_reports(reports))
             self._unread.append(reports)
             if not self._receipts.true_clocks:
                 self._absences.observe(reports)
@@ -102,7 +101,8 @@ class TiedMap:
         if (is_due or has_lesson) and self._test_sounds and self._evidence.stations["placed"].any():
             self._has_learned |= self._learner.use_test_sounds(self._calibration(now_s), now_s, effort)
         if self._has_learned and looks_mirrored(self._evidence):
-            self._change_hand(effort)
+            self._plan.set_ties(self._hand.reflect_ties())
+            self._is_told = is_due = True
         if self._has_learned and (is_due or now_s - self._published_s >= _LEARNED_GAP_S):
             self._refresh(now_s, effort)
         elif not is_due:
@@ -110,11 +110,7 @@ class TiedMap:
         self._has_learned, self._published_s, self._waiting = False, now_s, set()
         self._begun_s = min(self._begun_s, now_s)
         self._last = self._straying.noted(self._calibration(now_s))
-        return reflected(self._last) if self._is_mirrored else self._last
-
-    def _change_hand(self, effort: Effort) -> None:
-        self._is_mirrored = not self._is_mirrored
-        self._learner.change_hand(effort)
+        return self._hand.published(self._last)
 
     def _is_due(self, now_s: float) -> bool:
         """Return whether new ties, a new boot or the age of the clocks' lines call for an epoch."""
@@ -138,12 +134,11 @@ class TiedMap:
         if self._unread:
             habits.observe(joined(*self._unread))
         self._receipts.fit(now_s)
-        frames, is_unfitted = self._plan.frames, self._plan.lay_out(evidence, self._receipts.heard)
-        # Ties that put the map somewhere else may have been given their signs.
-        if self._is_mirrored and self._plan.frames != frames:
-            self._change_hand(effort)
+        is_unfitted = self._plan.lay_out(evidence, self._receipts.heard)
         if self._is_told and (origin := self._plan.frames[0].origin_lat_lon):
-            self._learner.tests = known_sounds.noted(self._test_sounds, origin)
+            self._learner.tests = known_sounds.noted(
+                () if self._hand.is_mirrored else self._test_sounds, origin
+            )
         self._unread, self._is_told = [], False
         habits.count(now_s, 0, 0)
         evidence.noise, evidence.told_sigma_mps = habits.with_rates(evidence.noise), habits.told_speed()[1]

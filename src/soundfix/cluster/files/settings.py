@@ -103,6 +103,7 @@ class CalibrationSettings(Section, frozen=True):
     humidity_percent: float = 0.0
     thermometer_error_c: float = THERMOMETER_ERROR_C
     true_clocks: bool = False
+    left_handed: bool = False
 
     def __post_init__(self) -> None:
         try:
@@ -116,6 +117,7 @@ class CalibrationSettings(Section, frozen=True):
             self.speed_of_sound_mps,
             self.humidity_percent,
             true_clocks=self.true_clocks,
+            left_handed=self.left_handed,
             thermometer_error_c=self.thermometer_error_c,
         )
 
@@ -312,6 +314,8 @@ listen = {_toml(http.listen)}
 # thermometer_error_c = 15.0
 # Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
 # true_clocks = false
+# Whether the arrays' axes are left-handed. Without it, their ties are set aside as the map's mirror image.
+# left_handed = false
 
 [site]
 # A GeoJSON, KML or KMZ file of named polygons, such as rangers' beats. Alerts and tokens can ask for them.

@@ -12,10 +12,6 @@ import { KnownSounds } from "./known_sounds.js";
 const LISTED = { limit: 1000 };
 const MOST_NAMES = 5;
 const UPLOAD_TIMEOUT_MS = 300000;
-const MIRRORED =
-  "Check the ties. They are the map's mirror image, so either the arrays' axes are left-handed, " +
-  "or the minus signs of a southern latitude or a western longitude were dropped, " +
-  "or latitude and longitude are swapped.";
 
 export class Ties {
   #set = { version: 0, ties: [], num_ties: 0, unheard: [] };
@@ -76,7 +72,7 @@ export class Ties {
       rows.map(([tie, isGoing], index) => this.#row(tie, byName.get(tie.array), index, isGoing)),
     );
     const part = num_ties > LISTED.limit && "Only the newest ties are listed. Name an array below to see its own.";
-    say(byId("tie-note"), arrays.some((array) => array.mirrored) ? MIRRORED : part);
+    say(byId("tie-note"), part);
     const last = this.#undoable?.at(-1);
     byId("tie-change").hidden = !time && !last;
     byId("tie-changed").textContent =
