@@ -7,6 +7,7 @@ import click
 
 from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
+from soundfix.formats.exports import describe_battery
 from soundfix.formats.text import plain
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
@@ -15,6 +16,7 @@ from soundfix.model.errors import InputError
 @click.command()
 @click.argument("name", required=False)
 @click.option("--state", help="Only these, separated by commas, such as silent,suspect.")
+@click.option("--gateway", help="Only the arrays of this gateway.")
 @click.option(
     "--limit", type=click.IntRange(1, 1000), default=100, show_default=True, help="Arrays on a page."
 )
@@ -22,13 +24,19 @@ from soundfix.model.errors import InputError
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answer.")
 @with_client("admin")
 async def arrays(
-    client: Client, name: str | None, state: str | None, limit: int, after: str | None, as_json: bool
+    client: Client,
+    name: str | None,
+    state: str | None,
+    gateway: str | None,
+    limit: int,
+    after: str | None,
+    as_json: bool,
 ) -> None:
     """List the arrays whose names contain NAME, or show all about one.
 
     `soundfix export arrays` saves them as CSV, GeoJSON or GPX.
     """
-    query = {"search": name, "state": state, "limit": str(limit), "page": after}
+    query = {"search": name, "state": state, "gateway": gateway, "limit": str(limit), "page": after}
     found = await client.call("GET", "/v1/arrays", query)
     lines = found["arrays"]
     if as_json:
@@ -38,18 +46,28 @@ async def arrays(
     elif name and (own := [line for line in lines if line["array"] == name or found["total"] == 1]):
         _show(own[0])
     else:
-        rows = [
-            [line["array"], _state(line), _moment(line.get("last_heard")), _place(line)] for line in lines
-        ]
-        print_table(["ARRAY", "STATE", "LAST HEARD", "PLACE"], rows)
+        columns = ["ARRAY", "STATE", "SINCE", "LAST HEARD", "GATEWAY", "BATTERY", "PLACE"]
+        print_table(columns, [_row(line) for line in lines])
         if found["next"]:
             click.echo(
                 f"\n{len(lines):,} of {found['total']:,}. For more, add --after {plain(found['next'])}"
             )
 
 
+def _row(line: dict[str, Any]) -> list[str]:
+    since = _moment(line["state_since"]) if "state_since" in line else "-"
+    hints = [line.get("gateway", "-"), describe_battery(line) or "-"]
+    return [line["array"], _state(line), since, _moment(line.get("last_heard")), *hints, _place(line)]
+
+
 def _show(line: dict[str, Any]) -> None:
     rows = [["State", _state(line)], ["Last heard", _moment(line.get("last_heard"))], ["Place", _place(line)]]
+    if "state_since" in line:
+        rows.insert(1, ["Since", _moment(line["state_since"])])
+    rows += [
+        ["Gateway", plain(line.get("gateway", "not known"))],
+        ["Battery", describe_battery(line) or "not known"],
+    ]
     if "clock_offset_s" in line:
         rows.append(
             ["Clock", f"{line['clock_offset_s']:+.3f} s, drifting {line['clock_drift_ppm']:+.1f} ppm"]

@@ -20,7 +20,7 @@ _OF_SOUNDS = ("since", "until", "kind", "bbox", "frame")
 _FILTERS = {
     "incidents": (*_OF_SOUNDS, "verdict"),
     "events": _OF_SOUNDS,
-    "arrays": ("state",),
+    "arrays": ("state", "gateway"),
     "reports": ("since", "until"),
     "calibration": (),
 }
@@ -44,6 +44,7 @@ _PAGE_S = 120.0
 )
 @click.option("--until", help="Likewise, and not included.")
 @click.option("--state", help="Only arrays in these states, such as silent,suspect.")
+@click.option("--gateway", help="Only the arrays of this gateway.")
 @click.option("--verdict", help="Only incidents with these verdicts: confirmed, false, seen or none.")
 @filter_options
 @with_client("admin", _PAGE_S)

@@ -36,7 +36,7 @@ from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.evidence.record import EpochNote, Sound
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
@@ -217,6 +217,11 @@ class Service(SendersDesk):
     def last_heard(self) -> tuple[Floats, Verdicts]:
         """Return when each array last reported, and what the leader last made of their silences."""
         return self._replica.ledger.last_heard["received_s"], Checkpoint.decode(self._state.checkpoint)
+
+    @property
+    def heard(self) -> Table:
+        """By array: its last delivery and its battery, as in `LastHeard.rows`."""
+        return self._replica.ledger.last_heard
 
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""

@@ -1,6 +1,12 @@
-"""The JSON in which each LoRaWAN server sends an uplink. Of the radio's metadata, only a time is read."""
+"""The JSON in which each LoRaWAN server sends an uplink.
+
+The radio's metadata gives hints: a time, the gateways and the battery. One that is faulty is left out.
+"""
 
 import contextlib
+import functools
+import math
+import operator
 import time
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
@@ -16,6 +22,7 @@ from soundfix.model.errors import DeviceError, InputError
 MAX_UPLINK_BYTES = 256 << 10
 
 _Name = Annotated[str, Meta(min_length=1, max_length=64)]
+_Percent = Annotated[float, Meta(ge=0, le=100)]
 _Frame = Annotated[bytes, Meta(max_length=256)]
 
 
@@ -27,6 +34,8 @@ class _Uplink(NamedTuple):
     """A server that does not decrypt a payload names its key instead. Its bytes would pass for a frame."""
     stamp: Any
     """When the network server received it, by its own clock. It is a hint, so it may be anything."""
+    gateways: tuple[str, ...]
+    battery_percent: float | None
 
 
 class Opened(NamedTuple):
@@ -36,6 +45,16 @@ class Opened(NamedTuple):
     frame: bytes
     stamped_s: float | None
     """When its network server received it, by that server's clock, if it says."""
+    gateways: tuple[str, ...]
+    """Those that received it, the one with the strongest signal first."""
+    battery_percent: float | None
+
+
+class BatteryLevel(NamedTuple):
+    """From a message that has no reports, such as ChirpStack's `status` event."""
+
+    array: str
+    percent: float
 
 
 class _ChirpStackDevice(msgspec.Struct, rename="camel"):
@@ -48,6 +67,9 @@ class _ChirpStackEvent(msgspec.Struct, rename="camel"):
     data: _Frame = b""
     join_server_context: dict[str, Any] | None = None
     rx_info: Any = None
+    battery_level: Any = None
+    battery_level_unavailable: Any = False
+    external_power_source: Any = False
 
 
 class _ThingsDevice(msgspec.Struct):
@@ -60,6 +82,8 @@ class _ThingsUplink(msgspec.Struct):
     frm_payload: _Frame = b""
     app_s_key: dict[str, Any] | None = None
     received_at: Any = None
+    rx_metadata: Any = None
+    last_battery_percentage: Any = None
 
 
 class _ThingsMessage(msgspec.Struct):
@@ -67,14 +91,31 @@ class _ThingsMessage(msgspec.Struct):
     uplink_message: _ThingsUplink = msgspec.field(default_factory=_ThingsUplink)
 
 
+def _hint(value: Any, *path: str | int, kind: Any = Any) -> Any:
+    """Return what lies at this path in decoded JSON, or None unless it is there and of this type."""
+    try:
+        return msgspec.convert(functools.reduce(operator.getitem, path, value), kind)
+    except (LookupError, TypeError, msgspec.ValidationError):
+        return None
+
+
+def _gateways(receptions: Any, *path_to_name: str) -> tuple[str, ...]:
+    signals_dbm = {
+        name: _hint(each, "rssi", kind=float) or -math.inf
+        for each in _hint(receptions, kind=list) or ()
+        if (name := _hint(each, *path_to_name, kind=_Name))
+    }
+    return tuple(sorted(signals_dbm, key=lambda name: -signals_dbm[name]))
+
+
 def _open_chirpstack(body: bytes) -> _Uplink:
     event = msgspec.json.decode(body, type=_ChirpStackEvent)
     device, is_encrypted = event.device_info.dev_eui, bool(event.join_server_context)
     # The event's own `time` may be by a gateway's clock, and each gateway has another.
-    match event.rx_info:
-        case [{"nsTime": stamp}, *_]:
-            return _Uplink(device, event.f_port, event.data, is_encrypted, stamp)
-    return _Uplink(device, event.f_port, event.data, is_encrypted, None)
+    stamp, gateways = _hint(event.rx_info, 0, "nsTime"), _gateways(event.rx_info, "gatewayId")
+    has_battery = not (event.battery_level_unavailable or event.external_power_source)
+    battery = _hint(event.battery_level, kind=_Percent) if has_battery else None
+    return _Uplink(device, event.f_port, event.data, is_encrypted, stamp, gateways, battery)
 
 
 def _open_things_stack(body: bytes) -> _Uplink:
@@ -82,7 +123,12 @@ def _open_things_stack(body: bytes) -> _Uplink:
     device, uplink = message.end_device_ids, message.uplink_message
     if not (name := device.dev_eui or device.device_id):
         raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
-    return _Uplink(name, uplink.f_port, uplink.frm_payload, bool(uplink.app_s_key), uplink.received_at)
+    gateways = _gateways(uplink.rx_metadata, "gateway_ids", "gateway_id")
+    battery = _hint(uplink.last_battery_percentage, "value", kind=_Percent)
+    is_encrypted = bool(uplink.app_s_key)
+    return _Uplink(
+        name, uplink.f_port, uplink.frm_payload, is_encrypted, uplink.received_at, gateways, battery
+    )
 
 
 _OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
@@ -91,8 +137,8 @@ _OPENERS: dict[RadioServer, Callable[[bytes], _Uplink]] = {
 }
 
 
-def read_uplink(server: RadioServer, body: bytes) -> Opened | None:
-    """Return a message's uplink, whose frame is valid, or None if it is not an uplink on our port."""
+def read_uplink(server: RadioServer, body: bytes) -> Opened | BatteryLevel | None:
+    """Return a message's uplink on our port, whose frame is valid, or else any battery level in it."""
     if len(body) > MAX_UPLINK_BYTES:
         raise InputError(f"the message is larger than {MAX_UPLINK_BYTES} bytes")
     try:
@@ -104,7 +150,7 @@ def read_uplink(server: RadioServer, body: bytes) -> Opened | None:
     if uplink.port != PORT:
         if is_recent_frame(uplink.frame, time.time()):
             raise DeviceError(array, f"it sends reports on port {uplink.port}, and only port {PORT} is read")
-        return None
+        return None if uplink.battery_percent is None else BatteryLevel(array, uplink.battery_percent)
     if uplink.encrypted:
         raise DeviceError(
             array, f"the payload is still encrypted: {server} must have the AppSKey, and use it"
@@ -113,6 +159,7 @@ def read_uplink(server: RadioServer, body: bytes) -> Opened | None:
         count_reports(uplink.frame)
     except InputError as error:
         raise DeviceError(array, str(error)) from None
+    stamped_s = None
     with contextlib.suppress(InputError):
-        return Opened(array, uplink.frame, parse_time(str(uplink.stamp)))
-    return Opened(array, uplink.frame, None)
+        stamped_s = parse_time(str(uplink.stamp))
+    return Opened(array, uplink.frame, stamped_s, uplink.gateways, uplink.battery_percent)

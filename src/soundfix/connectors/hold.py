@@ -48,6 +48,9 @@ class Held:
     refusal: str | None = None
     heard_s: float | None = None
     """When it would have come by the quickest way, on the monotonic clock. The disk does not keep it."""
+    gateways: tuple[str, ...] = ()
+    battery_percent: float | None = None
+    """This and the gateways are as in `Opened`. The disk keeps neither."""
 
 
 class Hold:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from cachetools import LRUCache
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
@@ -23,12 +24,12 @@ from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.cluster.serving.intake import LIVE_S
 from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.device_faults import DeviceFaults
-from soundfix.connectors.envelopes import read_uplink
+from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
 from soundfix.connectors.hold import Held, Hold
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import DeviceError, InputError
-from soundfix.model.report import Report
+from soundfix.model.report import MAX_ARRAYS, Report, Roster
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.uplink_file import Uplink
 
@@ -39,10 +40,12 @@ _BARRED = (REVOKED, NOT_ITS_ARRAY)
 
 
 class Arrival(NamedTuple):
-    """An uplink that has been read, and its `Held.heard_s`."""
+    """An uplink that has been read, and the hints that its `Held` gets."""
 
     uplink: Uplink
     heard_s: float | None = None
+    gateways: tuple[str, ...] = ()
+    battery_percent: float | None = None
 
 
 class _Queue(NamedTuple):
@@ -65,6 +68,8 @@ class Uplinks:
         self.faults = DeviceFaults()
         self._brokers = brokers
         self._clocks = defaultdict[str, ServerClock](ServerClock)
+        self._batteries = LRUCache[tuple[str, str], float](MAX_ARRAYS)
+        """By sender and array: a level that came by itself, and goes with the array's next uplinks."""
         self._service: Service | None = None
         self._queues: dict[_Queue, deque[Held]] = {}
         self._workers: dict[_Queue, asyncio.Task[None]] = {}
@@ -79,26 +84,31 @@ class Uplinks:
             found = read_uplink(server, body)
             # A token's limit may have changed unknown to this node, so it is judged on the way to the log.
             limit = sender.arrays if sender.name in self._brokers else None
-            if found and limit is not None and found[0] not in limit:
+            if isinstance(found, Opened) and limit is not None and found[0] not in limit:
                 raise DeviceError(
                     found[0], f"{found[0]!r} is not among the `arrays` that this sender may report for"
                 )
         except InputError:
             self.outcomes.labels("bad").inc()
             raise
-        if found is None:
+        if isinstance(found, BatteryLevel):
+            self._batteries[sender.name, found.array] = found.percent
+        if not isinstance(found, Opened):
             self.outcomes.labels("ignored").inc()
             return None
         heard_s = time.monotonic()
         if found.stamped_s is not None:
             heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s)
-        return Arrival(Uplink(sender.name, found.array, found.frame), heard_s)
+        if (battery := found.battery_percent) is None:
+            battery = self._batteries.get((sender.name, found.array))
+        return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)
 
     def take(self, arrival: Arrival, sender: Sender) -> Held:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
         held = self.hold.take(uplink := arrival.uplink)
         if held.copies == 1:
             held.heard_s = arrival.heard_s
+            held.gateways, held.battery_percent = arrival.gateways, arrival.battery_percent
             queue = _Queue(sender.name)
             if (service := self._service) and service.ready:
                 oldest_s = min(report.time for report in decode_frame(uplink.array, uplink.frame))
@@ -190,7 +200,7 @@ class Uplinks:
         service: Service, batch: list[Held], sender: Sender
     ) -> tuple[Mapping[str, str], frozenset[str]]:
         """Return the cause for each array that is refused, and the arrays that must wait."""
-        reports = [each for held in batch for each in _reports_of(held)]
+        reports = [each for held in batch for each in _reports_of(held, service.roster)]
         try:
             causes = await service.submit(reports, sender)
         except Flooding as error:
@@ -198,12 +208,20 @@ class Uplinks:
         return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
 
 
-def _reports_of(held: Held) -> list[Report]:
-    """Return an uplink's reports, with how long they have waited since the radio server had them."""
-    reports = decode_frame(held.uplink.array, held.uplink.frame)
-    if held.heard_s is None or (age_s := round(time.monotonic() - held.heard_s, 3)) < _LEAST_AGE_S:
-        return reports
-    return [msgspec.structs.replace(report, age_s=age_s) for report in reports]
+def _reports_of(held: Held, roster: Roster) -> list[Report]:
+    """Return an uplink's reports with its hints, and how long they have waited since the server had them."""
+    age_s = 0.0 if held.heard_s is None else round(time.monotonic() - held.heard_s, 3)
+    # The strongest gateway varies from one uplink to the next, so an array keeps one that still hears it.
+    known = roster.gateways.get(roster.arrays.index.get(held.uplink.array, -1))
+    return [
+        msgspec.structs.replace(
+            report,
+            age_s=age_s if age_s >= _LEAST_AGE_S else None,
+            gateway=known if known in held.gateways else next(iter(held.gateways), None),
+            battery_percent=held.battery_percent,
+        )
+        for report in decode_frame(held.uplink.array, held.uplink.frame)
+    ]
 
 
 async def _withdraw_from_now(service: Service, sender: str) -> None:

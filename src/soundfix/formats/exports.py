@@ -54,8 +54,20 @@ INCIDENT_COLUMNS = (
     *_BOUNDS,
     "z_unsure",
 )
-ARRAY_COLUMNS = ("array", "state", "reason", "last_heard", *_PLACE, "clock_offset_s", "clock_drift_ppm")
-_TIMES = ("time", "last_heard", "first_time", "last_time", *_BOUNDS)
+ARRAY_COLUMNS = (
+    "array",
+    "state",
+    "reason",
+    "last_heard",
+    *_PLACE,
+    "clock_offset_s",
+    "clock_drift_ppm",
+    "state_since",
+    "gateway",
+    "battery_percent",
+    "battery_v",
+)
+_TIMES = ("time", "last_heard", "state_since", "first_time", "last_time", *_BOUNDS)
 
 _GEOD = pyproj.Geod(ellps="WGS84")
 _RING_RAD = np.linspace(0, 2 * math.pi, 32, endpoint=False)
@@ -193,11 +205,19 @@ def gpx_waypoint(lat: float, lon: float, tags: Mapping[str, str]) -> str:
     return f'<wpt lat="{lat:.7f}" lon="{lon:.7f}">{body}</wpt>\n'
 
 
+def describe_battery(row: Row) -> str:
+    """Return an array's battery in words, which are empty if it is not known."""
+    forms = {"battery_percent": "{:.0f}%", "battery_v": "{:.2f} V"}
+    return ", ".join(form.format(row[name]) for name, form in forms.items() if row.get(name) is not None)
+
+
 def _array_tags(row: Row) -> dict[str, str]:
     remarks = [
         f"95% within {math.ceil(row['semi_major_m'])} m",
         row["reason"],
         row["last_heard"] and f"last heard {format_time(row['last_heard'])}",
+        row["gateway"] and f"gateway {row['gateway']}",
+        (battery := describe_battery(row)) and f"battery {battery}",
     ]
     return {"name": row["array"], "desc": "; ".join(filter(None, remarks)), "type": row["state"]}
 

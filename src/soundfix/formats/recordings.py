@@ -15,7 +15,15 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.errors import InputError
-from soundfix.model.report import MAX_ARRAYS, REPORT, Rejection, Roster, parse_reports, tabulate
+from soundfix.model.report import (
+    MAX_ARRAYS,
+    REPORT,
+    Rejection,
+    Roster,
+    gateways_named,
+    parse_reports,
+    tabulate,
+)
 from soundfix.site.recording import Recording
 from soundfix.site.storage.repeats import first_copies
 
@@ -54,6 +62,9 @@ def write_recording(lines: Iterable[bytes], file: IO[bytes]) -> Recording:
         parsed, line_numbers, refused = parse_reports(chunk, first_line)
         refused += [Rejection(first_line + row, "an admin has withdrawn this report") for row in withdrawn]
         reports = tabulate(parsed, roster)
+        # A replay must not know of later changes, so each array keeps its first gateway.
+        for number, gateway in gateways_named(parsed, roster).items():
+            roster.gateways.setdefault(number, gateway)
         rejected += sorted(refused, key=lambda rejection: rejection.line)
         if len(roster.arrays) > MAX_ARRAYS:
             raise InputError(f"the recording has more than {MAX_ARRAYS} arrays, which is the limit")

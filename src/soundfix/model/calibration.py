@@ -109,6 +109,7 @@ ARRAY = np.dtype(
             "second_name",
             "?",
         ),  # its device is used under another name; not a Reason, which old nodes must know
+        ("state_since_s", "f8"),  # when a node's calibrator found it in this state; 0 if that is not known
     ],
     align=True,
 )

@@ -49,6 +49,8 @@ class Report(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=F
     age_s: Annotated[float, Meta(ge=0, le=MAX_TIME_S)] | None = None
     """How long it had waited in queues when this delivery was sent, by a timer that no clock's step moves."""
     gateway: Annotated[str, Meta(max_length=64)] | int | None = None
+    battery_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
+    battery_v: Annotated[float, Meta(ge=0, le=100)] | None = None
     received: _Time | None = None
 
     def __post_init__(self) -> None:
@@ -207,12 +209,20 @@ class Roster:
     kinds: Names = field(default_factory=lambda: Names([HEARTBEAT, "other", "gunshot", "chainsaw"]))
     senders: Names = field(default_factory=lambda: Names([""]))
     """The tokens and brokers that have brought reports. Only a node's ledger knows them."""
+    gateways: dict[int, str] = field(default_factory=dict)
+    """By array: the gateway that it last named, if any. It is a hint, which may change or be wrong."""
 
     def add_kind(self, kind: str) -> int:
         """Return the kind's number. Once there are MAX_KINDS, new labels count as `other`."""
         if len(self.kinds) >= MAX_KINDS:
             return self.kinds.index.get(kind, OTHER_KIND)
         return self.kinds.add(kind)
+
+
+def gateways_named(reports: Sequence[Report], roster: Roster) -> dict[int, str]:
+    """Return, by array, the first gateway that the reports name. Their arrays must be in the roster."""
+    named = (report for report in reversed(reports) if report.gateway not in (None, ""))
+    return {roster.arrays.index[report.array]: str(report.gateway) for report in named}
 
 
 def tabulate(reports: Sequence[Report], roster: Roster, first_id: int = 0) -> Table:

@@ -86,7 +86,10 @@ class _Cursor:
     def receive_until(self, now_s: float) -> Table:
         if len(new := self.history.receive_until(now_s)):
             self._heard_s, self._next_id, whole = now_s, self._next_id + len(new), self._recording.roster
+            num_known = len(self.roster.arrays)
             _reveal(self.roster.arrays, whole.arrays, new["array"])
+            for array in filter(whole.gateways.__contains__, range(num_known, len(self.roster.arrays))):
+                self.roster.gateways[array] = whole.gateways[array]
             _reveal(self.roster.kinds, whole.kinds, new["kind"])
         return new
 

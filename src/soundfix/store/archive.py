@@ -28,7 +28,7 @@ from soundfix.store.copies import COPY
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.mirrors import ESSENTIALS, by_key, check_mirror, has_mirrors, mirrored
-from soundfix.store.records import Entry
+from soundfix.store.records import DeviceHints, Entry
 from soundfix.store.state import STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
@@ -160,11 +160,18 @@ class Archive:
         return unseal(rows[0][0], State)
 
     def roster(self) -> Roster:
-        """Return the names of the arrays and kinds."""
+        """Return the names of the arrays and kinds, and the arrays' gateways."""
         roster = Roster()
         for arrays, kinds in self._unseal_all("names", tuple[list[str], list[str]]):
             extend_roster(roster, arrays, kinds)
+        for hints in self.hints():
+            roster.gateways.update(hints.gateway)
         return roster
+
+    def hints(self) -> list[DeviceHints]:
+        """Return the changes of gateways and batteries, oldest first. An earlier release stored none."""
+        has_table = self.select("SELECT 1 FROM sqlite_master WHERE name = 'hints'")
+        return self._unseal_all("hints", DeviceHints) if has_table else []
 
     def settings(self) -> dict[str, Setting]:
         """Return every setting by its key."""

@@ -25,6 +25,7 @@ from soundfix.store.archive import (
 )
 from soundfix.store.archive_writer import (
     COPIES_TABLE,
+    HINTS_TABLE,
     SCHEMA,
     ArchiveWriter,
     install,
@@ -83,9 +84,9 @@ def check_archive(path: Path, *, whole: bool = False) -> int:
     """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
     with _blaming_the_file(), contextlib.closing(Archive(path)) as archive, archive.snapshot():
         has = "SELECT 1 FROM sqlite_master WHERE name LIKE ?"
-        names = ("late%", "copies%", "departures%")
-        has_late_index, has_copies, has_departures = (bool(archive.select(has, name)) for name in names)
-        if missing := _columns(has_late_index, has_copies, has_departures) - set(archive.select(_COLUMNS)):
+        names = ("late%", "copies%", "departures%", "hints%")
+        has_late_index, has_copies, *has_others = (bool(archive.select(has, name)) for name in names)
+        if missing := _columns(has_late_index, has_copies, *has_others) - set(archive.select(_COLUMNS)):
             raise ArchiveDamaged(f"the schema of {min(missing)[0]} is wrong")
         state = archive.state()
         archive.roster()
@@ -131,7 +132,7 @@ def _blaming_the_file() -> Iterator[None]:
 
 @functools.cache
 def _columns(
-    has_late_index: bool, has_copies: bool, has_departures: bool
+    has_late_index: bool, has_copies: bool, has_departures: bool, has_hints: bool
 ) -> frozenset[tuple[str, int, str, int]]:
     with contextlib.closing(sqlite3.connect(":memory:")) as db:
         db.executescript(SCHEMA)
@@ -141,6 +142,8 @@ def _columns(
             db.execute(COPIES_TABLE)
         if has_departures:
             db.execute(DEPARTURES_TABLE)
+        if has_hints:
+            db.execute(HINTS_TABLE)
         return frozenset(db.execute(_COLUMNS))
 
 

@@ -62,6 +62,7 @@ CREATE INDEX events_by_incident ON events (incident, time_us);
 COMMIT;
 """
 COPIES_TABLE = "CREATE TABLE IF NOT EXISTS copies (key INTEGER PRIMARY KEY, block BLOB NOT NULL)"
+HINTS_TABLE = "CREATE TABLE IF NOT EXISTS hints (block BLOB NOT NULL)"
 # One statement for all the lines: a call for each would contend with the event loop for Python's lock.
 _INDEX_EVENTS = f"""
 INSERT INTO events (id, revisions, {", ".join(INDEX_COLUMNS)})
@@ -196,6 +197,10 @@ class ArchiveWriter:
             execute(
                 "INSERT INTO marks VALUES (?, ?)", [changes.state.next_report_id, pack_table(changes.marks)]
             )
+        if changes.hints_are_whole:
+            execute("DELETE FROM hints")
+        if changes.hints:
+            execute("INSERT INTO hints VALUES (?)", [seal(changes.hints)])
         if changes.lines:
             self._extend(_LINES, changes.lines[0].cursor, [line.entry for line in changes.lines])
             note_departures(self._db, changes.lines)
@@ -274,6 +279,7 @@ def _upgrade(db: sqlite3.Connection) -> None:
     num_indexed(db)  # makes its tables
     db.execute(COPIES_TABLE)
     db.execute(DEPARTURES_TABLE)
+    db.execute(HINTS_TABLE)
     add_mirrors(db)
 
 

@@ -22,12 +22,13 @@ from numpy.typing import NDArray
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS, REPORT, Roster
-from soundfix.model.tables import recast, widened
+from soundfix.model.tables import recast
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.site.storage.repeats import REPEAT, UNSURE, Repeats, among, first_copies
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.copies import COPY, Original, not_in_reserve, originals_of
+from soundfix.store.last_heard import LastHeard
 from soundfix.store.recent import RecentCopies, RecentReports
 from soundfix.store.records import (
     CALIBRATOR,
@@ -66,7 +67,6 @@ from soundfix.store.senders import (
 )
 from soundfix.store.settings import TOKEN_PREFIX, decode_token, token_id_of
 from soundfix.store.state import (
-    LAST_HEARD,
     NOBODY,
     STORED_MARK,
     Changes,
@@ -99,6 +99,8 @@ class Outcome:
     """By sender and array: why its token did not let those reports in."""
     over_quota: set[tuple[str, str]] = field(default_factory=set)
     """The senders and new arrays for which a quota had no room."""
+    gateways: dict[int, str] = field(default_factory=dict)
+    """By array: those that it changed."""
     lines: list[Committed] = field(default_factory=list)
     regions: list[RegionState] | None = None
     replaced: Setting | None = None
@@ -118,10 +120,11 @@ class Ledger:
         self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
         self._marks_id, marks = archive.marks()
         self._repeats = Repeats(marks)
-        self._last_heard = np.zeros(0, LAST_HEARD) if marks is None else recast(marks, LAST_HEARD)
+        self._last_heard = LastHeard(self.roster, marks, archive.hints())
+        self.changed_hints = self._last_heard.news_in
         since_marks = archive.reports_by_id(self._marks_id, self.state.next_report_id)
         self._repeats.note(since_marks := without_withdrawn(since_marks, ()))
-        self._note_heard(since_marks)
+        self._last_heard.note(since_marks)
         for name in read_all(self.settings, SENDER_PREFIX, str):
             self.roster.senders.add(name)
         self._token_keys: dict[str, str] = {}
@@ -138,8 +141,8 @@ class Ledger:
 
     @property
     def last_heard(self) -> Table:
-        """A `LAST_HEARD` for each array of the roster."""
-        return self._last_heard[: len(self.roster.arrays)]
+        """`LastHeard.rows`, one for each array of the roster."""
+        return self._last_heard.rows
 
     def begin_entry(self, position: int, entry: bytes) -> list[Record]:
         """Move on to the log's next entry, and return the records to `apply`."""
@@ -186,11 +189,12 @@ class Ledger:
         stop_id = self.state.next_report_id
         changes.arrays = self.roster.arrays.names[num_arrays:]
         changes.kinds = self.roster.kinds.names[num_kinds:]
+        changes.hints, changes.hints_are_whole = self._last_heard.take_unstored()
         if stop_id > first_id:
             changes.reports = self.reports.by_id(first_id, stop_id)
         if stop_id >= self._marks_id + _MARKS_EVERY:
             marks = recast(self._repeats.marks(len(self.roster.arrays)), STORED_MARK)
-            marks[["received_s", "sender"]] = self.last_heard
+            marks[["received_s", "sender"]] = self.last_heard[["received_s", "sender"]]
             self._marks_id, changes.marks = stop_id, marks
         self._taken = stop_id, len(self.roster.arrays), len(self.roster.kinds)
         return changes
@@ -233,6 +237,7 @@ class Ledger:
         arrays, kinds = record.arrays, record.kinds
         if isinstance(record, GuardedReports):
             table["age_s"] = record.ages_s or 0.0
+            table["id"] = np.arange(len(table))  # Until a row is appended, this is its place in the record.
             table = self._permitted(record, table, outcome)
             # A name that only refused rows have must not enter the roster.
             arrays, kinds = _in_use(arrays, table["array"]), _in_use(kinds, table["kind"])
@@ -250,8 +255,12 @@ class Ledger:
         if not new.all():
             table, repeated = table[new], table[~new]
         self.state.received_s = max(self.state.received_s, record.received_s)
+        if isinstance(record, GuardedReports) and record.hints:
+            outcome.gateways = self._last_heard.note_hints(
+                record.hints, dict(table[["id", "array"]].tolist())
+            )
         self._append(table)
-        self._note_heard(table)
+        self._last_heard.note(table)
         self._note_returns(arrays)
         outcome.reports = table
         if isinstance(record, GuardedReports) and (len(repeated) or record.copies):
@@ -345,16 +354,9 @@ class Ledger:
     def _numbers_of(self, arrays: list[str]) -> list[int]:
         return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))
 
-    def _note_heard(self, reports: Table) -> None:
-        if len(self._last_heard) < len(self.roster.arrays):
-            self._last_heard = widened(self._last_heard, 2 * len(self.roster.arrays))
-        arrays = reports["array"].astype(np.intp)
-        for name in ("received_s", "sender"):
-            self._last_heard[name][arrays] = reports[name]
-
     def _heard_s(self, array: str) -> float:
         number = self.roster.arrays.index.get(array)
-        return -math.inf if number is None else float(self._last_heard["received_s"][number])
+        return -math.inf if number is None else float(self.last_heard["received_s"][number])
 
     def _note_returns(self, arrays: list[str]) -> None:
         for array in filter(self._retired_s.__contains__, arrays):

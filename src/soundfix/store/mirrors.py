@@ -31,7 +31,13 @@ _EVENT_COLUMNS = {
     "events_by_time": "time_us, id, revisions, retracted, kind, incident, frame, region, x, y, lat, lon",
     "events_by_incident": "incident, time_us, id, revisions, retracted, kind",
 }
-ESSENTIALS = {"state": "block", "names": "block", "settings": "block", "marks": "stop_id, block"}
+ESSENTIALS = {
+    "state": "block",
+    "names": "block",
+    "settings": "block",
+    "marks": "stop_id, block",
+    "hints": "block",
+}
 """The tables that are kept twice, each with the columns that its index `TABLE_twin` holds."""
 _NAMED_INDEX = re.compile(
     r"INDEXED BY (?:(events_by_\w+)|sqlite_autoindex_(\w+)_1)|(events)( AS \w+)? NOT INDEXED"

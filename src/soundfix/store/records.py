@@ -23,6 +23,7 @@ from soundfix.store.versions import FORMAT, check_format
 PART_BYTES = 256 * 1024
 # Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
 _TICKS_PER_S = 1024
+_LONG_LIST = 0xDC  # In MessagePack, this byte and two of length open a list of 16 items or more.
 REPORTS_FIELD = b',"reports":'
 
 SeatName = Literal["leader", "calibrator"]
@@ -122,6 +123,17 @@ class Regained(msgspec.Struct, array_like=True, frozen=True):
     arrays: list[str]
 
 
+class DeviceHints(msgspec.Struct, array_like=True):
+    """Gateways and batteries that have changed: by row in a record, and by array in the archive."""
+
+    gateway: dict[int, str] = {}
+    battery_percent: dict[int, float] = {}
+    battery_v: dict[int, float] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self.gateway or self.battery_percent or self.battery_v)
+
+
 class GuardedReports(Reports, tag=9, kw_only=True):
     """The ledger leaves out the rows that their sender's token, as it then stands, may not bring."""
 
@@ -133,6 +145,7 @@ class GuardedReports(Reports, tag=9, kw_only=True):
     regained: dict[str, Regained] = {}
     ages_s: list[float] = []
     """The rows' `age_s`, if any has one."""
+    hints: DeviceHints | None = None
 
 
 class Claim(_Record, tag=3):
@@ -227,8 +240,8 @@ def encode_record(record: Record) -> bytes:
 
 
 def kind_of(record: bytes) -> type[Record]:
-    """Return an encoded record's type, without decoding it. Its tag follows the byte that opens the list."""
-    return _KINDS[record[1]]
+    """Return an encoded record's type, without decoding it. Its tag follows the list's header."""
+    return _KINDS[record[3 if record[0] == _LONG_LIST else 1]]
 
 
 def needs_guard(record: Record) -> bool:

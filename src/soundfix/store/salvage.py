@@ -35,7 +35,7 @@ from soundfix.store.epochs import pack_calibration
 from soundfix.store.ledger import is_guarded
 from soundfix.store.log import Entry as LogEntry
 from soundfix.store.mirrors import ESSENTIALS
-from soundfix.store.records import Entry, decode_outline
+from soundfix.store.records import DeviceHints, Entry, decode_outline
 from soundfix.store.state import Changes, Committed, State
 
 
@@ -51,6 +51,12 @@ class Lost:
 
 class DamagedArchive(Archive):
     """Reads each table that is kept twice from whichever copy is sound."""
+
+    def hints(self) -> list[DeviceHints]:
+        """Return none if both copies are damaged, since the arrays' next reports bring them again."""
+        with contextlib.suppress(ArchiveDamaged):
+            return super().hints()
+        return []
 
     def essential(self, table: str) -> list[Any]:
         """Return the rows of a table that is kept twice. A copy that has lost some gives way to the other."""
@@ -101,6 +107,8 @@ def _copy_essentials(source: Archive, writer: ArchiveWriter, db: sqlite3.Connect
     state, roster = source.state(), source.roster()
     writer.write(Changes(state, roster.arrays.names, roster.kinds.names, settings=source.settings()))
     db.executemany("INSERT INTO marks VALUES (?, ?)", source.essential("marks"))
+    for hints in source.hints():
+        writer.write(Changes(state, hints=hints))
     return state
 
 

@@ -11,7 +11,7 @@ from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import extended
 from soundfix.site.storage.history import Head
 from soundfix.site.storage.repeats import MARK
-from soundfix.store.records import CALIBRATOR, LEADER, Entry, SeatName
+from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, Entry, SeatName
 
 NOBODY = 0
 
@@ -139,6 +139,9 @@ class Changes:
     """`COPY` rows."""
     marks: Table | None = None
     """Now and then, a `STORED_MARK` for each array, as of the last report."""
+    hints: DeviceHints = field(default_factory=DeviceHints)
+    hints_are_whole: bool = False
+    """Otherwise they are those that have changed."""
     lines: list[Committed] = field(default_factory=list)
     calibrations: list[tuple[int, bool, bytes]] = field(default_factory=list)
     """Epoch, whether it is a key frame, and block."""

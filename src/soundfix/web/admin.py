@@ -7,17 +7,18 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
 from soundfix.model.report import Roster
-from soundfix.site.epochs.calibration_lines import ArrayLine, calibration_lines
-from soundfix.site.epochs.live_lines import Present, live_lines
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import StoredEpoch
 from soundfix.web import params
+from soundfix.web.arrays import in_pieces, live_arrays
 from soundfix.web.calls import SERVICE, Calls, read_json, reply
 from soundfix.web.downloads import download
 
 _JSON_LINES = "application/x-ndjson"
+
+_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Overlay(msgspec.Struct, forbid_unknown_fields=True):
@@ -35,8 +36,8 @@ class Shelf:
     """What this node keeps in memory for the operator's view."""
 
     overlay: Overlay = field(default_factory=Overlay)
-    calibration: tuple[int, dict[str, bytes]] = field(default_factory=lambda: (0, {}))
-    """The epoch last asked for, and its lines by array."""
+    calibration: tuple[int, bytes] = (0, b"")
+    """The epoch last asked for, and its lines."""
 
 
 SHELF = web.AppKey("shelf", Shelf)
@@ -57,49 +58,32 @@ _CALIBRATION_QUERY = {
 
 
 @calls.add("GET /v1/calibration", "admin", gives=_JSON_LINES, query=_CALIBRATION_QUERY)
-async def get_calibration(request: web.Request) -> web.Response:
+async def get_calibration(request: web.Request) -> web.StreamResponse:
     """Get one epoch, a line for each array. Epoch 0 has no lines, unless they are live."""
     service, number = request.app[SERVICE], params.count_of(request, "epoch")
     live = params.choice_of(request, "live", ("false", "true")) == "true"
     if live and number is not None:
         raise InputError("`live` is of the epoch in force, so leave `epoch` out")
+    if live:
+        arrays = await live_arrays(service)
+        pieces = in_pieces(arrays, await asyncio.to_thread(arrays.find))
+        return await download(
+            request, (_encode_lines(lines) async for lines in pieces), _JSON_LINES, "calibration.jsonl"
+        )
     epoch = await service.calibration(number)
     if epoch is None:
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
-    body = b"".join((await encoded_lines(request.app, epoch)).values())
-    if live:
-        now = await present(service)
-        body = await asyncio.to_thread(_encode_live, epoch, body, now)
+    shelved, body = request.app[SHELF].calibration
+    if shelved != epoch.number:
+        body = await asyncio.to_thread(_encode_epoch, epoch, service.roster)
+        request.app[SHELF].calibration = epoch.number, body
     return web.Response(body=body, content_type=_JSON_LINES)
 
 
-async def encoded_lines(app: web.Application, epoch: StoredEpoch) -> dict[str, bytes]:
-    """Return an epoch's lines by array, each with its line end."""
-    number, lines = app[SHELF].calibration
-    if number != epoch.number:
-        lines = await asyncio.to_thread(_encode_epoch, epoch, app[SERVICE].roster)
-        app[SHELF].calibration = epoch.number, lines
-    return lines
-
-
-async def present(service: Service) -> Present:
-    """Return what is known of the arrays now, in a form that another thread may read."""
-    ties = (await service.ties.in_force()).rows
-    heard_s, verdicts = service.last_heard()
-    counted = ~service.census.absent()[: len(heard_s)]
-    return Present(service.roster.arrays.names, heard_s.copy(), counted, verdicts, ties)
-
-
-def _encode_live(epoch: StoredEpoch, encoded: bytes, now: Present) -> bytes:
-    lines = msgspec.json.Decoder(ArrayLine).decode_lines(encoded)
-    return msgspec.json.Encoder().encode_lines(live_lines(epoch.number, epoch.published_s, lines, now))
-
-
-def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> dict[str, bytes]:
-    lines = calibration_lines(
-        epoch.number, epoch.published_s, epoch.calibration, roster, widened=epoch.widened
+def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
+    return _encode_lines(
+        calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster, widened=epoch.widened)
     )
-    return {line.array: msgspec.json.encode(line) + b"\n" for line in lines}
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

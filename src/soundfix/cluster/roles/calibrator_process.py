@@ -24,6 +24,7 @@ from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.calibration import NO_ROW, Calibration, Refusal
 from soundfix.model.report import Roster
+from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.feed.withdrawals import before_awaited, without_withdrawn
 from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
@@ -72,6 +73,8 @@ class CalibratorHost:
             self._progress.discard()
         saved: _Work | None = self._progress.load(self._workers) if prepare.reread else None
         remaining = with_places_forgotten(stored, self._archive, prepare.exclude.withdrawals)
+        if remaining is not stored:
+            remaining = with_state_times(remaining, stored, state.received_s)
         if (
             saved
             and remaining is stored
@@ -165,7 +168,7 @@ class CalibratorHost:
             _logger.warning("%s", warning)
         self._unfit.update(outcome.unfit)
         if outcome.calibration is not None:
-            found = work.shortlist.for_site(outcome.calibration)
+            found = with_state_times(work.shortlist.for_site(outcome.calibration), work.newest, read_s)
             work.newest = dataclasses.replace(found, forgotten=work.newest.forgotten)
         if not work.newest.frames or _num_placed(work.newest) > _GROWTH * _num_placed(work.committed):
             work.grew_s = request.now_s
@@ -186,6 +189,7 @@ class CalibratorHost:
         work, stop_id = self._work, self._archive.state().next_report_id
         roster = self._archive.roster()
         extend_roster(work.roster, roster.arrays.names, roster.kinds.names)
+        work.roster.gateways.update(roster.gateways)
         for first_id in range(work.next_id, stop_id, _SLICE_REPORTS):
             stored = self._archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
             settled = before_awaited(stored, withdrawals, request.awaited_since_s)

@@ -80,6 +80,7 @@ class CoreRole:
         self._post = post
         self._worker: Worker | None = None
         self._num_arrays = self._num_kinds = self._sent_id = self._read_id = 0
+        self._unsent_gateways: dict[int, str] = {}
         self._pulse = Pulse(0, 0, {})
         self._pulsed_s = self._sent_s = -math.inf
         self._worked_s = time.monotonic()
@@ -186,7 +187,9 @@ class CoreRole:
             _logger.error("the core keeps crashing, so reports before number %d go to the backfill", stop_id)
         path, names = str(self._replica.archiver.path), (roster.arrays.names, roster.kinds.names)
         self._exclude = self._exclusions()
-        worker.send(Begin(self._presence.name, path, status, *names, masked_id, held, self._exclude))
+        worker.send(
+            Begin(self._presence.name, path, status, *names, masked_id, held, self._exclude, roster.gateways)
+        )
         self._worker, self._sent_id, self._read_id = worker, status.archived_id, status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
         self._send_ties()
@@ -206,7 +209,8 @@ class CoreRole:
             self._steps += ((self._pulsed_s, step) for step in message.steps)
             self._changed.set()
 
-    def _observe(self, record: Record, _: Outcome) -> None:
+    def _observe(self, record: Record, outcome: Outcome) -> None:
+        self._unsent_gateways |= outcome.gateways
         if isinstance(record, CalibrationPart):
             self._replica.archiver.hurry()
         elif isinstance(record, Feed):
@@ -242,7 +246,15 @@ class CoreRole:
         arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
         if len(rows) or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
-            self._worker.send(Heard(rows.tobytes(), arrays[self._num_arrays :], kinds[self._num_kinds :]))
+            self._worker.send(
+                Heard(
+                    rows.tobytes(),
+                    arrays[self._num_arrays :],
+                    kinds[self._num_kinds :],
+                    self._unsent_gateways,
+                )
+            )
+            self._unsent_gateways = {}
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
 
     def _send_ties(self) -> None:

@@ -59,6 +59,7 @@ class CoreHost:
         self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
         extend_roster(self._roster, begin.arrays, begin.kinds)
+        self._roster.gateways.update(begin.gateways)
         self._history = ArchiveHistory(
             Path(begin.archive), Archive(Path(begin.archive)), begin.status.archived_id, begin.masked_id
         )
@@ -121,6 +122,7 @@ class CoreHost:
         match message:
             case Heard():
                 extend_roster(self._roster, message.arrays, message.kinds)
+                self._roster.gateways.update(message.gateways)
                 self._history.reports.add(message.rows)
                 self._unheard += message.rows
             case Status():

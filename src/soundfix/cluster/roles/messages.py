@@ -102,6 +102,7 @@ class Begin(_Message):
     holds_backfill: bool
     """Whether even the backfill must wait, because its sounds may be what crashes the core."""
     exclude: Exclude
+    gateways: dict[int, str] = {}
 
 
 class Heard(_Message):
@@ -110,6 +111,8 @@ class Heard(_Message):
     rows: bytes
     arrays: list[str]
     kinds: list[str]
+    gateways: dict[int, str] = {}
+    """By array: those that have changed."""
 
 
 class Lead(_Message):

@@ -45,6 +45,9 @@ class Shortlist:
         self._deliveries[[index[name] for name in self.tied if name in index]] += _LEAST_DELIVERIES
         heard = np.unique(reports["array"])
         self._add(heard[self._deliveries[heard] >= _LEAST_DELIVERIES])
+        for array, number in zip(heard.tolist(), self._numbering.of(heard).tolist(), strict=True):
+            if number != UNNUMBERED and array in self._site.gateways:
+                self.roster.gateways[number] = self._site.gateways[array]
         return self._numbering.reports(reports.compress(self._numbering.of(reports["array"]) != UNNUMBERED))
 
     def for_site(self, calibration: Calibration) -> Calibration:

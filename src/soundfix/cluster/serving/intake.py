@@ -351,6 +351,8 @@ class Intake:
             record = pack_reports(draft[new], names, self._clock(), checked_id)
             record.num_absent, record.regained = admission.num_absent, admission.regained
             record.room, record.num_known, record.copies = admission.room, admission.num_known, copies
+            are_old = lane is self._backlog and not self._has_recent(reports)
+            record.hints = replica.ledger.changed_hints(itertools.compress(reports, new), are_old) or None
             outcome = await replica.commit(record)
         num_stored = 0 if outcome.reports is None else len(outcome.reports)
         self._metrics.reports.labels("stored").inc(num_stored)

@@ -108,10 +108,14 @@ function whyOf({ array, state, reason, refusal }, { silent, all_quiet: allQuiet 
 }
 
 function factsOf(line) {
+  const { battery_percent: percent, battery_v: volts } = line;
   const changes = (line.changes ?? []).map((change) => `${moment(change.time)}: ${describeChange(change)}`);
   return {
     State: [line.state, WHY[line.reason]].filter(Boolean).join(". "),
+    Since: line.state_since && moment(line.state_since),
     "Last heard": line.last_heard && moment(line.last_heard),
+    Gateway: line.gateway,
+    Battery: [percent !== undefined && `${percent}%`, volts !== undefined && `${volts} V`].filter(Boolean).join(", "),
     [line.at_tie ? "Its tie" : "Place"]: line.ellipse
       ? `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}`
       : "Not known",
