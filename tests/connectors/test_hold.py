@@ -14,6 +14,7 @@ from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.connectors import hold
 from soundfix.connectors.hold import HOLD_FILE
 from soundfix.connectors.uplinks import Arrival, Uplinks
+from soundfix.model.report import Roster
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import Uplink, UplinkFile
@@ -26,6 +27,8 @@ TOKENS = [Token("gateway", "device", "", 0.0)]
 
 class Service:
     """Stores the reports of the sender's own arrays, unless they are flooding."""
+
+    roster = Roster()
 
     def __init__(self, ready=True, flooding=(), tokens=TOKENS):
         self.ready, self.flooding, self._tokens = ready, frozenset(flooding), tokens
