@@ -1,8 +1,10 @@
-# Old shots are read across a slight step when they are solved again (open)
+# Old shots were read across a slight step when they were solved again
 
 - **Found by** `python -m bench.any_order --first-seed 7190 --seeds 1`, one world of 200. Release 0.5.0 does the same.
-- **How it shows.** All clocks step forward by 2.5 s, three seconds before days of silence. Four days later a withdrawal of all reports is cancelled, so the first 500 s are solved again.
-  Then 494 shots are dated 2.5 s early, and 421 of them stand twice. All but one of those lines hold the true time within their bounds.
-- **Likely cause, not traced.** The step passes for drift, so today's clock rows reach back over it. `site/backfill/past_calibration.py` takes an older epoch's line only where today's agrees, which holds for some arrays and not for others.
-- **Not tried.** Those reports came live, so their receipts could choose between the two lines.
-- **Test.** None in the suite, since the world takes over a minute.
+- **How it showed.** All clocks step forward by 2.5 s, three seconds before days of silence. Four days later a withdrawal of all reports is cancelled, so the first 500 s are solved again.
+  Then 497 shots were dated 2.5 s early, and 425 stood twice.
+- **Wrong guess.** We thought that the step passed for drift. The epochs showed that one of them, at 12,700 s, moved every clock's whole past by 2.56 s at once.
+- **Cause.** The check of site time saw the new lag in heartbeats. `lag_began` sought its start among the reports of sounds alone, and found none with the lag. A lag with no start was taken to have always been there.
+  Later, the clocks that had grown vague took an older epoch's line for the past and the sharp ones did not, which made the copies.
+- **Fix.** If most reports that are held came promptly by the clocks as they are, the lag began after them. It is then mended as a step, which leaves the past alone. That world now has no fault on the way or at the end.
+- **Test.** Seed 7190 in `tests/site/test_any_order_hard_worlds.py`. Four smaller cases, with the calibrator alone, did not show the bug.

@@ -18,8 +18,5 @@ def test_shots_of_the_four_seconds_that_the_clocks_showed_twice_stand_once_and_w
     assert all(abs(time_s - 919) < 4 for time_s in assert_is_right(305, may_be_misdated=6))
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/old-shots-read-across-a-slight-step.md"
-)
-def test_a_world_in_which_hundreds_of_shots_stay_doubled_ends_right():
+def test_a_step_that_only_heartbeats_show_leaves_the_shots_before_it_as_they_were():
     assert_is_right(7190)

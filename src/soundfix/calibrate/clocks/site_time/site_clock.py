@@ -63,16 +63,34 @@ def live_lag_s(
 
 
 def lag_began(arrays: Mask, shift_s: float, working_map: WorkingMap, intake: Intake) -> Table | None:
-    """Return the first of some arrays' reports with their present lag, if those before had none."""
+    """Return the first of some arrays' deliveries with their present lag, if the reports before had none."""
     reports = intake.of(arrays, 0, _DATING_REPORTS * int(arrays.sum()))
     delay_s = reports["received_s"] - read_without_pins(reports, working_map.clocks)[1]
     live = np.isfinite(delay_s) & intake.leads.are_held(reports)
-    if not live.any():
+    if live.any():
+        # As a share of the lag: 0 for a report that has it, and 1 for one from before.
+        shares = (np.median(delay_s[live][-int(arrays.sum()) :]) - delay_s) / shift_s
+        before = np.cumsum((np.abs(shares - 1) < 0.5).astype(np.int64) - (np.abs(shares) < 0.5))
+        if before.max() > max(_LEAST_BEFORE, before[-1]):
+            return reports[before.argmax() + 1 :][:1]
+    # If the sounds' reports came promptly by the clocks as they are, only heartbeats have shown the lag.
+    late_s = delay_s - _SHORTEST_DELAY_S - working_map.radio.excess_s
+    prompt = np.abs(late_s) < min(intake.leads.tolerance_s, abs(shift_s) / 2)
+    if prompt.sum() <= max(_LEAST_BEFORE, len(reports) / 2):
         return None
-    # As a share of the lag: 0 for a report that has it, and 1 for one from before.
-    shares = (np.median(delay_s[live][-int(arrays.sum()) :]) - delay_s) / shift_s
-    before = np.cumsum((np.abs(shares - 1) < 0.5).astype(np.int64) - (np.abs(shares) < 0.5))
-    return reports[before.argmax() + 1 :][:1] if before.max() > max(_LEAST_BEFORE, before[-1]) else None
+    return _first_after(reports[-1:], intake.leads.holds[arrays])
+
+
+def _first_after(last: Table, holds: Table) -> Table:
+    """Return a row with the id and receipt at which the first of some holds began after a report.
+
+    If none did, they are those of the moment after it.
+    """
+    first, holds = last.copy(), holds[holds["first_id"] > last["id"]]
+    first["id"] += 1
+    if len(holds):
+        first["id"], first["received_s"] = holds["first_id"].min(), holds["first_received_s"].min()
+    return first
 
 
 def lag_s(
