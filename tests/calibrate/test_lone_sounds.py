@@ -10,7 +10,7 @@ from soundfix.simulator.scenario import SCENARIOS
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.calibrate.driving import Drive, grove
 from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import steps_of
+from tests.calibrate.test_clock_steps import feed_of, steps_of
 
 WORLD = grove(1, 1500.0)
 HEARTBEAT_S = SCENARIOS["grove"].heartbeat_s
@@ -84,11 +84,16 @@ def test_a_sound_that_waited_in_a_gateways_queue_keeps_its_time(gap_s):
     assert_no_clock_is_changed(troubles, 690)
 
 
-def errors_of_a_queued_sound_s(troubles, until_s):
+def with_a_queued_sound(troubles):
     """There is no other sound until 845 s."""
     troubles = quiet(troubles).hush(500, 800, heartbeats=False)
     queued = troubles.order[np.abs(troubles.made_s[troubles.order] - 450) < 150]
     troubles._reports["received_s"][queued] = WORLD.header.start + 600 + 0.2 * np.arange(len(queued))
+    return troubles
+
+
+def errors_of_a_queued_sound_s(troubles, until_s):
+    troubles = with_a_queued_sound(troubles)
     return np.abs(troubles.errors_s(Drive(WORLD, troubles.reports).until(until_s).last, 300, 600))
 
 
@@ -105,6 +110,26 @@ def errors_of_a_queued_sound_s(troubles, until_s):
 def test_a_queued_sound_from_arrays_that_have_rebooted_keeps_its_time(arrays, until_s):
     errors_s = errors_of_a_queued_sound_s(Troubles(WORLD).reboot(300, arrays, shows_s=0.0), until_s)
     assert not (errors_s > 1).any() and (errors_s < 1).sum() >= 5
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_sound_that_may_be_of_a_queue_or_of_a_step_has_bounds_that_hold_its_time(is_queued):
+    """These are the two cases above in which nothing tells the right `time`."""
+    if is_queued:
+        troubles, until_s = with_a_queued_sound(Troubles(WORLD).reboot(300, shows_s=0.0)), 790
+    else:
+        troubles, until_s = quiet(Troubles(WORLD).step(300, -400.0)), 490
+    reports, origins = troubles.reports, WORLD.origins[troubles.order]
+    feed = feed_of(reports[reports["received_s"] < WORLD.header.start + until_s])
+    made_s = WORLD.events["time_s"][origins["event"]]
+    lines = [
+        each
+        for each in feed
+        if each.report_ids and origins["time_s"][each.report_ids[0]] > WORLD.header.start + 300
+    ]
+    assert lines
+    for line in lines:
+        assert line.location.time_earliest <= made_s[line.report_ids[0]] <= line.location.time_latest
 
 
 def test_a_queued_sound_is_not_dated_by_its_receipts_if_the_clocks_are_set_at_each_boot():

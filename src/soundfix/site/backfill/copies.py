@@ -9,6 +9,7 @@ by the errors that they do not share and by their directions. And an array may h
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from functools import cache
 
 import numpy as np
@@ -46,6 +47,7 @@ _FAR_BOTH_SHARE = 0.4  # no detector is still deaf for a second sound so much la
 _LONGEST_STEP_S = 120.0  # the receipts of a report say on which side of a longer step it was made
 _LEAST_STEPPED = 3  # fewer clocks could make no copy of their own
 _UNNOTICED_S = 900.0  # a step in an outage or among few sounds may be dated this far from its moment
+_LIVE_SHARE = 0.8  # of an event's reports; the radio may have held up the rest
 _MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
 
 _Part = tuple[Location, Table, Epoch]
@@ -88,12 +90,12 @@ def find_copies(
     def epoch(number: int) -> Epoch:
         return Epoch(*next(history.calibrations(number, number + 1), (0, calibration)))
 
+    def part(event: Revision) -> _Part:
+        line = event.location
+        return line, read_reports(event.report_ids, history), epoch(line.solved_epoch or line.epoch)
+
     step_s = _largest_step_s(calibration, since_s, until_s)
-    events = [
-        event.outline()
-        for event in history.events_between(since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
-        if event.location.status == "located" and event.location.sort is None
-    ]
+    events = _bangs_between(history, since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
     points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
     near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
     near |= _pairs_across_steps(events, points, step_s)
@@ -104,12 +106,18 @@ def find_copies(
         if not report_ids.isdisjoint(events[k].report_ids + events[j].report_ids)
         and _may_be_one(events[k], events[j], float(np.hypot(*(points[k] - points[j])[:2])))
     ]
+    found = [
+        (copy, kept)
+        for copy, kept in _pairs_by_receipt(
+            history, [each for each in events if not report_ids.isdisjoint(each.report_ids)]
+        )
+        if _is_late_copy([part(copy), part(kept)], history)
+    ]
     if not pairs:
-        return []
+        return found
     reports = read_reports(
         sorted({each for pair in pairs for event in pair[:2] for each in event.report_ids}), history
     )
-    found = []
     for one, other, is_near, is_lone in pairs:
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
         lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
@@ -120,14 +128,60 @@ def find_copies(
     return found
 
 
+def _bangs_between(history: History, since_s: float, until_s: float) -> list[Revision]:
+    events = history.events_between(since_s, until_s)
+    return [each.outline() for each in events if each.location.status == "located" and not each.location.sort]
+
+
+def _pairs_by_receipt(history: History, events: list[Revision]) -> Iterator[tuple[Revision, Revision]]:
+    """Yield each event that may be dated too early, with any well dated one nearby at its latest time."""
+    events = [
+        each
+        for each in events
+        if (each.location.time_latest or 0.0) - (each.location.time or 0.0) > 2 * _APART_S
+    ]
+    if not events:
+        return
+    box = _MOST_APART_M, _MOST_APART_M, _APART_S
+    points = np.array([(each.location.x, each.location.y, each.location.time_latest) for each in events])
+    tree, latest_s = KDTree(points / box), np.sort(points[:, 2])
+    for span_s in np.split(latest_s, np.flatnonzero(np.diff(latest_s) > 2 * _APART_S) + 1):
+        for other in _bangs_between(history, span_s[0] - _APART_S, span_s[-1] + _APART_S):
+            point = np.array([other.location.x, other.location.y, other.location.time])
+            for k in tree.query_ball_point(point / box, 1.0, np.inf):
+                is_sharper = 2 * _width_s(other.location) < _width_s(events[k].location)
+                if is_sharper and _may_be_one(events[k], other, math.dist(points[k, :2], point[:2])):
+                    yield events[k], other
+
+
+def _is_late_copy(parts: list[_Part], history: History) -> bool:
+    """Return whether the first event's reports are live ones of the second, read across a step of any size.
+
+    They then all seem late by the time between the two, which the reports of a backlog do not.
+    """
+    (line, own, epoch), (kept, _, _) = parts
+    late_s = own["received_s"] - epoch.clock_index.read(own)[1] - ((kept.time or 0.0) - (line.time or 0.0))
+    return bool(
+        np.mean(np.abs(late_s) < _APART_S) >= _LIVE_SHARE
+        and _are_of_one_sound(parts)
+        and _share_heard_twice(parts, history, is_across_step=True) < _BOTH_SHARE
+    )
+
+
+def _are_of_one_sound(parts: list[_Part]) -> bool:
+    """Return whether two events are at one spot, and have many arrays between them but none in common."""
+    arrays = np.concatenate([own["array"] for _, own, _ in parts])
+    disjoint = _LEAST_ARRAYS <= len(arrays) == len(np.unique(arrays))
+    return disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)
+
+
 def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
     """Return which of two events is a copy of the other, if either is."""
     apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
-    reports, is_across_step = joined(parts[0][1], parts[1][1]), near and apart_s > _APART_S
+    is_across_step = near and apart_s > _APART_S
     sigmas_s = [_clock_sigma_s(each) for each in parts] if lone else [0.0, 0.0]
     near |= lone and apart_s < _APART_S + _CLOCK_SIGMAS * max(sigmas_s)
-    disjoint = _LEAST_ARRAYS <= len(reports) == len(np.unique(reports["array"]))
-    if not (near and disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)):
+    if not (near and _are_of_one_sound(parts)):
         return None
     most_share = _FAR_BOTH_SHARE if is_across_step else _BOTH_SHARE
     if _share_heard_twice(parts, history, is_across_step) >= most_share:
@@ -242,7 +296,7 @@ def _share_heard_twice(parts: list[_Part], history: History, is_across_step: boo
     reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
     apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
-    reach_s = _DELIVERY_S + max(apart_s - _APART_S, 0.0)
+    reach_s = _DELIVERY_S + float(np.clip(apart_s - _APART_S, 0.0, _LONGEST_STEP_S))
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
         others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
         others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]

@@ -50,6 +50,7 @@ _AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
 VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
+_BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
 SETTLE_S = Locator.HORIZON_S + 8.0
@@ -178,8 +179,14 @@ def look_round(
         margin = 1 - max(apart_m / reach_m, abs(sound.time_s - line.time) / _SAME_SOUND_S)
         return len(set(good_ids).intersection(sound.report_ids)), margin
 
+    def is_borne_out(sound: Proposal) -> bool:
+        """A withdrawal leaves scraps of many sounds free, and a few of those may fit a place by chance."""
+        return len(sound.report_ids) >= _BEYOND_CHANCE or abs(sound.time_s - (line.time or 0.0)) < _FIT_S / 2
+
     sounds = [
-        each for each in past.sounds_with(chosen, chosen) if (each.sort == Sort.BANG) == (line.sort is None)
+        each
+        for each in past.sounds_with(chosen, chosen)
+        if (each.sort == Sort.BANG) == (line.sort is None) and is_borne_out(each)
     ]
     return max((each for each in sounds if likeness(each) > (0, 0.0)), key=likeness, default=None)
 

@@ -1,0 +1,19 @@
+"""More worlds of `test_any_order.py`, each with a fault that about one world in a hundred had."""
+
+import pytest
+
+from tests.site.test_any_order import assert_is_right
+
+
+def test_a_shot_between_a_reboot_and_a_long_step_stands_once():
+    assert_is_right(7193)
+
+
+def test_a_withdrawal_moves_no_event_onto_the_scraps_of_other_shots():
+    assert_is_right(7196)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/lines-of-two-shots.md")
+@pytest.mark.parametrize("seed", [7129, 7149, 7184])
+def test_no_line_is_made_of_two_shots_that_are_under_a_second_apart(seed):
+    assert_is_right(seed)
