@@ -196,6 +196,7 @@ class Calibrator:
             for heard in (each.trusted() for each in hearings):
                 self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)
+                self._mender.twin_steps.note(heard)
             self._checker.note(hearings, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:

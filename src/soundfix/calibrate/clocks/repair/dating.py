@@ -86,9 +86,11 @@ class StepDater:
         """The arrays with a new clock or more backlog; then when the first and the last were added."""
         self._first_s = self._last_s = -np.inf
 
-    def date(self, now_s: float, effort: Effort) -> None:
-        """Do whatever is due."""
+    def date(self, now_s: float, effort: Effort, dated_ids: Ints) -> None:
+        """Do whatever is due. The ends of the clocks with `dated_ids` are known from sounds, and stay."""
         old, new, sizes_s = _newest_steps(self._working_map)
+        undated = ~np.isin(self._working_map.clocks["id"][old], dated_ids)
+        old, new, sizes_s = old[undated], new[undated], sizes_s[undated]
         self._found_s = {
             each: self._found_s.get(each, now_s) for each in self._working_map.clocks["id"][old].tolist()
         }
