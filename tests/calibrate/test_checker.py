@@ -7,6 +7,7 @@ import pytest
 from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
 from soundfix.calibrate.repair.mend import Mender
 from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
+from soundfix.model.location import SIGMAS_95
 from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
@@ -71,7 +72,7 @@ def test_a_smooth_bend_from_before_a_restart_is_straightened_by_the_first_solve(
     world, good = calibrated_site()
     previous = corrupted(good, "bend 60 m", seed=1)[0]
     assert len(judge(world, previous, START_S)[0]) > 30
-    drive = resume(world, previous, START_S).until(START_S + 180)
+    drive = resume(world, previous, START_S).until(START_S + 90)
     wrong, right = judge(world, drive.last, drive.now_s)
     assert not wrong and len(right) > 0.95 * len(calibrated(good))
 
@@ -217,6 +218,21 @@ def test_a_downpour_that_deafens_every_array_alike_withdraws_nothing():
     reports = in_a_downpour(world, 20, 60)
     drive = Drive(world, reports, good, START_S).until(START_S + 90)
     assert not faults(drive) and fewest_in_use(drive) > 0.9 * len(calibrated(good))
+
+
+@pytest.mark.parametrize(("is_raining", "within_s"), [(False, 20), (True, 45)])
+def test_ellipses_soon_hold_a_smooth_bend(is_raining, within_s):
+    world, good = calibrated_site()
+    previous = corrupted(good, "bend 60 m", seed=1)[0]
+    reports = in_a_downpour(world, 0, 50) if is_raining else world.reports
+    reports = reports[reports["received_s"] > world.header.start + START_S]
+    found = Drive(world, reports, previous, START_S).until(START_S + within_s).last
+    shares = []
+    for each in (previous, found):
+        least_m2 = np.linalg.eigvalsh(present(each, calibrated(each))["shared_covariance_m2"])[:, 0]
+        shares.append(np.mean(np.abs(errors_m(world, each)) < SIGMAS_95 * np.sqrt(least_m2)))
+    assert shares[0] < 0.8 and shares[1] > 0.95
+    assert np.median(SIGMAS_95 * np.sqrt(least_m2)) < 120
 
 
 def widened_after(name, span_s):

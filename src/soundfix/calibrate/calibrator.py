@@ -179,7 +179,7 @@ class Calibrator:
         self._reboots.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
-        unfit, doubts_m = self.name_unfit(), self._checker.suspicion.sigmas_m()
+        unfit, doubts_m = self.name_unfit(), self._checker.doubts_m()
         calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld(), doubts_m)
         return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
 

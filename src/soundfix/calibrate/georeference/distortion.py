@@ -107,9 +107,9 @@ def _mean_detour_m2(positions_m: Floats, neighbours: Ints) -> float:
     return float(np.mean(over_ridges(positions_m, from_m, to_m - from_m, roughness, slope)[0] ** 2))
 
 
-def patches_of(placements: Table) -> Ints:
+def patches_of(placements: Table, fewest: int = _LEAST_PATCHES) -> Ints:
     """Return each placement's patch. A patch is compact, and has no more arrays than hear one sound."""
-    count = max(_LEAST_PATCHES, 2 ** math.ceil(math.log2(len(placements) / _NUM_NEIGHBOURS)))
+    count = max(fewest, 2 ** math.ceil(math.log2(len(placements) / _NUM_NEIGHBOURS)))
     patches = np.zeros(len(placements), np.int64)
     # The tree halves the arrays again and again, and lists them in that order.
     patches[KDTree(placements["position_m"][:, :2], 1).indices] = (

@@ -52,9 +52,9 @@ class SolveScheduler:
         self._hastened: dict[int, float] = {}
         """By frame: the reports an array at which it is refined, if it has not been by then."""
 
-    def refine_soon(self, frame: int) -> None:
-        """Bring a frame's next solve forward. A part of it was wrong, and has been moved only rigidly."""
-        self._hastened[frame] = self._working_map.mean_reports(frame) + _SOON_REPORTS
+    def refine_soon(self, frame: int, num_reports: int = _SOON_REPORTS) -> None:
+        """Bring a frame's next solve forward to so many more reports an array, since it has been wrong."""
+        self._hastened[frame] = self._working_map.mean_reports(frame) + num_reports
 
     def hastened_frames(self) -> set[int]:
         """Return the frames that still wait for such a solve."""

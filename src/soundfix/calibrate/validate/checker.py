@@ -9,6 +9,7 @@
 | A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.   |
 | A linked map locates what a frame cannot    | Its clocks are withdrawn.                                 |
 | A district hears some sounds off time       | Its ellipses are widened for a while.                     |
+| Residuals show a smooth bend                | Its ellipses are widened, and it is solved sooner.        |
 | It is not mended                            | Its placements are ended, and its arrays found afresh.    |
 | It fails a third time                       | They are dropped, and found afresh from then on.          |
 
@@ -32,6 +33,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
+from soundfix.calibrate.validate.bending import Bending
 from soundfix.calibrate.validate.bodies import part, rigid_bodies
 from soundfix.calibrate.validate.findings import Banks, Findings, districts, filled
 from soundfix.calibrate.validate.grouping import MIN_GROUP_ARRAYS
@@ -41,7 +43,7 @@ from soundfix.calibrate.validate.ridges import Verdict, examine
 from soundfix.calibrate.validate.second_opinion import Opinion, second_opinion
 from soundfix.calibrate.validate.suspicion import Suspicion
 from soundfix.calibrate.validate.trials import Window, apart_by_frame, hold_trials
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import find_rows
 
@@ -65,6 +67,7 @@ _STEPPED_SHARE, _MISPLACED_SHARE = 0.15, 0.65
 _STRAINED_M, _STRAINED_RADII = 500.0, 0.9
 _UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
+_UNBENDING_REPORTS = 45  # So many an array allow a solve without the priors from before a restart.
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
 # reports an array, and each time that they have doubled, or have filled the linker's window anew.
 _IDLE_SHARE, _IDLE_REPORTS = 0.1, 45
@@ -89,7 +92,8 @@ class Checker:
             Record(working_map),
         )
         self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
-        self._slumps, self._reshaped, self.suspicion = HitRateCusum(), True, Suspicion(working_map)
+        self._slumps, self._reshaped, self._suspicion = HitRateCusum(), True, Suspicion(working_map)
+        self._bending, self._bent_m = Bending(working_map), np.zeros(0)
         self.is_alert = False
         """Whether a fault is so likely that the next sounds should be heard without delay."""
         self._idle: dict[int, tuple[float, int, int]] = {}
@@ -110,6 +114,18 @@ class Checker:
             )
             self._record.count_strays(heard, trusted)
             self._count_idleness(heard, trusted)
+            self._bending.note(trusted)
+        if any(len(heard.sounds) for heard in hearings):
+            self._answer_bends()
+
+    def doubts_m(self) -> Floats:
+        """Return, by placement, the error on each axis that faults which are not mended yet may give it."""
+        rows, sigmas_m = (
+            self._working_map.arrays["placement"][: len(self._bent_m)],
+            self._suspicion.sigmas_m(),
+        )
+        np.maximum.at(sigmas_m, rows[rows != NO_ROW], self._bent_m[rows != NO_ROW])
+        return sigmas_m
 
     def note_survey(self, heard: Association, trusted: Association, effort: Effort) -> None:
         """Take a survey's last hearing, in place of what its arrays had heard with an earlier map."""
@@ -134,7 +150,7 @@ class Checker:
                 nats = np.maximum(nats, found.strain_nats())
                 self.is_alert |= bool(found.shortfall_nats.max() > _GRAVE_NATS)
                 self._answer(found, effort)
-        self.suspicion.note(nats)
+        self._suspicion.note(nats)
         self._doubt_idle_frames(effort)
         reshaped = may_reshape and self._reshape(now_s)
         if may_reshape:
@@ -198,6 +214,17 @@ class Checker:
             sizes = np.bincount(body, placements["shown"] & (placements["until_s"] == np.inf), 1)
             for each in np.setdiff1d(np.flatnonzero(sizes > 1), sizes.argmax()):
                 self._loosen(rows[body == each], Reason.DETACHED)
+
+    def _answer_bends(self) -> None:
+        """Only a new bend brings a solve forward, since one that a solve has left would outlast the next."""
+        frames, before_m, self._bent_m = (
+            self._working_map.frame_of_arrays(),
+            self._bent_m,
+            self._bending.sigmas_m(),
+        )
+        for frame in np.setdiff1d(frames[self._bent_m > 0], frames[np.flatnonzero(before_m)]).tolist():
+            if frame not in self._solve_scheduler.hastened_frames():
+                self._solve_scheduler.refine_soon(frame, _UNBENDING_REPORTS)
 
     def _answer_slump(self, slump: Slump, effort: Effort) -> None:
         """Rain and birds cause slumps too, but leave no array's reports steadily early or late."""
