@@ -5,6 +5,10 @@
 - **Cause.** A map from ties believed each tie until sounds refuted it, and a quiet forest has few sounds.
 - **Fix.** `tied/checks.py` keeps such an array `unconfirmed` until sounds from four spots fit it, and its ellipse at over 120 m until seven do. It is used meanwhile.
   One of 12 fresh worlds still had an array wrong, for 3.5 hours: it was provisional, and 185 m out with an ellipse of 125 m. See [trusting-ties.md](../trusting-ties.md).
+- **Second cause.** Spots were counted wherever they lay. Sounds from one side cannot tell a station that is too near from one that lags less, or one that is aside from one that is turned.
+- **Second fix.** The fitting sightings must also place the station by themselves, with its lag and heading free: to a sigma of 17 m for `calibrated`, and of 7 m to lose the wide ellipse.
+  In eight worlds with eight more blunders each, two arrays 187 and 303 m out had passed with four or five spots, for up to 41 hours. Their sigmas were 40 to 64 m, against a median of 10 m for right arrays with four spots.
+  Asking for six spots would have caught those two, but it leaves many more right arrays waiting, and six spots can lie on one side too.
 - **Sounds beside such a tie.** Of the lines that used a survey's edge array whose tie was 60 or 150 m out, 6 of 217 missed, against 10 of 207 in 0.5.0.
   Four of the six were among the 28 with no directions and 150 m.
-- **Test.** `test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check` in `tests/site/test_wrong_ties.py`.
+- **Test.** `test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check` in `tests/site/test_wrong_ties.py`, and `tests/calibrate/test_untested_ties.py`.

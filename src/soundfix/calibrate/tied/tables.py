@@ -7,7 +7,7 @@ from soundfix.calibrate.tied.checks import Checks
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.receipts import Receipts, write_lines
 from soundfix.calibrate.tied.stations import present
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
 from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
 from soundfix.model.tables import recast, renumbering
@@ -15,6 +15,10 @@ from soundfix.model.tables import recast, renumbering
 # Sounds take a station's own error out, and leave it that of the mean of about this many ties round it.
 _TIES_SHARED = 10.0
 _TAUGHT_MARGIN = 2.0  # Neighbours learn from the same sounds, so those sounds' errors are not independent.
+# A fix takes its shared error from its nearest array, which may have learned nothing. But it rests on about
+# so many, and the mean of what they have taken over counts by this margin: see journal/quiet-misses.md.
+_HEARERS = 12
+_HEARERS_MARGIN = 4.0
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
@@ -28,12 +32,18 @@ def placements_of(stations: Table, checks: Checks) -> Table:
         placements["region"], fixes_m2 = tied["region"][nearest], np.median(tied["fix_sigma_m"]) ** 2
         learned_m2 = (fixes_m2 - placed["position_sigma_m"] ** 2).clip(0) / _TIES_SHARED
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
-        placements["shared_covariance_m2"] = (bias_m2 + learned_m2 + _TAUGHT_MARGIN * placed["taught_m2"])[
-            :, None, None
-        ] * np.eye(2)
+        shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
+        placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2)
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     placements["provisional"] |= checks.provisional[stations["placed"]]
     return placements
+
+
+def _taught_m2(placed: Table) -> Floats:
+    """Return the variance that a fix beside each station inherits from the sounds that taught its hearers."""
+    places_m, own_m2 = placed["position_m"][:, :2], placed["taught_m2"]
+    near = KDTree(places_m).query(places_m, range(1, min(_HEARERS, len(placed)) + 1))[1]
+    return np.asarray(_TAUGHT_MARGIN * own_m2 + _HEARERS_MARGIN * own_m2[near].mean(axis=1))
 
 
 def clocks_of(stations: Table, receipts: Receipts) -> Table:
