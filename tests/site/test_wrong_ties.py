@@ -46,6 +46,7 @@ def test_no_event_is_left_resting_on_rows_that_have_slipped(tmp_path):
         return sum(any(array in names[30:] for array, _, _ in line["reports"]) for line in located)
 
     assert resting(lines) > 0 and resting({line["event"]: line for line in lines}.values()) == 0
+    assert next(line for line in lines if resting([line]))["unconfirmed"]
     assert json.loads(run("score", tmp_path, tmp_path / "result", "--json"))["misses.final"] <= 0.05
 
 
@@ -61,3 +62,5 @@ def test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_ch
     first = next(line for line in trial.lines("calibration") if line["array"] == wrong.array and "x" in line)
     assert (first["state"], first["reason"]) == ("unconfirmed", "few_sounds")
     assert first["ellipse"]["semi_minor_m"] > 111 and trial.figures["arrays.ever_wrong"] == 0
+    located = [line for line in trial.lines("locations") if line["status"] == "located"]
+    assert located[0]["unconfirmed"]

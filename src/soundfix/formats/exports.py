@@ -38,6 +38,7 @@ EVENT_COLUMNS = (
     "as_published",
     *_BOUNDS,
     "z_unsure",
+    "unconfirmed",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -53,6 +54,7 @@ INCIDENT_COLUMNS = (
     "as_published",
     *_BOUNDS,
     "z_unsure",
+    "unconfirmed",
 )
 ARRAY_COLUMNS = (
     "array",

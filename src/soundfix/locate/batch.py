@@ -11,6 +11,7 @@ from soundfix.locate.fit.beyond import allow_for_distance
 from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.measure import compare, leverage, robust_weights
 from soundfix.locate.fit.mirror import allow_for_mirror
+from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
@@ -184,7 +185,8 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         covariance = sound["covariance_m2"]
         as_bang = allow_for_cracks(track, honest_covariance(scene, memory, track))
         whole = allow_for_distance(scene, memory, track, allow_for_run(scene, memory, track, as_bang))
-        covariance[0, 0], covariance[0, 1], covariance[1, 1] = allow_for_mirror(scene, memory, track, whole)
+        whole = allow_for_misplacement(scene, memory, track, allow_for_mirror(scene, memory, track, whole))
+        covariance[0, 0], covariance[0, 1], covariance[1, 1] = whole
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]

@@ -23,11 +23,12 @@ from soundfix.locate.associate.evidence import count_aimed
 from soundfix.locate.associate.fringe import is_fringe
 from soundfix.locate.associate.receipt_clocks import may_be_displaced
 from soundfix.locate.associate.threshold import odds_to_publish
-from soundfix.locate.associate.volleys import is_on_quiet_site
+from soundfix.locate.associate.volleys import is_on_quiet_site, may_mix_shots
 from soundfix.locate.fit.beyond import allow_for_distance
 from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
 from soundfix.locate.fit.mirror import allow_for_mirror
+from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.mimics import find_cracks_event, may_be_mimic
 from soundfix.locate.sources.onsets import allow_for_run, is_in_beams
@@ -41,6 +42,8 @@ PAIR_WAIT_S = 0.9
 GATHER_S = 1.5
 """Where clocks rest on receipts, a wide first line waits this long for more reports, as alerts carry it."""
 _SHARP_SIGMA_M = 6.0  # It need not wait once its ellipse is within this sigma, which is a semi-major of 15 m.
+# Sound travels about this far between two quick shots. A fix with a greater sigma cannot tell them apart.
+_VAGUE_SIGMA_M = 110.0
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
@@ -156,8 +159,14 @@ def _is_gathering(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a first line should wait, since vague clocks leave it wide and more reports are due."""
     if not is_on_quiet_site(track) or memory.scratch["now_s"] >= track["born_s"] + GATHER_S:
         return False
-    xx, xy, yy = honest_covariance(scene, memory, track)
-    return bool((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy) > _SHARP_SIGMA_M**2 or track["count"] <= _FEW)
+    sigma_m = _major_sigma_m(honest_covariance(scene, memory, track))
+    return bool(sigma_m > _SHARP_SIGMA_M or track["count"] <= _FEW)
+
+
+@kernel
+def _major_sigma_m(covariance: tuple[float, float, float]) -> float:
+    xx, xy, yy = covariance
+    return math.sqrt((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy))
 
 
 @kernel
@@ -183,6 +192,8 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
     if track["count"] == 2:
         return bool(memory.scratch["now_s"] >= track["born_s"] + PAIR_WAIT_S)
     if not can_be_located(memory, track) or may_be_mixture(scene, memory, track):
+        return False
+    if may_mix_shots(memory, track) and _major_sigma_m(_covariance(scene, memory, track)) > _VAGUE_SIGMA_M:
         return False
     return not is_fringe(scene, memory, track)
 
@@ -268,9 +279,13 @@ def _refit(scene: Scene, memory: Memory, line: Record) -> None:
 @kernel
 def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     """Two members get no fix."""
-    covariance = (math.nan, math.nan, math.nan)
-    if line["count"] > 2:
-        covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
-        covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
-        covariance = allow_for_mirror(scene, memory, line, covariance)
+    covariance = _covariance(scene, memory, line) if line["count"] > 2 else (math.nan, math.nan, math.nan)
     revise(memory, number, line, covariance)
+
+
+@kernel
+def _covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
+    """Return xx, xy and yy as they would be published."""
+    covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
+    covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
+    return allow_for_misplacement(scene, memory, line, allow_for_mirror(scene, memory, line, covariance))

@@ -83,6 +83,8 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     z: float | None = None
     z_unsure: bool | None = None
     """True if the frame's arrays are flat, so that `z` may be upside down. Nothing else depends on it."""
+    unconfirmed: bool | None = None
+    """True if it rests on ties that sounds have not borne out. Its ellipse holds if most are right."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None

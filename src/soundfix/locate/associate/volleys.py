@@ -3,7 +3,8 @@
 An array hears every shot of a volley from one direction, and times the gaps on its own clock, which needs no
 calibration. So the reports of one shot all follow their predecessors by the same gap, or by a longer one
 where an array missed a shot. Those of the first shot have no predecessor. Without this, reports of several
-shots fit a place that is hundreds of metres out.
+shots fit a place that is hundreds of metres out. An array that heard only one of the shots has no gap, so a
+vague fix that rests mostly on such arrays gets no line.
 """
 
 import math
@@ -35,13 +36,24 @@ def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
     ):
         return
     listener, time_s, heard["gap_s"] = memory.listeners[heard["array"]], heard["time_s"], math.inf
-    for place in heard_between(listener, time_s - _LONGEST_GAP_S, time_s + _LONGEST_GAP_S):
+    for place in _around(listener, heard):
         other = at(memory.heard, listener["heard"][place % RECENT])
-        gap_s = time_s - other["time_s"]
-        cosine = heard["east"] * other["east"] + heard["north"] * other["north"]
-        if abs(gap_s) > _SHORTEST_GAP_S and cosine > _SAME_WAY:
+        if _may_be_two_shots(heard, other):
+            gap_s = time_s - other["time_s"]
             later = heard if gap_s > 0 else other
             later["gap_s"] = min(later["gap_s"], abs(gap_s))
+
+
+@kernel
+def _around(listener: Record, heard: Record) -> range:
+    return heard_between(listener, heard["time_s"] - _LONGEST_GAP_S, heard["time_s"] + _LONGEST_GAP_S)
+
+
+@kernel
+def _may_be_two_shots(heard: Record, other: Record) -> bool:
+    """Return whether two reports of one array come from one direction, and are not of one shot."""
+    cosine = heard["east"] * other["east"] + heard["north"] * other["north"]
+    return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and cosine > _SAME_WAY)
 
 
 @kernel
@@ -75,8 +87,46 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
 
 
 @kernel
+def may_mix_shots(memory: Memory, track: Record) -> bool:
+    """Return whether a track is of a volley, and its gaps do not show it to be one shot.
+
+    The gaps show that if most of its members lie at the same time from another shot, earlier or later.
+    """
+    if not is_on_quiet_site(track):
+        return False
+    most = 0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        listener = memory.listeners[heard["array"]]
+        for place in _around(listener, heard):
+            other = at(memory.heard, listener["heard"][place % RECENT])
+            if _may_be_two_shots(heard, other):
+                most = max(most, _count_in_step(memory, track, other["time_s"] - heard["time_s"]))
+    return bool(0 < 2 * most <= track["count"])
+
+
+@kernel
+def _count_in_step(memory: Memory, track: Record, later_s: float) -> int:
+    """Return how many members' arrays reported another shot this much later."""
+    count, slack_s = 0, _slack_s(track)
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        listener, due_s = memory.listeners[heard["array"]], heard["time_s"] + later_s
+        for place in heard_between(listener, due_s - slack_s, due_s + slack_s):
+            if _may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
+                count += 1
+                break
+    return count
+
+
+@kernel
+def _slack_s(track: Record) -> float:
+    return _GAP_SLACK_S + 3 * math.sqrt(track["onset_var"])
+
+
+@kernel
 def _is_same(track: Record, gap_s: float) -> bool:
-    return bool(abs(gap_s - track["gap_s"]) < _GAP_SLACK_S + 3 * math.sqrt(track["onset_var"]))
+    return bool(abs(gap_s - track["gap_s"]) < _slack_s(track))
 
 
 @kernel

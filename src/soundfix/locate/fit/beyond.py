@@ -44,7 +44,7 @@ def allow_for_distance(
     # The map's error moves the arrays with the fix, and so leaves the range as it is.
     map_xx, map_xy, map_yy = map_covariance(scene, line)
     range_var = max((xx - map_xx) * x * x + 2 * (xy - map_xy) * x * y + (yy - map_yy) * y * y, 0.0)
-    share = _ramp(resultant, _RESULTANTS) * _ramp(math.sqrt(range_var) / range_m, _VAGUENESS)
+    share = ramp(resultant, _RESULTANTS) * ramp(math.sqrt(range_var) / range_m, _VAGUENESS)
     along = share * min(_RANGE_EXCESS * range_var, _MOST_SIGMA_M**2)
     across = share * (_BLUR_RAD * (range_m + math.sqrt(along))) ** 2
     return (
@@ -55,5 +55,6 @@ def allow_for_distance(
 
 
 @kernel
-def _ramp(value: float, ends: tuple[float, float]) -> float:
+def ramp(value: float, ends: tuple[float, float]) -> float:
+    """Return a share that rises evenly from 0 to 1 between two values."""
     return min(max((value - ends[0]) / (ends[1] - ends[0]), 0.0), 1.0)

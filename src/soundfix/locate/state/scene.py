@@ -104,7 +104,12 @@ POST = np.dtype(
 
 # A region, with what the kernels need to know of its frame.
 _SCALED_REGION = extended(
-    REGION, ("stretch_sigma", "f8"), ("middle_m", "f8", 2), ("air_lasts_s", "f8"), ("by_receipts", "?")
+    REGION,
+    ("stretch_sigma", "f8"),
+    ("middle_m", "f8", 2),
+    ("air_lasts_s", "f8"),
+    ("by_receipts", "?"),
+    ("is_surveyed", "?"),
 )
 
 
@@ -131,6 +136,7 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
         frame = calibration.frames[region["frame"]]
         region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m
         region["air_lasts_s"], region["by_receipts"] = frame.air_lasts_s, frame.by_receipts
+        region["is_surveyed"] = frame.is_surveyed
     regions["frame"] = np.asarray(frame_numbers, np.int64)[regions["frame"]]
     posts = _make_posts(
         placements.take(np.flatnonzero(np.bincount(calibration.clocks["placement"]))), regions

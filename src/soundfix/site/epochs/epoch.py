@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame, Reason
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame, Reason, State
 from soundfix.model.orientation import is_reoriented
 
 
@@ -52,6 +52,15 @@ class Epoch:
     def placed_ground_m(self) -> np.ndarray:
         """The rows of `ground_m` for the present placements of `placed`."""
         return np.asarray(self.ground_m[self.calibration.arrays["placement"][self.placed]])
+
+    def doubts_ties(self, arrays: Ints) -> bool:
+        """Return whether sounds have yet to bear out most of these arrays of a map from ties."""
+        found = self.calibration
+        doubted = found.arrays["state"][arrays] != State.CALIBRATED
+        # With true clocks, a surveyed array is called calibrated before any sound has tested it.
+        if not found.frames[0].by_receipts:
+            doubted |= found.placements["provisional"][found.arrays["placement"][arrays]]
+        return bool(2 * doubted.sum() > len(arrays))
 
     def keeps(self, earlier: "Epoch", region: int) -> bool:
         """Return whether positions in this region of an earlier epoch are still good."""

@@ -116,6 +116,8 @@ class FeedWriter:
             y=y_m,
             z=z_m,
             z_unsure=(fix is not None and frame.z_unsure) or None,
+            unconfirmed=(fix is not None and frame.is_surveyed and solved.doubts_ties(reports["array"]))
+            or None,
             lat=lat,
             lon=lon,
             ellipse=ellipse,

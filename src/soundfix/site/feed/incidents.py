@@ -44,6 +44,7 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     y: float | None = None
     z: float | None = None
     z_unsure: bool | None = None
+    unconfirmed: bool | None = None
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None
@@ -134,6 +135,7 @@ def _place(summary: Incident, events: list[Location]) -> Incident:
         y=y_m,
         z=z_m,
         z_unsure=anchor.z_unsure,
+        unconfirmed=anchor.unconfirmed,
         lat=lat,
         lon=lon,
         ellipse=ellipse,
