@@ -29,3 +29,4 @@
 - R35. A line's [bounds on its time](../time-as-an-interval.md) allow for that second. In three `forest` worlds none missed, and their median width was 1.1 to 2.3 s. Two live copies of a lone sound are now merged.
 - R16 is as it was. On seeds 8101 to 8106 of the benchmark above, 0.5 to 2.1% are left twice, against 0 to 0.6% in 0.5.0, and recall is 85 to 99.7%, against 89 to 100%.
   Seed 8103 fell from 96 to 85%. It has the same recall with the new merging and pins switched off, and the cause was not traced.
+- R16. Such a step is now [found by its twins](../steps-found-by-twins.md). That entry has the figures, and what holds seed 8103 back.
