@@ -38,7 +38,15 @@ tools were down for a while, the ties were shifted by 550 m, and a script edited
 tool, and none of the 52 edited events lost an entry. The script counted one ghost in each run. In the second it proved to be a resolved retraction that had then been renamed; the first was not examined.
 
 **Cost.** One commit before each round of alerts, and one before each write to EarthRanger. An update there takes five calls in place of four.
-Records are never deleted, and every node holds them in memory: about 210 bytes each in the log, over a mix of the three tools.
+Records are never deleted. Each takes about 210 bytes on the disk, over a mix of the three tools.
+
+**Memory.** At first every node held every record in memory, and the leader held it twice more. Three ways to bound that were weighed, and the third was built.
+1. Delete old records. But new ties correct all of history, and without its record soundfix cannot tell a ranger's edit from its own.
+2. Keep only each page's version in memory. But a quiet site has about one incident a page, so that saves little.
+3. Keep pages only in the archive. The ledger still voids a stale copy of a write, by 1,024 counters that all pages share. The leader holds a tool's
+   newest 256 to 512 pages, and those with something pending. It reads an older one back when a line or a correction concerns it.
+
+A new leader still reads each page once, 256 at a time, to find what is pending. A record whose write was once in doubt stays pending for good.
 
 **Left.** The gap between a look and an edit is one commit and one round trip, and details that a ranger saves within it are replaced. With a
 shared account there is no history to put a state back from. After a restore, what soundfix wrote since the backup passes for rangers' work, and is left alone.

@@ -67,6 +67,8 @@ class Site:
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(outbox, "_UPDATE_GAPS_S", (0.0,))
     monkeypatch.setattr(courier, "_IDLE_STORE_GAP_S", 0.1)
+    # Each record leaves memory as soon as it may, so that all these tests also read records back.
+    monkeypatch.setattr(courier, "_KEPT_PAGES", 0)
     made = Site(tmp_path)
     yield made
     for server in (made.first, made.second, made.ranger, made.tak):
@@ -82,6 +84,13 @@ def stored(node, prefix):
     return {
         key: each.value for key, each in settings.items() if key.startswith(f"value/{prefix}") and each.value
     }
+
+
+def stored_pages(node, key):
+    async def read():
+        return await node.service.get_pages(f"told/{key}/", await node.service.page_numbers(f"told/{key}/"))
+
+    return asyncio.run_coroutine_threadsafe(read(), node._loop).result().values()
 
 
 def places(node):
@@ -101,7 +110,7 @@ def until_served(node, but=()):
     """Return once the log says that no tool is owed anything."""
 
     def is_served(key, place):
-        owed = any(told.owed for told in Records(stored(node, f"told/{key}/").values()).values())
+        owed = any(told.owed for told in Records(stored_pages(node, key)).values())
         return place.names[0] in but or (place.cursor == node.cursor and not (place.correcting or owed))
 
     until_placed(node)

@@ -29,6 +29,9 @@ class Agenda:
         self._openings: list[tuple[tuple[float, ...], _Entry, str]] = []
         self._amendments: list[tuple[tuple[float, ...], _Entry, str]] = []
 
+    def __contains__(self, name: str) -> bool:
+        return name in self._entries
+
     def add(self, name: str, due_s: float, rank: Rank) -> None:
         """Put an incident on it. One that is there already keeps the earlier time and the higher rank."""
         old = self._entries.get(name)

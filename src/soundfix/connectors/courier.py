@@ -8,6 +8,7 @@ import asyncio
 import dataclasses
 import logging
 import time
+from collections.abc import Iterable
 from typing import NoReturn
 
 import msgspec
@@ -16,21 +17,24 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Undelivered
-from soundfix.connectors.floods import Flood
+from soundfix.connectors.floods import PERIOD_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records
+from soundfix.connectors.told import Place, Records, page_of
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.settings import PAGE_PREFIX, VALUE_PREFIX
 
 PLACE_PREFIX = "tools/"
-_PAGE_PREFIX = "told/"
+_PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8
 _PAGE_LINES = 500
 _FLOOD_SAMPLE = 100  # The ground of a flood is that of so many of its newest incidents.
 _STORED_AT_ONCE = 32  # pages
+_READ_AT_ONCE = 256  # Decoding so many pages holds the event loop for 20 ms at the most.
+_KEPT_PAGES = 256  # The newest stay in memory, since most lines are of their incidents.
 # From reading an incident to the end of its last call, so that a node that was paused sends nothing stale.
 _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
@@ -53,17 +57,30 @@ class Shelf:
 
     def __init__(self, service: Service, key: str) -> None:
         self._service, self._place_key, self._pages_key = service, PLACE_PREFIX + key, f"{_PAGE_PREFIX}{key}/"
-        self._stored: dict[str, bytes] = {}
+        self._stored_place: bytes | None = None
         self._unstored: dict[str, bytes] = {}
         self._busy = asyncio.Lock()
 
     async def load(self) -> tuple[Place, Records]:
-        """Return what the log has."""
-        self._stored = await self._service.get_values(self._pages_key)
-        # On a thread, since a long history takes long enough to cost this node its seat.
-        records, self._unstored = await asyncio.to_thread(Records, self._stored.values()), {}
-        value = self._stored[self._place_key] = await self._service.get_value(self._place_key) or b""
-        return msgspec.msgpack.decode(value, type=Place), records
+        """Return what the log has, with only the pages that are new or have something pending."""
+        numbers, self._unstored = await self.page_numbers(), {}
+        records, since_s = Records(last_stored=max(numbers, default=-1)), self._service.now_s() - PERIOD_S
+        for start in range(0, len(numbers), _READ_AT_ONCE):
+            await self.read(records, numbers[start : start + _READ_AT_ONCE])
+            records.release(_KEPT_PAGES, lambda name: records[name].is_pending(since_s))
+        self._stored_place = await self._service.get_value(self._place_key) or b""
+        return msgspec.msgpack.decode(self._stored_place, type=Place), records
+
+    async def page_numbers(self) -> list[int]:
+        """Return those of the stored pages, rising."""
+        return await self._service.page_numbers(self._pages_key)
+
+    async def read(self, records: Records, pages: Iterable[int]) -> list[str]:
+        """Bring these pages into memory, and return the incidents that were not there."""
+        if not (lacking := records.lacking(pages)):
+            return []
+        stored = await self._service.get_pages(self._pages_key, lacking)
+        return [name for page in lacking for name in records.add_page(page, stored.get(page))]
 
     async def store(self, place: Place, records: Records) -> None:
         """Store what has changed. The place goes last, since it vouches for the records."""
@@ -73,15 +90,13 @@ class Shelf:
             }
             value, pages = msgspec.msgpack.encode(place), list(self._unstored.items())
             for start in range(0, len(pages), _STORED_AT_ONCE):
-                await asyncio.gather(*(self._put(*page) for page in pages[start : start + _STORED_AT_ONCE]))
+                group = pages[start : start + _STORED_AT_ONCE]
+                await asyncio.gather(*(self._service.put_value(*page) for page in group))
             self._unstored = {}
-            await self._put(self._place_key, value)
-
-    async def _put(self, key: str, value: bytes) -> None:
-        if self._stored.get(key) != value:
-            self._stored.pop(key, None)
-            await self._service.put_value(key, value)
-            self._stored[key] = value
+            if self._stored_place != value:
+                self._stored_place = None
+                await self._service.put_value(self._place_key, value)
+                self._stored_place = value
 
 
 class Courier:
@@ -112,17 +127,29 @@ class Courier:
 
     async def _carry(self) -> NoReturn:
         service, destination = self._service, self._destination
-        outbox = Outbox(*await self._shelf.load(), destination.tool.traits)
+        place, records = await self._shelf.load()
+        was_correcting, outbox = place.correcting, Outbox(place, records, destination.tool.traits)
         self._failure = shared_failure = await service.get_value(self._failing_key)
         flood = Flood(outbox.records, service.now_s())
+        if was_correcting:
+            outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
+        most_pages = 2 * _KEPT_PAGES
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
             lines = await service.lines_after(outbox.place.cursor, _PAGE_LINES)
+            incidents = {at.incident for line in lines for at in (*line.earlier[-1:], line.location)}
+            fetched = await self._shelf.read(records, map(page_of, filter(None, incidents)))
+            if outbox.unread_pages:
+                outbox.correct_also(fetched)
             outbox.read(lines, service.now_s())
             if epoch != service.epoch:
                 epoch, has_moved = await service.restated_since(outbox.place.epoch)
                 if has_moved:
                     outbox.correct(epoch)
+                    outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
+            if outbox.wants_pages:
+                outbox.correct_also(await self._shelf.read(records, outbox.unread_pages[-_READ_AT_ONCE:]))
+                del outbox.unread_pages[-_READ_AT_ONCE:]
             due = outbox.due(service.now_s(), _AT_ONCE) if time.monotonic() >= self._rest_until_s else []
             if due:
                 await self._send_round(outbox, flood, due, epoch)
@@ -134,6 +161,9 @@ class Courier:
             if time.monotonic() > stored_s + (_STORE_GAP_S if has_changed else _IDLE_STORE_GAP_S):
                 await self._shelf.store(outbox.place, outbox.records)
                 stored_s, has_changed = time.monotonic(), False
+                if records.num_pages > most_pages or not len(outbox):
+                    outbox.release(_KEPT_PAGES, service.now_s() - PERIOD_S)
+                    most_pages = records.num_pages + _KEPT_PAGES
                 if (failure := self._failure if len(outbox) else None) != shared_failure:
                     await service.put_value(self._failing_key, shared_failure := failure)
             await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)

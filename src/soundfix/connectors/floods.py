@@ -16,8 +16,8 @@ _RETRY_S = 120.0
 _MARGIN_DEG = 0.001  # About 100 m round the incidents, so that a single one has an area too.
 
 
-def _waits(told: Told) -> bool:
-    return told.owed and not told.opened
+def _waits(told: Told | None) -> bool:
+    return told is not None and told.owed and not told.opened
 
 
 class Flood:
@@ -40,7 +40,7 @@ class Flood:
         if limit is None:
             return True
         # Those that wait count too, or all that an outage has held up would arrive together.
-        self._waiting = [each for each in self._waiting if _waits(self._records[each])]
+        self._waiting = [each for each in self._waiting if _waits(self._records.get(each))]
         if max(len(self._openings_s), len(self._waiting)) < limit:
             self._openings_s.append(now_s)
             self._waiting.append(name)

@@ -66,6 +66,8 @@ class Outbox:
         """The incidents that a correction has still to compare."""
         self._unscheduled: list[str] = []
         """Those of them that are not on the agenda yet, oldest first."""
+        self.unread_pages: list[int] = []
+        """The stored pages that a correction has still to read, oldest first."""
         self._failures: dict[str, _Failures] = {}
         self._drafts: dict[str, tuple[Summary, bool]] = {}
         """For each alert on its way: what it says, and whether an earlier write may still land."""
@@ -81,7 +83,7 @@ class Outbox:
     @property
     def place(self) -> Place:
         """What a successor needs besides the records."""
-        self._place.correcting = bool(self._correcting)
+        self._place.correcting = bool(self._correcting or self.unread_pages)
         return self._place
 
     def read(self, lines: Iterable[Line], now_s: float) -> None:
@@ -144,9 +146,30 @@ class Outbox:
     def correct(self, epoch: int) -> None:
         """This epoch may have moved any incident, or changed whether it is tied, with no line on the feed."""
         self._place.epoch = epoch
+        self._unscheduled, self._correcting = [], set()
+        self.correct_also(self.records)
+
+    def correct_also(self, names: Iterable[str]) -> None:
+        """Add records that have just been read to the correction that is under way."""
         # An opening that is still to come will be right, and must not take a correction's turn.
-        self._unscheduled = [name for name, told in self.records.items() if told.sent or not told.owed]
-        self._correcting = set(self._unscheduled)
+        names = [name for name in names if self.records[name].sent or not self.records[name].owed]
+        self._unscheduled[:0] = names
+        self._correcting.update(names)
+
+    @property
+    def wants_pages(self) -> bool:
+        """Whether a correction is ready for more of its `unread_pages`."""
+        return bool(self.unread_pages) and len(self._correcting) < _SCHEDULED_AT_ONCE
+
+    def release(self, num_kept: int, opened_since_s: float) -> None:
+        """Drop the pages from memory that nothing is due for. Their changes must have been stored."""
+        queued = {*self._unscheduled, *self._inherited, *self._correcting}
+        self.records.release(
+            num_kept,
+            lambda name: (
+                name in queued or name in self._agenda or self.records[name].is_pending(opened_since_s)
+            ),
+        )
 
     def due(self, now_s: float, limit: int) -> list[str]:
         """Return the incidents to look at now. Each must then go to `draft`, `pass_over` or `put_back`."""

@@ -8,7 +8,7 @@ import hashlib
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -148,22 +148,64 @@ class Told(msgspec.Struct, array_like=True, gc=False):
     note: bytes = b""
     """The tool's `Memo`."""
 
+    def is_pending(self, opened_since_s: float) -> bool:
+        """Return whether something is still to be sent, or it was opened lately and counts toward a limit."""
+        return self.owed or self.folded or self.check_s > 0 or self.opened_s > opened_since_s
+
+
+_decode_page = msgspec.msgpack.Decoder(dict[str, Told]).decode
+
+
+def page_of(name: str) -> int:
+    """Return the number of the page for an incident's record."""
+    return number_of(name) // _PAGE_CURSORS
+
 
 class Records(dict[str, Told]):
-    """One tool's, by incident. Whoever adds or changes one calls `touch`."""
+    """Those of one tool's that are in memory, by incident. Whoever adds or changes one calls `touch`.
 
-    def __init__(self, pages: Iterable[bytes] = ()) -> None:
+    A page is in memory whole or not at all. So an incident may be looked up or added only once its page is
+    not `lacking`.
+    """
+
+    def __init__(self, pages: Iterable[bytes] = (), last_stored: int = -1) -> None:
+        """No page with a number above `last_stored` is stored without being in memory."""
         super().__init__()
         self._names: defaultdict[int, set[str]] = defaultdict(set)
         self._changed: set[int] = set()
+        self._last_stored = last_stored
         for page in pages:
-            self.update(msgspec.msgpack.decode(page, type=dict[str, Told]))
+            self.update(_decode_page(page))
         for name in self:
-            self._names[number_of(name) // _PAGE_CURSORS].add(name)
+            self._names[page_of(name)].add(name)
+
+    @property
+    def num_pages(self) -> int:
+        """How many are in memory."""
+        return len(self._names)
+
+    def lacking(self, pages: Iterable[int]) -> list[int]:
+        """Return those of these pages that may be stored, and are not in memory."""
+        return sorted({page for page in pages if page <= self._last_stored and page not in self._names})
+
+    def add_page(self, page: int, data: bytes | None) -> list[str]:
+        """Take a page that was lacking, or None if it was never stored. Return its incidents."""
+        records = _decode_page(data) if data else {}
+        self.update(records)
+        self._names[page] = set(records)
+        return list(records)
+
+    def release(self, num_kept: int, is_in_use: Callable[[str], bool]) -> None:
+        """Drop each page from memory that is unchanged and not in use, but for the newest `num_kept`."""
+        for page in sorted(self._names, reverse=True)[num_kept:]:
+            if page not in self._changed and not any(map(is_in_use, self._names[page])):
+                self._last_stored = max(self._last_stored, page)
+                for name in self._names.pop(page):
+                    del self[name]
 
     def touch(self, name: str) -> Told:
         """Return a record, which will be in the next `changed_pages`."""
-        self._names[page := number_of(name) // _PAGE_CURSORS].add(name)
+        self._names[page := page_of(name)].add(name)
         self._changed.add(page)
         return self[name]
 

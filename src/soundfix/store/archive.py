@@ -29,6 +29,7 @@ from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpac
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.mirrors import ESSENTIALS, by_key, check_mirror, has_mirrors, mirrored
 from soundfix.store.records import DeviceHints, Entry
+from soundfix.store.settings import PAGE_PREFIX
 from soundfix.store.state import STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
@@ -174,7 +175,7 @@ class Archive:
         return self._unseal_all("hints", DeviceHints) if has_table else []
 
     def settings(self) -> dict[str, Setting]:
-        """Return every setting by its key."""
+        """Return every setting by its key, but for the pages."""
         return {setting.key: setting for setting in self._unseal_all("settings", Setting)}
 
     def _unseal_all(self, table: str, kind: type[_Value]) -> list[_Value]:
@@ -184,7 +185,20 @@ class Archive:
         """Return the rows of one of the `ESSENTIALS`."""
         if table == "marks":
             check_mirror(self.select, table)
-        return self.select(f"SELECT {ESSENTIALS[table]} FROM {table} NOT INDEXED ORDER BY rowid")
+        where = f"WHERE ifnull(key, '') NOT GLOB '{PAGE_PREFIX}*'" if table == "settings" else ""
+        return self.select(f"SELECT {ESSENTIALS[table]} FROM {table} NOT INDEXED {where} ORDER BY rowid")
+
+    def page_numbers(self, prefix: str) -> list[int]:
+        """Return, rising, the numbers that follow a prefix in the keys of pages."""
+        keys = self.select("SELECT key FROM settings WHERE key GLOB ?", f"{prefix}*")
+        return sorted(int(key.removeprefix(prefix)) for (key,) in keys)
+
+    def pages(self, prefix: str, numbers: Iterable[int]) -> dict[int, bytes]:
+        """Return those of these pages that are stored."""
+        sql = "SELECT block FROM settings WHERE key IN (SELECT value FROM json_each(?))"
+        blocks = self.select(sql, as_json([f"{prefix}{number}" for number in numbers]))
+        pages = [unseal(block, Setting) for (block,) in blocks]
+        return {int(page.key.removeprefix(prefix)): page.value for page in pages if page.value}
 
     def marks(self) -> tuple[int, Table | None]:
         """Return a report id, and each array's `STORED_MARK` from the reports below it."""

@@ -65,7 +65,7 @@ from soundfix.store.senders import (
     Sender,
     read_all,
 )
-from soundfix.store.settings import TOKEN_PREFIX, decode_token, token_id_of
+from soundfix.store.settings import TOKEN_PREFIX, counter_of, decode_token, token_id_of
 from soundfix.store.state import (
     NOBODY,
     STORED_MARK,
@@ -458,11 +458,16 @@ class Ledger:
         leader = self.state.seats[LEADER]
         fenced_out = put.term is not None and (leader.origin, leader.term) != (put.origin, put.term)
         guards, beside = (put.guards, put.beside) if isinstance(put, GuardedPut) else ({}, {})
-        versions = [(put.key, put.version), *guards.items(), *((key, 0) for key in beside)]
+        versions = [
+            (counter := counter_of(put.key), put.version),
+            *guards.items(),
+            *((key, 0) for key in beside),
+        ]
         if fenced_out or any(self.setting(key).version != version for key, version in versions):
             return Outcome(taken=False)
         outcome = Outcome(replaced=self.setting(put.key))
-        self._store(Setting(put.key, put.version + 1, put.value))
+        self._store(Setting(counter, put.version + 1, put.value if counter == put.key else None))
+        self._changes.settings[put.key] = Setting(put.key, put.version + 1, put.value)
         for key, value in beside.items():
             self._store(Setting(key, 1, value))
         return outcome

@@ -7,6 +7,7 @@ import base64
 import functools
 import hashlib
 import secrets
+import zlib
 from typing import Literal
 
 import msgspec
@@ -21,6 +22,9 @@ EVIDENCE_KEY = "evidence-key"
 """The 32 bytes of the secret that signs evidence files. They are written once."""
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
+PAGE_PREFIX = "value/told/"
+"""The pages of what alert tools were told. They grow without end, so only the archive holds them."""
+_PAGE_COUNTERS = 1024  # Pages that are written at the same moment seldom share one of so many.
 RECEIPT_PREFIX = "receipt/"
 """What each request that came with an idempotency key has done."""
 
@@ -28,6 +32,11 @@ SECRET_PREFIX = "sf_"
 _SECRET_BYTES = 32
 _TOKEN_ID_DIGITS = 12
 _TOKENS_KEPT = 4096
+
+
+def counter_of(key: str) -> str:
+    """Return the setting whose version a write to this key must name. Pages share a fixed number of them."""
+    return f"page-writes/{zlib.crc32(key.encode()) % _PAGE_COUNTERS}" if key.startswith(PAGE_PREFIX) else key
 
 
 class Token(msgspec.Struct, frozen=True):

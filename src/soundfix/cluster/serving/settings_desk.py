@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +13,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write, write_once
 from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
 from soundfix.store.records import LEADER, Put
 from soundfix.store.senders import FIRST_TOKEN_MAX_UNPLACED
 from soundfix.store.settings import (
@@ -21,6 +22,7 @@ from soundfix.store.settings import (
     VALUE_PREFIX,
     Role,
     Token,
+    counter_of,
     decode_token,
     hash_token,
     new_secret,
@@ -132,6 +134,17 @@ class SettingsDesk:
             if key.startswith(VALUE_PREFIX + prefix) and setting.value
         }
 
+    async def page_numbers(self, prefix: str) -> list[int]:
+        """Return the numbers of the pages, as in `PAGE_PREFIX`, whose names begin so."""
+        await self._replica.barrier()
+        await self._replica.archiver.flush()
+        return await self._replica.archiver.read(Archive.page_numbers, VALUE_PREFIX + prefix)
+
+    async def get_pages(self, prefix: str, numbers: Sequence[int]) -> dict[int, bytes]:
+        """Return some of those pages, as far as this node has applied the log."""
+        await self._replica.archiver.flush()
+        return await self._replica.archiver.read(Archive.pages, VALUE_PREFIX + prefix, numbers)
+
     async def confirm_lead(self) -> int:
         """Return this node's term as leader. Raises `Unavailable` if any node knows of a later one."""
         await self._replica.barrier()
@@ -169,10 +182,10 @@ class SettingsDesk:
 
     async def _put(self, key: str, value: bytes | None, term: int) -> None:
         for _ in range(_ATTEMPTS):
-            version = self._replica.ledger.setting(key).version
+            version = self._replica.ledger.setting(counter_of(key)).version
             if (await self._replica.commit(Put(key, version, value, term))).taken:
                 return
-            if self._replica.ledger.setting(key).version == version:
+            if self._replica.ledger.setting(counter_of(key)).version == version:
                 raise Unavailable("this node no longer leads")
         raise Unavailable("others keep changing the same thing")
 
