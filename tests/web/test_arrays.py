@@ -14,7 +14,8 @@ from playwright.sync_api import expect
 
 from soundfix.cli.main import main
 from soundfix.model.calibration import CHANGE, Reason, State
-from tests.web.maps import GRID_M, NAMES, Axes, beat, calibration
+from soundfix.simulator.truth import make_world, true_calibration
+from tests.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration
 from tests.web.scripted import wait_for
 from tests.web.test_map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
 from tests.web.test_map_page import pytestmark as needs_browser
@@ -79,6 +80,17 @@ def test_an_array_that_has_only_a_tie_is_found(node):
     assert len(gpxpy.parse(run(node, "export", "arrays", "--format", "gpx").stdout).waypoints) == 1
 
 
+def test_a_page_has_the_same_lines_as_the_whole_epoch(node):
+    world = make_world("grove", 1, duration_s=30)
+    beat(node, world.roster.arrays.names)
+    node.calibrate(true_calibration(world))
+    whole = {
+        line["array"]: line for line in map(json.loads, node.ask("GET", "/v1/calibration").body.splitlines())
+    }
+    found = node.ask("GET", "/v1/arrays?search=3").json["arrays"]
+    assert len(found) > 5 and all(line.pop("last_heard") and line == whole[line["array"]] for line in found)
+
+
 # The browser runs an event loop on this thread from here on, so the commands are tested above.
 @needs_browser
 def test_the_page_finds_an_array_and_gives_its_present_place(site, visit):
@@ -109,4 +121,27 @@ def test_an_array_is_drawn_at_its_tie_before_it_has_reported(node, visit):
     expect(page.locator("#trouble-count")).to_have_text("none")
     node.ask("POST", "/v1/ties", "array,lat,lon,accuracy_m\nb1,54.01,-2,8\n")
     expect(page.locator("#trouble")).to_contain_text("never reported")
+    wait_for(lambda: pixel_at_centre(page)[3] > 200)
+
+
+@needs_browser
+def test_a_large_site_can_be_searched_while_its_arrays_are_being_loaded(node, visit):
+    beat(node, [f"a{number}" for number in range(6000)])
+    rows, columns = np.divmod(np.arange(6000), 80)
+    adopt(node, Axes("f1"), grid_m=12 * (columns + 1j * rows))
+    page, held = visit(node.url, "token=admin", service_workers="block", **PHONE), []
+    page.route("**/v1/calibration?live=true", lambda route: held.append(route))
+    page.tap("#tab-operator")
+    expect(page.locator("#loading")).to_contain_text("0 of 6,000")
+    page.fill("#array-search", "A599")
+    expect(page.locator("#trouble li")).to_have_count(11)
+    page.route("**/v1/arrays?format=*", lambda route: held.append(route))
+    page.select_option("#array-export", "csv")
+    expect(page.locator("#notice")).to_contain_text("Saving arrays.csv")
+    with page.expect_download() as download:
+        for route in held:
+            route.continue_()
+    assert len(download.value.path().read_text().splitlines()) == 1 + 11
+    expect(page.locator("#loading")).to_be_hidden()
+    expect(page.locator("#trouble li")).to_have_count(11)
     wait_for(lambda: pixel_at_centre(page)[3] > 200)

@@ -73,6 +73,11 @@ def test_a_month_is_counted_by_section_hour_and_verdict(site):
     assert (busiest["lat"], busiest["lon"]) == pytest.approx(degrees(1000, 3000), abs=0.004)
 
 
+def test_a_summary_with_no_end_counts_up_to_when_it_was_asked_for(node):
+    node.publish(node.line(), node.line(time=node.service.now_s() + 600))
+    assert node.ask("GET", "/v1/summary").json["verdicts"] == counts(none=1)
+
+
 def test_history_takes_a_bare_date_in_the_site_s_zone(site):
     for day, time in (
         ("2026-03-31&until=2026-04-01", "2026-03-31 23:30"),

@@ -45,7 +45,7 @@ def test_everyone_gets_the_count_and_only_an_admin_the_names(node, counted, from
 
 
 def test_no_call_that_a_viewer_may_make_names_an_array(node):
-    node.ask("POST", "/v1/reports", "\n".join(report(array=name) for name in NAMES))
+    node.ask("POST", "/v1/reports", "\n".join(report(array=name, gateway="hidden-mast") for name in NAMES))
     node.ask("PUT", "/v1/ties", "array,lat,lon,accuracy_m\nhidden-1,54,-2,8")
     (line,) = node.publish(node.line(reports=REPORTS), regions=[region()])
     paths = [

@@ -6,6 +6,7 @@ from typing import Any
 import click
 
 from soundfix.cli.remote import print_table, with_client
+from soundfix.cli.waiting import waiting
 from soundfix.client import Client
 from soundfix.formats.exports import describe_battery
 from soundfix.formats.text import plain
@@ -37,7 +38,8 @@ async def arrays(
     `soundfix export arrays` saves them as CSV, GeoJSON or GPX.
     """
     query = {"search": name, "state": state, "gateway": gateway, "limit": str(limit), "page": after}
-    found = await client.call("GET", "/v1/arrays", query)
+    with waiting():
+        found = await client.call("GET", "/v1/arrays", query)
     lines = found["arrays"]
     if as_json:
         click.echo(json.dumps(found, indent=2))

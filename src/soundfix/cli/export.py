@@ -11,6 +11,7 @@ from typing import IO
 import click
 
 from soundfix.cli.remote import filter_options, with_client
+from soundfix.cli.waiting import waiting
 from soundfix.client import Client
 from soundfix.store.disk import OWNER_ONLY, replacing
 
@@ -67,7 +68,10 @@ async def export(client: Client, what: str, out: Path, form: str | None, **query
     elif form:
         raise click.UsageError(f"--format does not apply to {what}")
     # A download that is cut short leaves no file that could pass for the whole.
-    with whole_or_nothing(out, shows_arrays) as file:
+    with (
+        whole_or_nothing(out, shows_arrays) as file,
+        waiting(lambda: f"Saving {what}: {file.tell() / 1e6:.1f} MB"),
+    ):
         async for piece in client.download(f"/v1/{what}", query):
             file.write(piece)
 

@@ -4,6 +4,7 @@ import importlib
 
 import click
 
+from soundfix.cli.waiting import waiting
 from soundfix.model.errors import InputError
 from soundfix.store.versions import NewerFormat
 
@@ -61,7 +62,8 @@ class _Commands(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
             return None
-        module = importlib.import_module(f"soundfix.cli.{COMMANDS[cmd_name][0]}")
+        with waiting(lambda: "Starting"):
+            module = importlib.import_module(f"soundfix.cli.{COMMANDS[cmd_name][0]}")
         command: click.Command = getattr(module, cmd_name.replace("-", "_"))
         return command
 

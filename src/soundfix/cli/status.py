@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 from soundfix.cli.remote import print_table, with_client
+from soundfix.cli.waiting import waiting
 from soundfix.client import Client, Refused, Unreachable
 from soundfix.formats.text import plain
 
@@ -23,8 +24,9 @@ async def status(client: Client, as_json: bool) -> None:
     says what the calibration is waiting for.
     """
     try:
-        site = await client.call("GET", "/v1/status") | await client.call("GET", "/v1/regions")
-        site |= await client.call("GET", "/v1/problems") | await _needs(client)
+        with waiting():
+            site = await client.call("GET", "/v1/status") | await client.call("GET", "/v1/regions")
+            site |= await client.call("GET", "/v1/problems") | await _needs(client)
     except Unreachable as error:
         raise click.ClickException(f"no node can serve: {error}") from error
     if as_json:

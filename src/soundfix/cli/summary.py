@@ -10,6 +10,7 @@ from zoneinfo import ZoneInfo
 import click
 
 from soundfix.cli.remote import filter_options, print_table, with_client
+from soundfix.cli.waiting import waiting
 from soundfix.client import Client
 from soundfix.site.feed.incidents import ALERT_KINDS
 
@@ -44,8 +45,8 @@ async def summary(client: Client, picture: Path | None, as_json: bool, **query: 
     query["kind"] = query["kind"] or ",".join(ALERT_KINDS)
     if not (query["since"] or query["until"]):
         query["since"] = f"{time.time() - _DEFAULT_S:.0f}"
-    click.echo("Counting.", err=True)
-    found = await client.call("GET", "/v1/summary", query)
+    with waiting(lambda: "Counting"):
+        found = await client.call("GET", "/v1/summary", query)
     if as_json:
         click.echo(json.dumps(found, indent=2))
     else:

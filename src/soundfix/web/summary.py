@@ -6,7 +6,7 @@ from aiohttp import web
 
 from soundfix.model.errors import InputError
 from soundfix.web import params
-from soundfix.web.calls import Calls, reply
+from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.history import BY_VERDICT, marked_incidents
 from soundfix.web.sections import LOCALE, wanted_sections
 from soundfix.web.tally import VERDICTS, Summary, Tally
@@ -32,6 +32,9 @@ async def get_summary(request: web.Request) -> web.Response:
     locale, query = request.app[LOCALE], dataclasses.replace(params.history_query(request), limit=_PAGE)
     sections = wanted_sections(request) or tuple(locale.sections.values())
     tally = Tally(locale, sections, (query.since_s, query.until_s), cell_m)
+    if query.until_s is None:
+        # Otherwise the count would go on for as long as a busy site keeps adding incidents.
+        query = dataclasses.replace(query, until_s=request.app[SERVICE].now_s())
     while True:
         page = await marked_incidents(verdicts, request, query)
         for incident in page.items:

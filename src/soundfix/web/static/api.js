@@ -81,9 +81,16 @@ export const put = (path, body, query = {}, options = {}) =>
 export const post = (path, body, query = {}, options = {}) =>
   exchange(path, query, { ...options, method: "POST", body });
 
+/** The files that are on their way, each with its name and its bytes so far. */
+export const saving = new Set();
+
 /** Have the browser save an export, whose `format` is in the query. */
 export async function save(path, query, download = `${path}.${query.format}`) {
-  const href = URL.createObjectURL(await (await call(path, query)).blob());
+  const file = { name: download, bytes: 0 };
+  const count = (piece, queue) => ((file.bytes += piece.length), queue.enqueue(piece));
+  const read = ({ body, headers }) => new Response(body.pipeThrough(new TransformStream({ transform: count })), { headers }).blob();
+  saving.add(file);
+  const href = URL.createObjectURL(await call(path, query).then(read).finally(() => saving.delete(file)));
   Object.assign(document.createElement("a"), { href, download }).click();
   setTimeout(() => URL.revokeObjectURL(href), CALL_TIMEOUT_MS);
 }

@@ -5,6 +5,7 @@ import { describeChange } from "./changes.js";
 import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say } from "./dom.js";
 
 const ROWS = 100;
+const MOST_FOUND = 1000; // The service gives no more in one page.
 const URGENCY = ["suspect", "silent", "calibrating", "unconfirmed"];
 const TO_VISIT = "suspect,silent";
 const WHY = {
@@ -32,6 +33,9 @@ export class ArrayList {
   /** The name of the array that is open, and its line as of now once that has come. */
   #open = null;
   #line = null;
+  /** What the node found for a search, which is used until the page has all the arrays. */
+  #found = null;
+  #hasAll = false;
   #page;
 
   /** `page` has goTo(place), render() and report(promise). */
@@ -40,10 +44,12 @@ export class ArrayList {
     byId("array-search").oninput = () => {
       [this.#rows, this.#open, this.#line] = [ROWS, null, null];
       page.render();
+      page.report(this.#search());
     };
     byId("more-arrays").onclick = () => {
       this.#rows += ROWS;
       page.render();
+      page.report(this.#search());
     };
     byId("array-export").onchange = ({ target }) => {
       const [format, which] = target.value.split(" ");
@@ -58,16 +64,30 @@ export class ArrayList {
     this.#page.report(this.refresh());
   }
 
+  async #search() {
+    const search = searched();
+    if (this.#hasAll || !search) return;
+    const found = await get("arrays", { search, limit: Math.min(this.#rows, MOST_FOUND) });
+    if (search === searched()) this.#found = { search, ...found };
+    this.#page.render();
+  }
+
   async refresh() {
     const name = this.#open;
     if (name === null) return;
-    const { arrays } = await get("arrays", { search: name, limit: 1000 }, BRIEF);
+    const { arrays } = await get("arrays", { search: name, limit: MOST_FOUND }, BRIEF);
     if (name === this.#open) this.#line = arrays.find(({ array }) => array === name) ?? null;
   }
 
-  /** `numNew` have reported, but are in no epoch yet. `condition` says which are silent, and since when. */
+  /**
+   * `numNew` have reported, but are in no epoch yet; it is null while the arrays are being loaded.
+   * `condition` says which are silent, and since when.
+   */
   render(arrays, numNew, condition) {
     const search = searched().toLowerCase();
+    this.#hasAll = numNew !== null;
+    const found = !this.#hasAll && this.#found?.search === searched() ? this.#found : null;
+    if (found) arrays = found.arrays;
     const listed = search
       ? arrays.filter(({ array }) => array.toLowerCase().includes(search))
       : URGENCY.flatMap((state) => arrays.filter((array) => array.state === state));
@@ -83,11 +103,11 @@ export class ArrayList {
           this.open(latest);
         },
       });
-    const [rows, numUnlisted] = [listed.slice(0, this.#rows).map(row), search ? 0 : numNew];
+    const [rows, numUnlisted] = [listed.slice(0, this.#rows).map(row), search ? 0 : (numNew ?? 0)];
     const title = plural(numUnlisted, "new array");
     if (numUnlisted) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
-    const count = listed.length + numUnlisted;
-    byId("trouble-count").textContent = count ? plural(count, "array") : "none";
+    const count = found?.total ?? listed.length + numUnlisted;
+    byId("trouble-count").textContent = count ? plural(count, "array") : this.#hasAll ? "none" : "loading…";
     byId("more-arrays").hidden = listed.length <= this.#rows;
     fill(byId("trouble"), rows);
     say(byId("array-name"), this.#line?.array);

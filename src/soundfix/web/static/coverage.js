@@ -32,21 +32,32 @@ function weakCells(arrays, cellM) {
   const points = arrays
     .map(latLonOf)
     .map(([lat, lon]) => [(((lon - lon0 + 540) % 360) - 180) / columnDeg, (lat - lat0) / rowDeg]);
-  const key = (column, row) => column * 1e7 + row;
-  const [listeners, site] = [new Map(), new Map()];
-  for (const [column, row] of cellsWithin(points)) site.set(key(column, row), [column, row]);
+  const firstRow = Math.floor(points.reduce((least, [, y]) => Math.min(least, y), 0)) - CELLS_PER_RANGE;
+  const numRows = Math.ceil(points.reduce((most, [, y]) => Math.max(most, y), 0)) + CELLS_PER_RANGE + 1 - firstRow;
+  const columns = new Map();
+  const cellsOf = (column) => {
+    if (!columns.has(column))
+      columns.set(column, { listeners: new Uint8ClampedArray(numRows), isSite: new Uint8Array(numRows) });
+    return columns.get(column);
+  };
+  for (const [column, row] of cellsWithin(points)) cellsOf(column).isSite[row - firstRow] = 1;
   for (const [index, [x, y]] of points.entries()) {
+    const listens = isInUse(arrays[index]);
     for (let column = Math.ceil(x - CELLS_PER_RANGE); column <= x + CELLS_PER_RANGE; column++) {
+      const { listeners, isSite } = cellsOf(column);
       for (let row = Math.ceil(y - CELLS_PER_RANGE); row <= y + CELLS_PER_RANGE; row++) {
-        const [cells, cell] = [Math.hypot(column - x, row - y), key(column, row)];
-        if (cells <= CELLS_PER_RANGE && isInUse(arrays[index]))
-          listeners.set(cell, (listeners.get(cell) ?? 0) + 1);
-        if (cells <= CELLS_PER_RANGE / 2) site.set(cell, [column, row]);
+        const cells = Math.sqrt((column - x) * (column - x) + (row - y) * (row - y));
+        if (cells <= CELLS_PER_RANGE && listens) listeners[row - firstRow]++;
+        if (cells <= CELLS_PER_RANGE / 2) isSite[row - firstRow] = 1;
       }
     }
   }
-  const weak = [...site].filter(([cell]) => (listeners.get(cell) ?? 0) < ENOUGH_ARRAYS);
-  return weak.map(([, [column, row]]) => [lat0 + row * rowDeg, lon0 + column * columnDeg]);
+  const weak = [];
+  for (const [column, { listeners, isSite }] of columns)
+    for (let index = 0; index < numRows; index++)
+      if (isSite[index] && listeners[index] < ENOUGH_ARRAYS)
+        weak.push([lat0 + (firstRow + index) * rowDeg, lon0 + column * columnDeg]);
+  return weak;
 }
 
 /** Yield the whole-numbered points within the convex hull of these. */

@@ -289,6 +289,8 @@ class Page {
 
   #notice() {
     if (this.#status === null) return "";
+    const [file] = api.saving;
+    if (file) return `Saving ${file.name}: ${(file.bytes / 1e6).toFixed(1)} MB so far…`;
     const { calibrated, calibrating } = this.#status.arrays;
     if (calibrated + calibrating === 0 && this.#status.epoch === 0) return "No array has reported yet.";
     if (calibrating > calibrated)

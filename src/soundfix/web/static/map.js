@@ -10,6 +10,8 @@ import { labelOf } from "./regions.js";
 
 export const EARTH = "earth";
 export const METRES_PER_DEGREE = 111319.49;
+const MOST_DRAWN = 5000; // More arrays than this take too long to draw twice a second.
+const THINNED_PX = 3; // This is about the size of the smallest mark for an array.
 const TAP_PX = 22;
 const PULSE_S = 3;
 const MAX_PULSES = 20;
@@ -59,6 +61,7 @@ export class SiteMap {
   #pulsed = new Map();
   #view = null;
   #fitted = null;
+  #thinnings = new WeakMap();
 
   /** `onTap` is given the incident or the array under a tap. */
   constructor(container, onTap) {
@@ -236,10 +239,30 @@ export class SiteMap {
   #paintCoverage() {
     const { coverage, arrays } = this.scene;
     if (!coverage) return;
-    const here = arrays.filter((array) => spaceOf(array) === this.space).map(latLonOf);
-    this.#paintDiscs(here, coverage.siteM, "covered");
-    const weak = coverage.weak.filter(({ space }) => space === this.space).map(({ latLon }) => latLon);
+    this.#paintDiscs(this.#thinned(arrays).map(latLonOf), coverage.siteM, "covered");
+    const weak = this.#thinned(coverage.weak).map(({ latLon }) => latLon);
     this.#paintDiscs(weak, 0.75 * coverage.cellM, "weak");
+  }
+
+  /**
+   * Return the arrays or cells to draw. Of very many, each small square of the screen gets only one, and that
+   * is one in trouble if there is any. The choice is kept until the list or the view changes.
+   */
+  #thinned(things) {
+    const isHere = (thing) => (thing.space ?? spaceOf(thing)) === this.space;
+    if (things.length <= MOST_DRAWN) return things.filter(isHere);
+    const view = JSON.stringify([this.space, this.#view]);
+    if (this.#thinnings.get(things)?.view !== view) {
+      const [squares, marginPx] = [new Map(), TAP_PX + (this.scene.coverage?.siteM ?? 0) * this.#view.pxPerM];
+      for (const thing of things.filter(isHere)) {
+        const [x, y] = this.#pixel(thing.latLon ?? latLonOf(thing));
+        const square = Math.round(x / THINNED_PX) * 2 ** 16 + Math.round(y / THINNED_PX);
+        if (this.#onScreen(x, y, marginPx) && (thing.state !== "calibrated" || !squares.has(square)))
+          squares.set(square, thing);
+      }
+      this.#thinnings.set(things, { view, kept: [...squares.values()] });
+    }
+    return this.#thinnings.get(things).kept;
   }
 
   /** Each square is brighter the more incidents it had, and shows their number if there is room. */
@@ -266,7 +289,7 @@ export class SiteMap {
   #paintArrays() {
     const { pxPerM } = this.#view;
     const sidePx = Math.min(7, Math.max(2, 30 * pxPerM));
-    for (const array of this.scene.arrays) {
+    for (const array of this.#thinned(this.scene.arrays)) {
       const [x, y] = this.#pixel(latLonOf(array));
       if (spaceOf(array) !== this.space || !this.#onScreen(x, y, TAP_PX)) continue;
       this.#paintEllipse(x, y, array.ellipse, array.state, 0.6);

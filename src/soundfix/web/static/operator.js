@@ -13,6 +13,8 @@ const MAX_CHANGE_ROWS = 100;
 const STALE_S = 8;
 // A calibration is some 350 bytes an array. This keeps a large site from costing more than 1 Mbit/s.
 const ARRAYS_PER_S = 400;
+// More lines than this take over a second, so the rest of the panel does not wait for them.
+const MOST_AWAITED_ARRAYS = 5000;
 // The site's problems, and what the calibration needs, also change with no new epoch.
 const NEEDS_EVERY_S = 10;
 const [CHART_WIDTH, CHART_HEIGHT] = [340, 70];
@@ -36,7 +38,9 @@ export class Operator {
   #list;
   #problems = [];
   #needsS = -Infinity;
-  #fetched = { version: "", atS: -Infinity };
+  #fetched = { version: "", atS: -Infinity, lines: this.#lines };
+  /** How many lines have come, while they are on their way. */
+  #numLoaded = null;
   #page;
 
   /** `page` has goTo(place) and render(). */
@@ -57,14 +61,17 @@ export class Operator {
     const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
     const version = `${status.epoch} ${Object.values(status.arrays)} ${this.#ties.version} ${silent(condition)}`;
     const isDue = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
-    const isSlowDue = isDue || nowS() > this.#needsS + NEEDS_EVERY_S;
-    const [lines, needs, found] = await Promise.all([
-      isDue ? calibration() : this.#lines,
+    const isSlowDue = (isDue && this.#numLoaded === null) || nowS() > this.#needsS + NEEDS_EVERY_S;
+    const isLarge = totalOf(status) > MOST_AWAITED_ARRAYS;
+    if (isDue && isLarge && this.#numLoaded === null) this.#page.report(this.#loadLines(version));
+    const [, needs, found] = await Promise.all([
+      isDue && !isLarge ? this.#loadLines(version) : null,
       isSlowDue ? get("calibration/needs") : null,
       isSlowDue ? get("problems") : null,
     ]);
-    if (isDue) [this.#fetched, this.#changes] = [{ version, atS: nowS() }, groupChanges(lines)];
-    if (isDue || silent(condition) !== silent(this.#condition)) {
+    const lines = this.#fetched.lines;
+    if (lines !== this.#lines) this.#changes = groupChanges(lines);
+    if (lines !== this.#lines || silent(condition) !== silent(this.#condition)) {
       const byName = new Map(lines.map((line) => [line.array, line]));
       for (const array of Object.keys(condition.silent))
         if (byName.get(array)?.reason !== "quiet") byName.set(array, { ...byName.get(array), array, state: "silent" });
@@ -78,6 +85,16 @@ export class Operator {
     if (isSlowDue) [this.needs, this.#problems, this.#needsS] = [needs, found.problems, nowS()];
   }
 
+  async #loadLines(version) {
+    this.#numLoaded = 0;
+    try {
+      const lines = await calibration((count) => (this.#numLoaded = count));
+      this.#fetched = { version, atS: nowS(), lines };
+    } finally {
+      this.#numLoaded = null;
+    }
+  }
+
   /** Open an array that was tapped on the map, and start a tie for it. */
   choose(array) {
     this.#list.open(array);
@@ -86,7 +103,10 @@ export class Operator {
 
   render() {
     if (this.#status === null) return;
-    const total = Object.values(this.#status.arrays).reduce((a, b) => a + b);
+    const total = totalOf(this.#status);
+    const numLoaded = (this.#numLoaded ?? this.#fetched.lines.length).toLocaleString();
+    const isLoading = total > MOST_AWAITED_ARRAYS && !this.#lines.length;
+    say(byId("loading"), isLoading && `Loading the arrays: ${numLoaded} of ${total.toLocaleString()}. You can search meanwhile.`);
     const ageS = nowS() - this.#status.now;
     const isStale = this.failure !== null || ageS > STALE_S;
     const cause = this.failure?.status === 503 ? "cannot reach a majority of its nodes" : "does not answer";
@@ -96,7 +116,7 @@ export class Operator {
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
     // An array that has just reported has no line until they are next fetched.
-    this.#list.render(this.#arrays, Math.max(0, total - this.#arrays.length), this.#condition);
+    this.#list.render(this.#arrays, isLoading ? null : Math.max(0, total - this.#arrays.length), this.#condition);
     fill(byId("problems"), this.#problems.map(({ title }) => item({ tone: "warn", title })));
     fill(byId("needs"), (this.needs?.summary ?? []).map((text) => element("li", "", text)));
     this.#renderChanges();
@@ -157,12 +177,19 @@ export class Operator {
   }
 }
 
-async function calibration() {
-  const text = await (await call("calibration", { live: true })).text();
-  return text
-    .split("\n")
-    .filter(Boolean)
-    .map((line) => JSON.parse(line));
+const totalOf = (status) => Object.values(status.arrays).reduce((a, b) => a + b);
+
+/** Return the live lines, telling `onProgress` how many have come. */
+async function calibration(onProgress) {
+  const reader = (await call("calibration", { live: true })).body.pipeThrough(new TextDecoderStream()).getReader();
+  const lines = [];
+  for (let rest = "", piece; !(piece = await reader.read()).done; ) {
+    const texts = (rest + piece.value).split("\n");
+    rest = texts.pop();
+    for (const text of texts) lines.push(JSON.parse(text));
+    onProgress(lines.length);
+  }
+  return lines;
 }
 
 function placeOverlay({ label, frame, arrays, sounds }) {
@@ -183,4 +210,4 @@ function nodeRow(node) {
   return item({ tone, title: node.name, aside, text: [...node.roles, ...(node.faults ?? [])].join(", ") });
 }
 
-const median = (values) => values.sort((a, b) => a - b)[Math.floor(values.length / 2)];
+const median = (values) => Float64Array.from(values).sort()[Math.floor(values.length / 2)];

@@ -65,8 +65,9 @@ export class Ties {
   /** `arrays` are the calibration's lines. */
   render(arrays) {
     const { ties, num_ties, time, by } = this.#set;
-    const byName = new Map(arrays.map((array) => [array.array, array]));
     const rows = this.#removals.shown(ties);
+    const listed = new Set(rows.map(([tie]) => tie.array));
+    const byName = new Map(arrays.filter(({ array }) => listed.has(array)).map((array) => [array.array, array]));
     fill(
       byId("ties"),
       rows.map(([tie, isGoing], index) => this.#row(tie, byName.get(tie.array), index, isGoing)),
