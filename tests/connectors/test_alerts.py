@@ -67,7 +67,7 @@ class Site:
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(outbox, "_UPDATE_GAPS_S", (0.0,))
     monkeypatch.setattr(courier, "_IDLE_STORE_GAP_S", 0.1)
-    # Each record leaves memory as soon as it may, so that all these tests also read records back.
+    # No page stays in memory just for being among the newest.
     monkeypatch.setattr(courier, "_KEPT_PAGES", 0)
     made = Site(tmp_path)
     yield made

@@ -1,7 +1,7 @@
 // The summary of some days: counts by section, hour and verdict, and the hot spots that the map draws.
 
 import { get, nowS } from "./api.js";
-import { byId, coordinates, element, fill, item, plural, say } from "./dom.js";
+import { byId, coordinates, duration, element, fill, item, plural, say } from "./dom.js";
 
 const DAY_MS = 86400000;
 const DEFAULT_DAYS = 30;
@@ -39,6 +39,9 @@ export class Summary {
     // The service reads a bare date as that day's start in the site's time zone.
     const [from, to] = [byId("summary-from").value, byId("summary-to").value];
     if (from && to && from > to) return this.#show(null, "The first day must not be after the last.");
+    const beganS = nowS();
+    const showWait = () => load === this.#loads && say(byId("summary-state"), `Counting… ${duration(nowS() - beganS)}`);
+    const timer = setInterval(showWait, 1000);
     try {
       const span = { since: from || undefined, until: to ? dateOf(Date.parse(to) + DAY_MS) : undefined };
       const found = await get("summary", { ...span, ...this.#filters() }, PATIENT);
@@ -46,6 +49,8 @@ export class Summary {
       if (load === this.#loads) this.#show(found, text);
     } catch (error) {
       if (load === this.#loads) this.#show(null, `That did not work: ${error.message}`);
+    } finally {
+      clearInterval(timer);
     }
   }
 
