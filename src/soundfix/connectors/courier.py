@@ -24,7 +24,8 @@ from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, page_of
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.settings import PAGE_PREFIX, VALUE_PREFIX
+from soundfix.store.settings import VALUE_PREFIX
+from soundfix.store.state import PAGE_PREFIX
 
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)

@@ -29,8 +29,7 @@ from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpac
 from soundfix.store.late_index import chunks_that_may_hold
 from soundfix.store.mirrors import ESSENTIALS, by_key, check_mirror, has_mirrors, mirrored
 from soundfix.store.records import DeviceHints, Entry
-from soundfix.store.settings import PAGE_PREFIX
-from soundfix.store.state import STORED_MARK, Setting, State
+from soundfix.store.state import PAGE_PREFIX, STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
 APPLICATION_ID = int.from_bytes(b"SFix", "big")

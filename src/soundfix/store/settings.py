@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from soundfix.store.senders import MAX_UNPLACED, Sender
+from soundfix.store.state import PAGE_PREFIX
 
 Role = Literal["device", "viewer", "admin"]
 
@@ -22,8 +23,6 @@ EVIDENCE_KEY = "evidence-key"
 """The 32 bytes of the secret that signs evidence files. They are written once."""
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
-PAGE_PREFIX = "value/told/"
-"""The pages of what alert tools were told. They grow without end, so only the archive holds them."""
 _PAGE_COUNTERS = 1024  # Pages that are written at the same moment seldom share one of so many.
 RECEIPT_PREFIX = "receipt/"
 """What each request that came with an idempotency key has done."""

@@ -14,6 +14,8 @@ from soundfix.site.storage.repeats import MARK
 from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, Entry, SeatName
 
 NOBODY = 0
+PAGE_PREFIX = "value/told/"
+"""Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 
 LAST_HEARD = np.dtype([("received_s", "f8"), ("sender", "i4")], align=True)
 """Of an array's newest report."""
