@@ -9,8 +9,8 @@ The causes are read from the feeds. No fix has been tried.
 | 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. |
 | 7449 | One shot stands twice, at one place and time. | Three stepped clocks made a copy. Its correction located it again from the shot's free reports, and nothing merged the two. |
 | 7402 | One shot is lost. | It is 12 m and 0.04 s from another. |
-| 7421 | Two lines miss their bounds, and one shot stays doubled. | Not traced. |
+| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, and was not traced. |
 
 Seeds 7405 and 7412 each have one [line of two close shots](lines-of-two-shots.md) on the way, and 7448 has one wrong `time` within its bounds.
 
-- **Tests.** Seeds 7437, 7446 and 7449 in `tests/site/test_any_order_open_worlds.py` are expected to fail. Seed 7421 has none, since it takes over 100 s.
+- **Tests.** Seeds 7437, 7446 and 7449 in `tests/site/test_any_order_open_worlds.py` are expected to fail. Seed 7421 has none, since it takes four minutes.
