@@ -9,6 +9,8 @@
 - **Second fix.** The fitting sightings must also place the station by themselves, with its lag and heading free: to a sigma of 17 m for `calibrated`, and of 7 m to lose the wide ellipse.
   In eight worlds with eight more blunders each, two arrays 187 and 303 m out had passed with four or five spots, for up to 41 hours. Their sigmas were 40 to 64 m, against a median of 10 m for right arrays with four spots.
   Asking for six spots would have caught those two, but it leaves many more right arrays waiting, and six spots can lie on one side too.
+- **Third cause and fix.** That was not enough: 4 of 40 fresh weeks (seeds from 4000) had a wrong array, for 1 to 16 hours. Three had no tie, and sounds had drawn the fourth 100 m from its own.
+  Four or five spots had chosen each place, and were then counted as its test. Such a station now needs six spots, and the same sigma.
 - **Sounds beside such a tie.** Of the lines that used a survey's edge array whose tie was 60 or 150 m out, 6 of 217 missed, against 10 of 207 in 0.5.0.
   Four of the six were among the 28 with no directions and 150 m.
 - **Test.** `test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check` in `tests/site/test_wrong_ties.py`, and `tests/calibrate/test_untested_ties.py`.

@@ -1,5 +1,7 @@
 """A volley on a quiet site, where several arrays heard only one of its shots."""
 
+import pytest
+
 from soundfix.simulator.truth import make_world
 from tests.simulator.trial import replay_and_score
 
@@ -9,3 +11,19 @@ def test_first_reports_of_different_shots_make_no_ghost(tmp_path):
     make_world("forest", 3005, tmp_path)
     figures = replay_and_score(tmp_path, tied=True).figures
     assert figures["events"] >= 18 and figures["ghosts.ever"] == 0
+
+
+@pytest.fixture(scope="module")
+def slow_radio(tmp_path_factory):
+    """The figures of a week with very vague clocks, which begins with shots 0.36 and 0.32 s apart."""
+    make_world("forest", 4017, folder := tmp_path_factory.mktemp("week"))
+    return replay_and_score(folder, tied=True).figures
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/volleys-mixed-on-vague-clocks.md")
+def test_a_volley_with_nearly_equal_gaps_makes_no_ghost(slow_radio):
+    assert slow_radio["ghosts.ever"] == 0
+
+
+def test_an_array_that_such_vague_sounds_have_placed_is_not_called_calibrated(slow_radio):
+    assert slow_radio["arrays.ever_wrong"] == 0 and slow_radio["arrays.calibrated"] > 0.3

@@ -11,10 +11,12 @@ import numpy as np
 
 from soundfix.calibrate.state.gate import count_spots
 from soundfix.calibrate.tied.evidence import AZIMUTH, SPOT_M, TIME, Evidence
+from soundfix.calibrate.tied.stations import SAME_PLACE_M
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD
 
 _GROSS_SPOTS = 4  # Sounds from so many spots rule out a blunder that a provisional ellipse would not hold.
+_PLACING_SPOTS = 2  # Sounds that have chosen a place need so many more spots to test it.
 _BUSY_SPOTS = 10  # Among sounds as frequent as the next, a wrong place matches a few by chance.
 _BUSY_HZ_PER_KM2 = 0.02
 _SLIGHT_SPOTS = 7  # So many rule out one of 50 m.
@@ -45,10 +47,12 @@ def check_ties(evidence: Evidence, true_clocks: bool) -> Checks:
     doubted, tied = fitting < _FITS_PER_MISFIT * misfitting, stations["anchored"]
     gross_spots = _BUSY_SPOTS if evidence.noise.sounds_hz_per_km2 > _BUSY_HZ_PER_KM2 else _GROSS_SPOTS
     precision = _weakest_precision(evidence, seen[fits], paths_m[fits])
-    may_be_gross = (fitting < gross_spots) | (precision < _GROSS_SIGMA_M**-2)
+    drawn_m = np.linalg.norm((stations["position_m"] - stations["fix_m"])[:, :2], axis=1)
+    at_tie = tied & (drawn_m < SAME_PLACE_M)
+    may_be_gross = (fitting < gross_spots + _PLACING_SPOTS * ~at_tie) | (precision < _GROSS_SIGMA_M**-2)
+    may_be_gross &= ~(at_tie & true_clocks)
     may_be_slight = (fitting < _SLIGHT_SPOTS) | (precision < _SLIGHT_SIGMA_M**-2)
-    unconfirmed = doubted | (tied & may_be_gross & (not true_clocks))
-    return Checks(unconfirmed, tied & (doubted | may_be_slight))
+    return Checks(doubted | may_be_gross, tied & (doubted | may_be_slight))
 
 
 def _weakest_precision(evidence: Evidence, seen: Table, paths_m: Floats) -> Floats:
