@@ -1,11 +1,12 @@
 """The reports that no sound clock has read yet. They wait here, and are owed again when their clocks change.
 
-They are kept as spans of ids, each of one array, one boot and one cause. A span remembers how its boot's
-clocks stood and how they read its last report, which is enough to tell when another look is worth taking.
+They are kept as spans of ids, each of one array, one boot and one cause. A span remembers which clock rows
+covered its times and how they read its last report, which is enough to tell when another look is worth
+taking. A change to the clocks of any other time or boot leaves it waiting.
 """
 
+import math
 from enum import IntEnum
-from functools import reduce
 from typing import NamedTuple
 
 import msgspec
@@ -26,7 +27,6 @@ GROSS_S = 5.0
 """An event that is misdated by less is among those that the arbiter recalls for its reports."""
 # Reports this far apart get spans of their own, so that what lies between them is not swept again.
 _SPAN_GAP_S, _MOST_SPANS = 3600.0, 16
-_ANY_BOOT = -1
 
 
 class Cause(IntEnum):
@@ -40,8 +40,20 @@ class Cause(IntEnum):
     """It seems to have been made after the present."""
 
 
+class Extent(NamedTuple):
+    """The boots of some reports, and the times that they show, lie within these."""
+
+    least_boot: int
+    most_boot: int
+    from_array_time_s: float
+    until_array_time_s: float
+
+
+_UNKNOWN_EXTENT = Extent(-(2**63), 2**63 - 1, -1e300, 1e300)
+
+
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
-    """Some reports of one array. The last four fields are of the last of them."""
+    """Some reports of one array. The fields from `last_id` to `read_s` are of the last of them."""
 
     array: int
     boot: int
@@ -53,6 +65,7 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     received_s: float
     array_time_s: float
     read_s: float | None
+    extent: Extent = _UNKNOWN_EXTENT
 
 
 class Lifted(NamedTuple):
@@ -78,20 +91,25 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
     order = np.lexsort(keys)
     chosen, keys = chosen[order], keys[:, order]
     breaks = np.diff(keys).any(axis=0) | (np.diff(reports["received_s"][chosen]) > _SPAN_GAP_S)
+    starts, shown_s = np.flatnonzero(np.append(True, breaks)), reports["array_time_s"][chosen]
+    firsts, lasts = chosen[starts], chosen[np.append(breaks, True)]
+    from_s, until_s = np.minimum.reduceat(shown_s, starts), np.maximum.reduceat(shown_s, starts)
+    extents = map(Extent, boots[lasts].tolist(), boots[lasts].tolist(), from_s.tolist(), until_s.tolist())
     return [
         Doubt(
             int(reports["array"][last]),
             int(boots[last]),
             int(causes[last]),
-            _coverage(epoch, int(reports["array"][last]), int(boots[last])),
+            _coverage(epoch, int(reports["array"][last]), extent),
             int(reports["id"][first]),
             float(reports["received_s"][first]),
             int(reports["id"][last]),
             float(reports["received_s"][last]),
             float(reports["array_time_s"][last]),
             None if rows[last] == NO_ROW else float(time_s[last]),
+            extent,
         )
-        for first, last in zip(chosen[np.append(True, breaks)], chosen[np.append(breaks, True)], strict=True)
+        for first, last, extent in zip(firsts, lasts, extents, strict=True)
     ]
 
 
@@ -111,11 +129,7 @@ class UnreadReports:
     def add(self, doubts: list[Doubt]) -> None:
         """Take more, which may be by an older epoch."""
         for new in doubts:
-            own = self._by_array.setdefault(new.array, [])
-            if near := [old for old in own if _adjoin(old, new)]:
-                own[own.index(near[0])] = _joined(near[0], new)
-            else:
-                own.append(new)
+            self._by_array.setdefault(new.array, []).append(new)
             self._unreviewed.add(new.array)
 
     def lift(self, epoch: Epoch, leapt: bool) -> list[Lifted]:
@@ -138,14 +152,21 @@ class UnreadReports:
             )
             misread_s = 0.0 if moved_s <= MISREAD_S + min(np.nan_to_num(error_s), GROSS_S) else moved_s
             mended = leapt if doubt.cause == Cause.EARLY else cause != doubt.cause
-            if mended or misread_s or doubt.coverage != _coverage(epoch, doubt.array, doubt.boot):
+            if mended or misread_s or doubt.coverage != _coverage(epoch, doubt.array, doubt.extent):
                 lifted.append(Lifted(doubt, 0.0 if doubt.cause == Cause.EARLY else misread_s))
             else:
-                self._by_array.setdefault(doubt.array, []).append(doubt)
+                self._keep(doubt, epoch)
         for array in arrays:
             if len(self._by_array.get(array, ())) > _MOST_SPANS:
                 self._by_array[array] = _fewer(self._by_array[array], epoch)
         return lifted
+
+    def _keep(self, doubt: Doubt, epoch: Epoch) -> None:
+        own = self._by_array.setdefault(doubt.array, [])
+        if near := [old for old in own if _adjoin(old, doubt)]:
+            own[own.index(near[0])] = _joined([near[0], doubt], epoch)
+        else:
+            own.append(doubt)
 
 
 def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
@@ -157,32 +178,53 @@ def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
     return causes
 
 
-def _coverage(epoch: Epoch, array: int, boot: int) -> int:
-    """Return a number that changes when the rows of this boot cover other reports, or are no longer rough."""
-    index = epoch.clock_index
+def _coverage(epoch: Epoch, array: int, extent: Extent) -> int:
+    """Return a number that changes when rows cover other parts of this extent, or are no longer rough."""
+    index, (least_boot, most_boot, first_s, last_s) = epoch.clock_index, extent
     rows = index.order[slice(*index.starts.take([array, array + 1], mode="clip"))]
     spans = index.clocks[["boot", "from_array_time_s", "until_array_time_s", "rough"]][rows].tolist()
-    spans = [span for span in spans if span[0] in (boot, EVERY_BOOT) or boot == _ANY_BOOT]
+    # A row that ends with its array's place has that end moved by each refit, mostly by under a millisecond.
+    # That is no reason to read hours of reports again.
+    digits = 0 if last_s - first_s > _SPAN_GAP_S else 6
+    parts = [
+        (
+            boot,
+            round(from_s, digits) if from_s > first_s else -math.inf,
+            round(until_s, digits) if until_s <= last_s else math.inf,
+            rough,
+        )
+        for boot, from_s, until_s, rough in spans
+        if least_boot <= boot <= most_boot or boot == EVERY_BOOT
+        if from_s <= last_s and max(from_s, first_s) < until_s
+    ]
     # The hash of numbers is the same in every process.
-    return hash(tuple(sorted(span for span in spans if span[1] < span[2])))
+    return hash(tuple(sorted(parts)))
 
 
 def _adjoin(one: Doubt, other: Doubt) -> bool:
     """Return whether two doubts are close together, and were read alike."""
-    apart_s = max(one.since_s, other.since_s) - min(one.received_s, other.received_s)
+    if max(one.since_s, other.since_s) - min(one.received_s, other.received_s) > _SPAN_GAP_S:
+        return False
     offsets_s = [0.0 if each.read_s is None else each.array_time_s - each.read_s for each in (one, other)]
     alike = (one.boot, one.cause, one.coverage) == (other.boot, other.cause, other.coverage)
-    return alike and apart_s <= _SPAN_GAP_S and abs(offsets_s[0] - offsets_s[1]) <= MISREAD_S
+    return alike and abs(offsets_s[0] - offsets_s[1]) <= MISREAD_S
 
 
-def _joined(one: Doubt, other: Doubt) -> Doubt:
-    last = other if other.last_id > one.last_id else one
-    return replace(last, first_id=min(one.first_id, other.first_id), since_s=min(one.since_s, other.since_s))
+def _joined(doubts: list[Doubt], epoch: Epoch) -> Doubt:
+    """Return one doubt for several of one array, none of which this epoch lifts."""
+    last = max(doubts, key=lambda each: each.last_id)
+    least_boots, most_boots, from_s, until_s = zip(*(each.extent for each in doubts), strict=True)
+    extent = Extent(min(least_boots), max(most_boots), min(from_s), max(until_s))
+    return replace(
+        last,
+        first_id=min(each.first_id for each in doubts),
+        since_s=min(each.since_s for each in doubts),
+        coverage=_coverage(epoch, last.array, extent),
+        extent=extent,
+    )
 
 
 def _fewer(doubts: list[Doubt], epoch: Epoch) -> list[Doubt]:
-    """Return one array's doubts with the oldest made one, which any change to its clocks' spans lifts."""
-    oldest = reduce(_joined, doubts[: 1 - _MOST_SPANS])
-    coverage = _coverage(epoch, oldest.array, _ANY_BOOT)
-    oldest = replace(oldest, boot=_ANY_BOOT, cause=Cause.UNREAD.value, coverage=coverage, read_s=None)
-    return [oldest, *doubts[1 - _MOST_SPANS :]]
+    """Return one array's doubts with the oldest made one, for which no one report's reading stands."""
+    doubts = sorted(doubts, key=lambda each: each.last_id)
+    return [replace(_joined(doubts[: 1 - _MOST_SPANS], epoch), read_s=None), *doubts[1 - _MOST_SPANS :]]
