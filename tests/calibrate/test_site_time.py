@@ -3,18 +3,40 @@
 import numpy as np
 import pytest
 
+from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.dating.time_bounds import Onsets
 from tests.calibrate.driving import Drive, grove
 from tests.calibrate.outages import Troubles
 from tests.calibrate.test_clock_steps import steps_of
 
 WORLD = grove(1, 1500.0)
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/slower-backhaul-moves-time.md"
-)
 
 
-def share_right_behind_a_link(lags_s, jitter_s=0.0):
+def assert_bounds_hold(troubles, until_s, lag_s):
+    """Each sound's bounds must hold its true time by the last epoch, and be little wider than the lag."""
+    reports, made_s = troubles.reports, troubles.made_s[troubles.order]
+    drive, spans = Drive(WORLD, reports).until(until_s), LiveSpans(WORLD.roster, {}, {})
+    for time_s, calibration in [*drive.epochs, (until_s, drive.last)]:
+        stop = np.searchsorted(reports["received_s"], WORLD.header.start + time_s)
+        spans.observe(reports[spans.num_deliveries : stop])
+        spans.adopt(calibration)
+    read_s, events = ClockIndex(drive.last.clocks).read(reports)[1], WORLD.origins["event"][troubles.order]
+    chosen = (made_s > 240) & (made_s < until_s - 20) & (events >= 0) & np.isfinite(read_s)
+    widths_s = []
+    for event in np.flatnonzero(np.bincount(events[chosen]) >= 3):
+        own = np.flatnonzero(chosen & (events == event))
+        # A line holds only reports whose readings fit each other.
+        errors_s = read_s[own] - made_s[own]
+        own = own[np.abs(errors_s - np.sort(errors_s)[len(own) // 2]) < 0.5]
+        earliest_s, latest_s, _ = Onsets(read_s[own[0]], 0.05, reports[own], read_s[own]).bounds(spans)
+        assert earliest_s < WORLD.header.start + made_s[own[0]] < latest_s
+        widths_s.append(latest_s - earliest_s)
+    assert len(widths_s) > 10 and np.median(widths_s) < lag_s + 2.0
+
+
+def behind_a_link(lags_s, jitter_s=0.0):
     """`lags_s` is the link's extra delay by the time, and each heartbeat is up to `jitter_s` off its beat."""
     troubles = Troubles(WORLD).hush(240, but_every_s=10)
     reports = troubles._reports
@@ -22,25 +44,39 @@ def share_right_behind_a_link(lags_s, jitter_s=0.0):
     reports["array_time_s"] += off_s
     reports["seq"] = 0  # the counters no longer follow the times
     reports["received_s"] += off_s + lags_s(troubles.made_s)
+    return troubles
+
+
+def share_right_behind_a_link(lags_s, jitter_s=0.0):
+    troubles = behind_a_link(lags_s, jitter_s)
     return troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 300, 1490, 0.5)
 
 
-@pytest.mark.parametrize(
-    ("lag_s", "jitter_s"),
-    [pytest.param(1.0, 3.0, marks=OPEN), (0.6, 0.5), pytest.param(6.0, 0.0, marks=OPEN)],
-)
-def test_a_backhaul_that_turns_slower_moves_no_time(lag_s, jitter_s):
-    assert share_right_behind_a_link(lambda time_s: lag_s * (time_s > 300), jitter_s) > 0.95
+def test_a_backhaul_that_turns_slower_moves_no_time():
+    assert share_right_behind_a_link(lambda time_s: 0.6 * (time_s > 300), 0.5) > 0.95
+
+
+@pytest.mark.parametrize(("lag_s", "jitter_s"), [(1.0, 3.0), (6.0, 0.0)])
+def test_a_slower_backhaul_that_passes_for_a_step_leaves_every_sound_within_its_bounds(lag_s, jitter_s):
+    assert_bounds_hold(behind_a_link(lambda time_s: lag_s * (time_s > 300), jitter_s), 1490, lag_s)
 
 
 def test_a_backhaul_that_slows_by_degrees_moves_no_time():
     assert share_right_behind_a_link(lambda time_s: np.interp(time_s, [100, 1500], [0, 0.95])) > 0.95
 
 
-@pytest.mark.parametrize("heartbeats", [True, pytest.param(False, marks=OPEN)])
-def test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes(heartbeats):
+def after_a_slight_step_back(heartbeats):
     troubles = Troubles(WORLD).hush(240, but_every_s=10, heartbeats=heartbeats).step(300, -1.0)
     troubles._reports["seq"] = 0  # so only the heartbeats' period can show that the times went back
+    return troubles
+
+
+def test_a_step_back_that_is_not_yet_mended_leaves_every_sound_within_its_bounds():
+    assert_bounds_hold(after_a_slight_step_back(heartbeats=False), 420, 1.0)
+
+
+def test_a_slight_step_back_of_all_clocks_is_mended_within_two_minutes():
+    troubles = after_a_slight_step_back(heartbeats=True)
     last = Drive(WORLD, troubles.reports).until(420).last
     assert len(steps_of(last, 0.5)) > 50 and troubles.share_right(last, 60, 410, 0.5) > 0.97
 
@@ -70,12 +106,9 @@ def test_a_step_back_with_no_evidence_is_mended_from_its_start():
     assert troubles.share_right(Drive(WORLD, troubles.reports).until(1490).last, 300, 1490, 0.5) > 0.95
 
 
-@OPEN
-def test_a_lag_that_no_step_explains_is_followed_without_changing_the_past():
-    troubles = behind_a_slow_link(WORLD, 2.0, heartbeats=False)
-    last = Drive(WORLD, troubles.reports).until(1490).last
-    assert troubles.share_right(last, 60, 800, 0.5) > 0.99
-    assert np.median(troubles.errors_s(last, 1300, 1490)) == pytest.approx(2.0, abs=0.2)
+def test_a_lag_with_no_witness_leaves_every_sound_within_its_bounds():
+    """Its times and receipts are those of the test above, so no reading can be right in both."""
+    assert_bounds_hold(behind_a_slow_link(WORLD, 2.0, heartbeats=False), 1490, 2.0)
 
 
 def test_a_slow_spell_leaves_no_trace_however_long_it_lasts():

@@ -28,6 +28,8 @@ CHANCE = "invented from three shots at once"
 """One report of each of three shots may fit a fourth place by chance, however good the clocks are."""
 MOST_CHANCE_SHARE = 0.001  # of all lines; about one in 25,000 is
 CLOSE_S = 6.0  # an unproven step back of all the clocks widens every later line, by 4 s in world 305
+LONGEST_UNSEEN_S = 45.0  # of a link's lag
+MOST_DRIFT = 45e-6  # of a crystal
 ON_TOP_S = 0.15  # counting distance as time of travel
 
 
@@ -122,6 +124,21 @@ class Played:
                 faults["outside its bounds"].append(times_s[shot])
         return dict(faults)
 
+    def hidable_lags_s(self, events):
+        """Return for each line how much slower the links of all but one of its arrays could be, unseen.
+
+        A lag that begins between the two deliveries round a change of a clock may be as long as their gap.
+        """
+        reports, hidable_s = self.reports, np.zeros(len(self.reports))
+        for array in troubles.ARRAYS:
+            own = np.flatnonzero(reports["array"] == array)
+            received_s = reports["received_s"][own] - START_S
+            changes_s = [time_s for time_s, changed, *_ in self.world.clock_changes if changed == array]
+            gaps_s = np.diff(received_s, prepend=received_s[0])
+            changed = np.isin(np.arange(len(own)), np.searchsorted(received_s, changes_s))
+            hidable_s[own] = np.cumsum(gaps_s * changed) + MOST_DRIFT * np.maximum.accumulate(gaps_s)
+        return np.array([np.sort(hidable_s[each.report_ids])[1] for each in events]).clip(0, LONGEST_UNSEEN_S)
+
     def _is_blend(self, event, shot):
         """Return whether all of a line's reports are of shots on top of this one, which no array can part."""
         shots = np.array(self.world.shots)
@@ -178,7 +195,8 @@ def assert_is_right(seed, may_be_misdated=0):
     misdated_s = at_the_end.pop("misdated", ())
     assert len(misdated_s) <= may_be_misdated, story
     assert not on_the_way and not at_the_end, story
-    assert np.quantile(widths_s(played.standing), 0.8) < CLOSE_S, story
+    needless_s = widths_s(played.standing) - played.hidable_lags_s(played.standing)
+    assert np.quantile(needless_s, 0.8) < CLOSE_S, story
     return misdated_s
 
 

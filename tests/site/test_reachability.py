@@ -114,10 +114,7 @@ def test_a_cold_start_in_which_nearly_all_arrays_die_says_so():
         ]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r64-whole-site-outage-unmarked.md"
-)
-def test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked():
+def first_line_of_a_faint_sound_in_an_outage():
     """The nearest arrays are cut off, and the rest notice its onset 0.5 s late."""
     reports = hear(GROVE, *SPOTS_M[3], 10.5, count=10)[4:]
     stage = Stage(held_until(reports, 12.2))
@@ -125,7 +122,19 @@ def test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked(
     first = stage.feed[0].location
     if not 2 < first.published - (START_S + 10) < 2.4:
         raise RuntimeError("it was not located just too late")
-    assert first.delayed
+    return first
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r64-whole-site-outage-unmarked.md"
+)
+def test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked():
+    assert first_line_of_a_faint_sound_in_an_outage().delayed
+
+
+def test_the_bounds_of_a_faint_sound_that_seems_prompt_hold_its_true_time():
+    first = first_line_of_a_faint_sound_in_an_outage()
+    assert first.time_earliest < START_S + 10 < first.time_latest
 
 
 def test_a_degraded_region_stays_so_when_a_standby_that_began_in_the_outage_takes_over():

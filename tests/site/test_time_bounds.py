@@ -111,6 +111,61 @@ def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(st
     assert abs(first.location.time - START_S - 1000) < 1 or not states_ages
 
 
+def shots_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, restart=False, **columns):
+    """Some clocks change just as their links turn slower. The calibration follows receipts if all of them do.
+
+    Every array last delivered `before_s` earlier. Return the bounds of later shots, less their true times.
+    """
+    times_s = before_s + np.arange(100, 290, 15)
+    beats, later = heartbeats(before_s + np.arange(0, 300, 20)), shots(*times_s, count=20)
+    for reports in beats, later:
+        own = np.isin(reports["array"], arrays)
+        reports["array_time_s"][own] += change_s
+        reports["received_s"][own] += lag_s
+        for name, value in columns.items():
+            reports[name][own] = value
+    stage, clocks = Stage(heartbeats([0]), beats, later), GROVE.clocks.copy()
+    clocks["offset_s"][arrays] += change_s - lag_s * (len(arrays) == len(clocks) and "age_s" not in columns)
+    clocks["boot"][arrays] = columns.get("boot", 0)
+    clocks["reference_array_time_s"] = START_S + before_s + clocks["offset_s"]
+    stage.until(10)
+    stage.leap(before_s)
+    stage.until(before_s + 80)
+    stage.adopt(replace(GROVE, clocks=clocks))
+    stage.until(before_s + 95)
+    if restart:
+        stage.restart()
+    stage.until(before_s + 380)
+    return np.array(sorted(map(bounds_s, stage.standing()), key=max)) - times_s[:, None]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize(
+    ("before_s", "change_s", "boot"),
+    [(20, -5000.0, 1), (20, -5000.0, 0), (20, 8.0, 1), (900, 20.0, 0), (3 * scripted.DAY_S, 0.0, 0)],
+    ids=["reboot", "uncounted reboot", "reboot to the old lead", "step forward", "days of silence"],
+)
+def test_bounds_hold_behind_a_link_that_turned_slower_unseen(before_s, change_s, boot, restart):
+    earliest_s, latest_s = shots_behind_a_slower_link(before_s, change_s, restart=restart, boot=boot).T
+    assert (earliest_s < 0).all() and (latest_s > 0).all()
+    assert (latest_s - earliest_s < min(before_s + 8, 45) + CLOSE_S).all()
+
+
+def test_stated_ages_keep_bounds_close_through_a_reboot_of_all_arrays():
+    assert np.abs(shots_behind_a_slower_link(900, -5000.0, boot=1, age_s=8.0)).max() < CLOSE_S / 2
+
+
+def test_a_few_arrays_that_ran_on_keep_bounds_close_through_a_reboot_of_the_rest():
+    bounds = shots_behind_a_slower_link(900, -5000.0, np.flatnonzero(np.arange(49) % 4), lag_s=0.0, boot=1)
+    assert np.abs(bounds).max() < CLOSE_S / 2
+
+
+@pytest.mark.parametrize("seed", [7210, 7237])
+def test_a_world_whose_links_turned_slower_unseen_has_no_line_outside_its_bounds(seed):
+    played = Played(troubles.draw(seed, (*troubles.TROUBLES, "slow link")))
+    assert played.faults_on_the_way().keys() <= {CHANCE}
+
+
 def widths_after_a_lag_s(arrays, proven_lag=None, restart=False):
     """Some clocks step back by 3 s at 100 s, and the calibration follows. Return later shots' widths."""
     beats, later = heartbeats(np.arange(0, 400, 20)), shots(*range(200, 390, 15), count=20)

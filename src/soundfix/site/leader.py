@@ -86,6 +86,8 @@ class Guidance(Verdicts, frozen=True):
     plan: Plan | None = None
     lags_s: dict[int, float] = msgspec.field(default_factory=dict)
     """`LiveSpans.lags_s`."""
+    unseen_s: dict[int, float] = msgspec.field(default_factory=dict)
+    """`LiveSpans.unseen_s`."""
 
 
 class Checkpoint(Guidance, msgspec.Struct, frozen=True):
@@ -291,6 +293,7 @@ class Leader:
                 withdrawals=dict(self.withdrawals.progress),
                 plan=plan,
                 lags_s=self._spans.lags_s,
+                unseen_s=self._spans.unseen_s,
                 **msgspec.structs.asdict(verdicts),
             )
             self._checkpoint_changed |= checkpoint != self._checkpoint

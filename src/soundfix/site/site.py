@@ -87,8 +87,9 @@ class Site:
         self._published = Published(history)
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
-        self._spans = LiveSpans(roster, _guidance(head.checkpoint).lags_s)
-        self._reachability = Reachability(_guidance(head.checkpoint))
+        guidance = _guidance(head.checkpoint)
+        self._spans = LiveSpans(roster, guidance.lags_s, guidance.unseen_s)
+        self._reachability = Reachability(guidance)
         self._deafness: Deafness | None = None
         self._bursts, self._places = Bursts(), Places(roster)
         self._withdrawals: Sequence[Withdrawn] = ()

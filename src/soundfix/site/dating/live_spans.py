@@ -18,12 +18,20 @@ from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT, steady_s
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import EVERY_BOOT, Calibration
 from soundfix.model.jit import compiled
 from soundfix.model.report import Roster
 from soundfix.model.tables import widened
-from soundfix.site.dating.link_lags import LINK_LAG, follow_lead, heed_proof, heed_proof_in_all
+from soundfix.site.dating.link_lags import (
+    LINK_LAG,
+    LONGEST_FALL_S,
+    follow_lead,
+    heed_proof,
+    heed_proof_in_all,
+    most_lag_s,
+    raise_unseen,
+)
 
 _KEPT_SPANS = 6  # for each array; what was received before the oldest is judged by its clock alone
 _RATE_CHANGE = 10e-6  # seconds a second; a crystal's rate differs by this at most between two seasons
@@ -34,6 +42,8 @@ _DRAINING_DELIVERIES = 2
 _DRAINING_GAP_S = 10.0
 _RETURN_TOLERANCES = 4.0
 _HELD_UP_DELIVERIES = 3  # a sound and its echoes
+# A lead that moves by seconds within one boot and this time has one cause: the clock or the link, not both.
+_ONE_CAUSE_S = 120.0
 
 _SPAN = np.dtype(
     [
@@ -56,10 +66,12 @@ SPANS = np.dtype(
         ("peak_lead_s", "f8"),  # the highest of those in the last one's boot, with its receipt and that boot
         ("peak_s", "f8"),
         ("peak_boot", "i8"),
+        ("lowest_lead_s", "f8"),  # among all those deliveries
         ("first_received_s", "f8"),  # of the first delivery that this core saw; 0 until there is one
         ("received_s", "f8"),  # of the last
         ("boot", "i8"),  # of the newest span's last
         ("ignores_boots", "?"),
+        ("has_good_ages", "?"),  # an age has once explained why a delivery was late
         ("link", LINK_LAG),
     ],
     align=True,
@@ -67,15 +79,18 @@ SPANS = np.dtype(
 
 
 class LiveSpans:
-    """A `SPANS` row for each array. Every node's core keeps them, and only their `lags_s` are stored."""
+    """A `SPANS` row for each array. Every node's core keeps them, and only their links' lags are stored."""
 
-    def __init__(self, roster: Roster, lags_s: dict[int, float]) -> None:
+    def __init__(self, roster: Roster, lags_s: dict[int, float], unseen_s: dict[int, float]) -> None:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
         self._has_epoch = False
         self._proven_lag = -math.inf, 0.0
-        self._know(max(lags_s, default=-1) + 1)
+        self._usual_lag_s = 0.0
+        """The median among the links, which that of a new array is taken to share."""
+        self._know(max(lags_s | unseen_s, default=-1) + 1)
+        self.rows["link"]["unseen_s"][list(unseen_s)] = list(unseen_s.values())
         self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
 
     @property
@@ -87,8 +102,12 @@ class LiveSpans:
     @property
     def lags_s(self) -> dict[int, float]:
         """By array: its link's possible lag, if it has one."""
-        arrays = np.flatnonzero(lags_s := self.rows["link"]["lag_s"])
-        return dict(zip(arrays.tolist(), lags_s[arrays].round(2).tolist(), strict=True))
+        return _by_array(self.rows["link"]["lag_s"])
+
+    @property
+    def unseen_s(self) -> dict[int, float]:
+        """By array: its link's unseen lag, if it may have one."""
+        return _by_array(self.rows["link"]["unseen_s"] * ~self.rows["link"]["states_ages"])
 
     def adopt(self, calibration: Calibration) -> None:
         """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
@@ -109,6 +128,8 @@ class LiveSpans:
             links["lead_s"][arrays], links["heard_s"][arrays] = leads_s, heard_s
             first["lag_s"][arrays], links["is_inherited"][arrays] = links["lag_s"][arrays], True
         self._has_epoch = True
+        if len(known := self.rows["link"][self.rows["count"] > 0]):
+            self._usual_lag_s = float(np.median(known["lag_s"] + known["unseen_s"] * ~known["states_ages"]))
         self.rows["ignores_boots"][: len(calibration.arrays)] = calibration.arrays["boot"] == EVERY_BOOT
         if calibration.proven_lag and calibration.proven_lag != self._proven_lag:
             self._proven_lag = calibration.proven_lag
@@ -117,11 +138,16 @@ class LiveSpans:
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too."""
         self.num_deliveries += len(reports)
-        _follow(reports, self.rows, self._proven_lag, self.radio.tolerance_s)
+        _follow(reports, self.rows, self._proven_lag, self._usual_lag_s, self.radio.tolerance_s)
 
     def _know(self, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
             self._rows = widened(self._rows, 2 * num_arrays)
+
+
+def _by_array(lags_s: Floats) -> dict[int, float]:
+    arrays = np.flatnonzero(lags_s)
+    return dict(zip(arrays.tolist(), lags_s[arrays].round(2).tolist(), strict=True))
 
 
 @kernel
@@ -178,8 +204,11 @@ def _earliest_if_live_s(
     if is_within and abs(made_s - heard_s) < tolerance_s + slack_s:
         drifted_s = span["drifted_s"] if 0 <= heard_s - span["resumed_s"] < steady_s(tolerance_s) else 0.0
         return float(min(made_s, heard_s) - slack_s - drifted_s - lag_s)
-    # A report that a detector or one resend has held up is no backlog, unless many others are off too.
+    # A report that a detector or one resend has held up is no backlog, unless many others are off too,
+    # or one of them came too early or too late for that.
     is_alone = newest == row["count"] - 1 and row["num_off"] <= _HELD_UP_DELIVERIES
+    is_alone &= row["peak_lead_s"] < span["lead_s"] + tolerance_s
+    is_alone &= row["lowest_lead_s"] > span["lead_s"] - LONGEST_LAG_S
     if is_alone and heard_s > span["last_s"] and 0 < heard_s - made_s < LONGEST_LAG_S:
         return float(made_s - tolerance_s - MOST_DRIFT * (heard_s - span["last_s"]) - lag_s)
     return math.inf
@@ -215,7 +244,7 @@ def _break_began_s(row: Record, newest: int, time_s: float, tolerance_s: float) 
 @kernel
 def _lag_s(row: Record, index: int) -> float:
     """Return the link's possible lag in one of the spans."""
-    return float(row["spans"][index]["lag_s"] if index < row["count"] - 1 else row["link"]["lag_s"])
+    return float(row["spans"][index]["lag_s"] if index < row["count"] - 1 else most_lag_s(row["link"]))
 
 
 @kernel
@@ -265,14 +294,15 @@ def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> N
 
 
 @compiled
-def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
+def _follow(
+    reports: Table, rows: Table, proven_lag: tuple[float, float], usual_lag_s: float, tolerance_s: float
+) -> None:
     for i in range(len(reports)):
         report, row = reports[i], rows[reports[i]["array"]]
         count, shown_s = row["count"], report["array_time_s"]
         span, heard_s = row["spans"][max(count - 1, 0)], report["received_s"] - report["age_s"]
-        # An age by which a report came before its sound is taken to be faulty.
         same_clock = count > 0 and (report["boot"] == row["boot"] or row["ignores_boots"])
-        if same_clock and _excess_s(span, shown_s - heard_s, heard_s, tolerance_s) > 0:
+        if same_clock and report["age_s"] > 0 and not _believes_age(row, report, tolerance_s):
             heard_s = report["received_s"]
         lead_s, gap_s = shown_s - heard_s, report["received_s"] - row["received_s"]
         row["first_received_s"] = row["first_received_s"] or report["received_s"]
@@ -285,13 +315,49 @@ def _follow(reports: Table, rows: Table, proven_lag: tuple[float, float], tolera
             _note_off(row, report["boot"], lead_s, heard_s)
             if held_s <= (_RETURN_TOLERANCES * tolerance_s if returned else steady_s(tolerance_s)):
                 continue
+        unseen_s = (
+            _unseen_s(row, lead_s, heard_s, returned, same_clock, tolerance_s) if count else usual_lag_s
+        )
         if returned:
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
             _begin_span(row, same_clock, heard_s, tolerance_s)
+        raise_unseen(row["link"], unseen_s, heard_s)
         follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
         heed_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
+
+
+@kernel
+def _believes_age(row: Record, report: Record, tolerance_s: float) -> bool:
+    """Judge the age of a report from the newest span's boot, and note what that says of its array's ages.
+
+    If by its age it came before its sound, the age is faulty or the clock has stepped forward.
+    """
+    span, received_s = row["spans"][row["count"] - 1], report["received_s"]
+    heard_s, shown_s = received_s - report["age_s"], report["array_time_s"]
+    excess_s = _excess_s(span, shown_s - heard_s, heard_s, tolerance_s)
+    if excess_s == 0 and _excess_s(span, shown_s - received_s, received_s, tolerance_s) < -tolerance_s:
+        row["has_good_ages"] = True
+    row["link"]["states_ages"] = excess_s <= 0 or row["has_good_ages"]
+    return bool(row["link"]["states_ages"])
+
+
+@kernel
+def _unseen_s(
+    row: Record, lead_s: float, heard_s: float, returned: bool, same_clock: bool, tolerance_s: float
+) -> float:
+    """Return the unseen lag that a link may have once a delivery extends the newest span, or begins one."""
+    span = row["spans"][row["count"] - 1]
+    # The first report after a break was made after the last before it, so its lag has grown by no more.
+    gap_s = (heard_s if returned else row["trial"]["first_s"]) - span["last_s"]
+    has_one_cause = gap_s < _ONE_CAUSE_S and abs(lead_s - span["lead_s"]) < LONGEST_FALL_S
+    if not (same_clock and (returned or has_one_cause)):
+        return float(row["link"]["unseen_s"] + gap_s)
+    if MOST_DRIFT * gap_s < tolerance_s / 2:
+        return 0.0
+    foreseen_s, drift_s = _foreseen(span, heard_s, tolerance_s)
+    return foreseen_s + drift_s - lead_s
 
 
 @kernel
@@ -299,6 +365,7 @@ def _note_off(row: Record, boot: int, lead_s: float, heard_s: float) -> None:
     is_first = row["num_off"] == 0 or (boot != row["peak_boot"] and not row["ignores_boots"])
     if is_first or lead_s > row["peak_lead_s"]:
         row["peak_lead_s"], row["peak_s"], row["peak_boot"] = lead_s, heard_s, boot
+    row["lowest_lead_s"] = min(row["lowest_lead_s"], lead_s) if row["num_off"] else lead_s
     row["num_off"] += 1
 
 
@@ -306,7 +373,7 @@ def _note_off(row: Record, boot: int, lead_s: float, heard_s: float) -> None:
 def _begin_span(row: Record, same_clock: bool, heard_s: float, tolerance_s: float) -> None:
     """Make the trial the newest span, and tell the link of the lead that its clock began with."""
     spans, link, lead_s = row["spans"], row["link"], row["trial"]["lead_s"]
-    spans[max(row["count"] - 1, 0)]["lag_s"] = link["lag_s"]
+    spans[max(row["count"] - 1, 0)]["lag_s"] = most_lag_s(link)
     if row["count"] == _KEPT_SPANS:
         for index in range(1, _KEPT_SPANS):
             spans[index - 1] = spans[index]
@@ -317,7 +384,7 @@ def _begin_span(row: Record, same_clock: bool, heard_s: float, tolerance_s: floa
     has_fallen = row["peak_lead_s"] > (max(lead_s, link["lead_s"]) if same_clock else lead_s) + tolerance_s
     first_lead_s, first_s = (row["peak_lead_s"], row["peak_s"]) if has_fallen else (lead_s, heard_s)
     if not same_clock:
-        link["lead_s"], link["watched_since_s"] = first_lead_s, heard_s
+        link["lead_s"] = first_lead_s
     follow_lead(link, first_lead_s, first_s, tolerance_s)
 
 

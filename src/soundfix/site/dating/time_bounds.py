@@ -16,7 +16,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.location import Ellipse
-from soundfix.site.dating.link_lags import heed_sound
+from soundfix.site.dating.link_lags import heed_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
 from soundfix.site.epochs.epoch import Epoch
 
@@ -28,6 +28,10 @@ _ERROR_S_PER_M = 2 / 340  # of the semi-major: sound takes this to travel two, a
 _UNLOCATED_WAY_S = 4.0  # a sound with no position was made within this of its rough time
 _REFUTING_S = 0.2  # a reading that is this far outside a report's own bounds is refuted by it
 _STRAYS = 1  # so many of a sound's reports may have joined it by chance, and must not narrow its bounds
+# In a backlog, a wait just as long as a clock's step hides it. So for this many reports of a sound that
+# were made in breaks, one's close bounds may be chance. Those of a break are over this wide, lags aside.
+_BREAKS_A_STRAY = 2.5
+_BREAK_S = 10.0
 
 
 class Bounds(NamedTuple):
@@ -102,34 +106,28 @@ def _errors_s(
     reports: Table, onsets_s: Floats, time_s: float, rows: Table, usual_s: float, tolerance_s: float
 ) -> tuple[float, float, bool]:
     """Return how much earlier and how much later than they are read some reports may have been made."""
-    count, num_refuting, is_open, fell_s = len(reports), 0, False, np.inf
-    befores_s, afters_s, delays_s = np.empty(count), np.empty(count), np.empty(count)
+    count, num_refuting, num_in_breaks, is_open = len(reports), 0, 0, False
+    befores_s, afters_s, delays_s, lags_s = np.empty(count), np.empty(count), np.empty(count), np.empty(count)
     for i in range(count):
         report, onset_s = reports[i], time_s if np.isnan(onsets_s[i]) else onsets_s[i]
-        row, heard_s = rows[report["array"]], _heard_s(report, onset_s, tolerance_s)
+        row = rows[report["array"]]
+        heard_s = _heard_s(report, -np.inf if row["has_good_ages"] else onset_s, tolerance_s)
         read_s, delays_s[i] = onset_s + usual_s, heard_s - onset_s
         earliest_s, latest_s = made_between(row, report["array_time_s"], heard_s, read_s, tolerance_s)
         befores_s[i], afters_s[i] = max(read_s - earliest_s, 0.0), max(latest_s - onset_s, 0.0)
         is_open |= has_open_break(row, heard_s)
         num_refuting += not earliest_s - usual_s - _REFUTING_S < onset_s < latest_s + _REFUTING_S
-        if row["link"]["lag_s"] > 0:
-            fell_s = min(fell_s, row["link"]["fell_after_s"])
-    # An array that could not have seen its own lead fall with the others' is no witness against their lag.
-    usual_before_s, num_witnesses = np.sort(befores_s)[count // 2], 0
-    for i in range(count):
-        link = rows[reports[i]["array"]]["link"]
-        if link["watched_since_s"] > fell_s:
-            befores_s[i] = max(befores_s[i], usual_before_s)
-        else:
-            num_witnesses += link["lag_s"] == 0
+        lags_s[i] = most_lag_s(row["link"])
+        num_in_breaks += latest_s - earliest_s > lags_s[i] + _BREAK_S
     # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
     strays = min(_STRAYS, count - 1)
-    rank = count // 2 if 2 * num_refuting >= count else strays
+    rank = count // 2 if 2 * num_refuting >= count else max(strays, int(num_in_breaks / _BREAKS_A_STRAY))
     before_s = max(np.sort(befores_s)[rank], -np.sort(delays_s)[strays])
-    for i in range(count if num_witnesses > strays else 0):
-        row = rows[reports[i]["array"]]
-        if row["link"]["fell_before_s"] <= reports[i]["received_s"] <= row["link"]["heard_s"]:
-            heed_sound(row["link"], time_s, delays_s[i] - usual_s + before_s < tolerance_s)
+    shared_s = np.sort(lags_s)[strays]
+    for i in range(count):
+        link = rows[reports[i]["array"]]["link"]
+        if max(link["fell_before_s"], link["raised_s"]) <= reports[i]["received_s"] <= link["heard_s"]:
+            heed_sound(link, time_s, delays_s[i] - usual_s + before_s, shared_s, tolerance_s)
     return before_s, np.sort(afters_s)[rank], is_open
 
 
