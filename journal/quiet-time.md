@@ -51,13 +51,9 @@ located within 10 s with it, and 153 without. Those replays took 147 s in place 
 
 ## What is left
 
-The year of seed 1000 ran evenly to day 342, and then spent over nine minutes just after a volley on day 343. The fortnight up to
-that moment, replayed alone, does not do so.
-
 A site with a map from sounds alone still costs about 20 s a day with daily reboots: most of it is the eager rounds after each sound.
 
 The aim of 0.5 s a day is met only with no map. With a map from ties, more than half of a day's time is the refitting of all clocks
 for each of about 45 epochs. Reading the JSON alone takes 0.1 s.
 
-A second look showed that the stall is not of one day. After about day 340 the backfill reads the whole year again after nearly every epoch, for 10 s each time.
-`_fewer` in `site/backfill/unread_reports.py` is the suspect, but that is not confirmed.
+The year of seed 1000 stalled at day 341, which was [a bug of the backfill](bugs/backfill-rereads-the-year.md).

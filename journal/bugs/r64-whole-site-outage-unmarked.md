@@ -23,4 +23,5 @@
   | four are, within earshot and nearer than its farthest | 11 | 2,545 |
 - **Tests:** `test_the_outage_of_a_whole_site_without_heartbeats_is_marked` and
   `test_a_faint_sound_that_seems_prompt_in_an_outage_s_first_seconds_is_marked` in `tests/site/test_reachability.py`. The second is
-  expected to fail: 69 of 83,257 lines is within the 1% that may be late.
+  expected to fail: 69 of 83,257 lines is within the 1% that may be late. Such a line's bounds do hold its true time, which a third test checks.
+  Marking by `time_earliest` would be the first row of the table.

@@ -2,8 +2,9 @@
 
 - **Now.** The time is right if gateways state ages, if the slow link is between the radio server and the service, or if regular heartbeats show a lag of under 4 s to be the link's. A step of the
   service's own clock is seen against uptime and followed at once. With no witness, `time` follows the lag and [the line's bounds](../time-as-an-interval.md) hold the truth. The hour's wait is gone.
-- **What cannot be seen.** A link that slows while most of its arrays have no steady lead, as just after a reboot or in a silence of days, leaves no trace, and later sounds are dated late beyond their bounds. That is so in 7 of 40 worlds with slow links, and in 2 with stated ages.
-- **Tests.** `tests/site/test_time_bounds.py`, `tests/calibrate/test_site_time.py` and `tests/connectors/test_server_clock.py`. Those that ask for a right `time` with no witness are still expected to fail.
+- **What cannot be seen.** A link that slows while its arrays have no steady lead, as round a reboot or in a silence of days, leaves no trace. Later sounds were dated late beyond their bounds in 7 of 40 worlds
+  with slow links. The bounds now [allow for it](../unseen-lags.md), and `time` is still late.
+- **Tests.** `tests/site/test_time_bounds.py`, `tests/calibrate/test_site_time.py` and `tests/connectors/test_server_clock.py`. Four cases asked for a right `time` with no witness, and were expected to fail. They now ask that the bounds hold.
 
 ## Up to release 0.5.0
 

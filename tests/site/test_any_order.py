@@ -128,7 +128,9 @@ class Played:
         """Return for each line how much slower the links of all but one of its arrays could be, unseen.
 
         A lag that begins between the two deliveries round a change of a clock may be as long as their gap.
+        In a silence it may pass for drift, and a new core knows a clock only as of its last sound.
         """
+        restarts_s = [time_s for time_s, name, _ in self.world.cues if name == "restart"]
         reports, hidable_s = self.reports, np.zeros(len(self.reports))
         for array in troubles.ARRAYS:
             own = np.flatnonzero(reports["array"] == array)
@@ -136,7 +138,10 @@ class Played:
             changes_s = [time_s for time_s, changed, *_ in self.world.clock_changes if changed == array]
             gaps_s = np.diff(received_s, prepend=received_s[0])
             changed = np.isin(np.arange(len(own)), np.searchsorted(received_s, changes_s))
-            hidable_s[own] = np.cumsum(gaps_s * changed) + MOST_DRIFT * np.maximum.accumulate(gaps_s)
+            restarted = np.isin(np.arange(len(own)), np.searchsorted(received_s, restarts_s))
+            timed_s = np.maximum.accumulate(np.append(0.0, (received_s * (self.shot_of[own] >= 0))[:-1]))
+            drifts_s = MOST_DRIFT * np.where(restarted, received_s - timed_s, gaps_s)
+            hidable_s[own] = np.cumsum(gaps_s * changed) + np.maximum.accumulate(drifts_s)
         return np.array([np.sort(hidable_s[each.report_ids])[1] for each in events]).clip(0, LONGEST_UNSEEN_S)
 
     def _is_blend(self, event, shot):

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from soundfix.site.dating.live_spans import LiveSpans
 from tests.locate.forest import START_S
 from tests.site import stage as scripted
 from tests.site import troubles
@@ -14,9 +15,9 @@ from tests.site.test_any_order import CHANCE, Played, widths_s
 CLOSE_S = 3.0  # the radio's spread is not yet known on a scripted stage
 
 
-def heartbeats(times_s):
+def heartbeats(times_s, arrays=range(49)):
     """They are stamped by the same clocks as the shots' reports."""
-    reports = scripted.heartbeats(times_s)
+    reports = scripted.heartbeats(times_s, arrays)
     reports["array_time_s"] += GROVE.clocks["offset_s"][reports["array"]]
     return reports
 
@@ -158,6 +159,32 @@ def test_stated_ages_keep_bounds_close_through_a_reboot_of_all_arrays():
 def test_a_few_arrays_that_ran_on_keep_bounds_close_through_a_reboot_of_the_rest():
     bounds = shots_behind_a_slower_link(900, -5000.0, np.flatnonzero(np.arange(49) % 4), lag_s=0.0, boot=1)
     assert np.abs(bounds).max() < CLOSE_S / 2
+
+
+def test_ages_that_have_proved_good_are_believed_after_a_restart_against_a_late_calibration():
+    beats, later = heartbeats(np.arange(0, 900, 20)), shots(800, count=20)
+    for reports in beats, later:
+        reports["age_s"] = 8.0 * (reports["received_s"] > START_S + 50)
+        reports["received_s"] += reports["age_s"]
+    stage, clocks = Stage(beats, later), GROVE.clocks.copy()
+    clocks["offset_s"] -= 8.0
+    stage.until(180)
+    stage.adopt(replace(GROVE, clocks=clocks))
+    stage.until(700)
+    stage.restart()
+    stage.until(900)
+    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
+    assert earliest_s < 800 < latest_s
+
+
+def test_a_standby_gives_up_the_unseen_lags_that_its_leader_has_refuted_and_keeps_newer_ones():
+    spans, beats = LiveSpans(Stage(shots(1)).roster, {}, {}), heartbeats([100, 120, 140], [0, 1])
+    beats["boot"] = 0, 0, 1, 0, 1, 1
+    spans.adopt(GROVE)
+    spans.observe(beats)
+    assert spans.unseen_s == {0: 20.0, 1: 20.0}
+    spans.believe({}, {}, START_S + 130)
+    assert spans.unseen_s == {1: 20.0}
 
 
 @pytest.mark.parametrize("seed", [7210, 7237])

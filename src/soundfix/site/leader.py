@@ -88,6 +88,10 @@ class Guidance(Verdicts, frozen=True):
     """`LiveSpans.lags_s`."""
     unseen_s: dict[int, float] = msgspec.field(default_factory=dict)
     """`LiveSpans.unseen_s`."""
+    good_ages: list[int] = msgspec.field(default_factory=list)
+    """`LiveSpans.good_ages`."""
+    raised_s: float = 0.0
+    """`LiveSpans.raised_s`."""
 
 
 class Checkpoint(Guidance, msgspec.Struct, frozen=True):
@@ -294,6 +298,8 @@ class Leader:
                 plan=plan,
                 lags_s=self._spans.lags_s,
                 unseen_s=self._spans.unseen_s,
+                good_ages=self._spans.good_ages,
+                raised_s=self._spans.raised_s,
                 **msgspec.structs.asdict(verdicts),
             )
             self._checkpoint_changed |= checkpoint != self._checkpoint

@@ -88,7 +88,7 @@ class Site:
         self._followed_s = -math.inf
         self._labels = Labels(roster, history)
         guidance = _guidance(head.checkpoint)
-        self._spans = LiveSpans(roster, guidance.lags_s, guidance.unseen_s)
+        self._spans = LiveSpans(roster, guidance.lags_s, guidance.unseen_s, guidance.good_ages)
         self._reachability = Reachability(guidance)
         self._deafness: Deafness | None = None
         self._bursts, self._places = Bursts(), Places(roster)
@@ -234,6 +234,7 @@ class Site:
                 self._parts.follow(guidance.plan)
             # This core may be new, or see the sounds of its own parts alone, and it may have to lead.
             self._reachability.believe(guidance)
+            self._spans.believe(guidance.lags_s, guidance.unseen_s, guidance.raised_s)
 
     def _take_unread(self) -> Table:
         """Return the unread reports that count, which all but the locators have then taken note of."""

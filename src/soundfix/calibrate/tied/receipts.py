@@ -187,6 +187,8 @@ class Receipts:
         """Begin a run with each of these reports."""
         runs = np.zeros(len(reports), RUN)
         runs["array"], runs["boot"] = reports["array"], reports["boot"]
+        # If a later boot's clock is mended, the backfill need read nothing from before that boot.
+        runs["first_id"] = reports["id"] * np.isin(reports["array"], self.runs["array"])
         self.heard.update(reports["array"].tolist())
         runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
         runs["first_s"] = runs["last_s"] = runs["reference_array_time_s"] = reports["array_time_s"]

@@ -2,7 +2,8 @@
 
 They are kept as spans of ids, each of one array, one boot and one cause. A span remembers which clock rows
 covered its times and how they read its last report, which is enough to tell when another look is worth
-taking. A change to the clocks of any other time or boot leaves it waiting.
+taking. A change to the clocks of another boot leaves it waiting, and if it is unread, so does one of
+another time.
 """
 
 import math
@@ -41,7 +42,7 @@ class Cause(IntEnum):
 
 
 class Extent(NamedTuple):
-    """The boots of some reports, and the times that they show, lie within these."""
+    """The boots and the times whose clock rows bear on some reports."""
 
     least_boot: int
     most_boot: int
@@ -49,7 +50,7 @@ class Extent(NamedTuple):
     until_array_time_s: float
 
 
-_UNKNOWN_EXTENT = Extent(-(2**63), 2**63 - 1, -1e300, 1e300)
+_WIDEST_EXTENT = Extent(-(2**63), 2**63 - 1, -1e300, 1e300)
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -65,7 +66,7 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     received_s: float
     array_time_s: float
     read_s: float | None
-    extent: Extent = _UNKNOWN_EXTENT
+    extent: Extent = _WIDEST_EXTENT
 
 
 class Lifted(NamedTuple):
@@ -94,6 +95,9 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
     starts, shown_s = np.flatnonzero(np.append(True, breaks)), reports["array_time_s"][chosen]
     firsts, lasts = chosen[starts], chosen[np.append(breaks, True)]
     from_s, until_s = np.minimum.reduceat(shown_s, starts), np.maximum.reduceat(shown_s, starts)
+    # A step that is found anywhere in a boot bears on all that its vague lines have read.
+    is_read = rows[lasts] != NO_ROW
+    from_s[is_read], until_s[is_read] = _WIDEST_EXTENT.from_array_time_s, _WIDEST_EXTENT.until_array_time_s
     extents = map(Extent, boots[lasts].tolist(), boots[lasts].tolist(), from_s.tolist(), until_s.tolist())
     return [
         Doubt(

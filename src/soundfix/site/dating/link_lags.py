@@ -28,7 +28,8 @@ LINK_LAG = np.dtype(
     [
         ("lag_s", "f8"),
         ("unseen_s", "f8"),
-        ("raised_s", "f8"),  # the receipt by which that may last have grown
+        ("unseen_since_s", "f8"),  # no report that came before this had any
+        ("raised_s", "f8"),  # the receipt by which it may last have grown
         ("states_ages", "?"),  # its reports say how long they have waited, so no lag can go unseen
         ("lead_s", "f8"),  # follows the array's lead, but no faster than a clock can drift
         ("heard_s", "f8"),  # when it last did
@@ -51,9 +52,11 @@ def most_lag_s(link: Record) -> float:
 
 
 @kernel
-def raise_unseen(link: Record, unseen_s: float, heard_s: float) -> None:
-    """Say that a link's unseen lag may be so long as of a receipt. Earlier sounds cannot refute it."""
+def raise_unseen(link: Record, unseen_s: float, since_s: float, heard_s: float) -> None:
+    """Say that a link's unseen lag may have become so long between two receipts."""
     if unseen_s > 0:
+        if link["raised_s"] == 0 and link["unseen_s"] == 0:
+            link["unseen_since_s"] = since_s
         link["unseen_s"] = max(link["unseen_s"], min(unseen_s, _LONGEST_UNSEEN_S))
         link["raised_s"], link["num_refuting"] = heard_s, 0
 

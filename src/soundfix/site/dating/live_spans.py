@@ -10,6 +10,7 @@ A new boot ends a span only if other leads came between, since firmware counts b
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -54,6 +55,7 @@ _SPAN = np.dtype(
         ("resumed_s", "f8"),  # the receipt that ended its last silence
         ("drifted_s", "f8"),  # how long the deliveries just after that may have waited, and passed for drift
         ("lag_s", "f8"),  # its link's possible lag
+        ("most_lag_s", "f8"),  # that with its unseen lag
     ],
     align=True,
 )
@@ -81,7 +83,7 @@ SPANS = np.dtype(
 class LiveSpans:
     """A `SPANS` row for each array. Every node's core keeps them, and only their links' lags are stored."""
 
-    def __init__(self, roster: Roster, lags_s: dict[int, float], unseen_s: dict[int, float]) -> None:
+    def __init__(self, roster: Roster, lags_s: dict[int, float], unseen_s: dict[int, float], good_ages: Sequence[int] = ()) -> None:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
@@ -89,7 +91,8 @@ class LiveSpans:
         self._proven_lag = -math.inf, 0.0
         self._usual_lag_s = 0.0
         """The median among the links, which that of a new array is taken to share."""
-        self._know(max(lags_s | unseen_s, default=-1) + 1)
+        self._know(max([*lags_s, *unseen_s, *good_ages], default=-1) + 1)
+        self.rows["has_good_ages"][list(good_ages)] = self.rows["link"]["states_ages"][list(good_ages)] = True
         self.rows["link"]["unseen_s"][list(unseen_s)] = list(unseen_s.values())
         self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
 
@@ -108,6 +111,25 @@ class LiveSpans:
     def unseen_s(self) -> dict[int, float]:
         """By array: its link's unseen lag, if it may have one."""
         return _by_array(self.rows["link"]["unseen_s"] * ~self.rows["link"]["states_ages"])
+
+    @property
+    def good_ages(self) -> list[int]:
+        """The arrays whose ages are believed even against the calibration."""
+        return list(np.flatnonzero(self.rows["has_good_ages"]).tolist())
+
+    @property
+    def raised_s(self) -> float:
+        """The last receipt at which any link's unseen lag was raised."""
+        return float(self.rows["link"]["raised_s"].max(initial=0.0))
+
+    def believe(self, lags_s: dict[int, float], unseen_s: dict[int, float], raised_s: float) -> None:
+        """Take these properties from the leader, whose sounds alone refute lags. Newer lags stay."""
+        self._know(max(lags_s | unseen_s, default=-1) + 1)
+        links, most_s = self.rows["link"], np.zeros(len(self.rows))
+        for each in lags_s, unseen_s:
+            most_s[list(each)] += list(each.values())
+        known = links["raised_s"] <= raised_s
+        links["unseen_s"][known] = (most_s - links["lag_s"]).clip(0)[known]
 
     def adopt(self, calibration: Calibration) -> None:
         """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
@@ -167,12 +189,12 @@ def made_between(
         # Nothing is known of that time, so the calibration is believed unless a later clock gainsays it.
         slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
         if row["count"] and abs(shown_s - spans[0]["first_lead_s"] - read_s) < slack_s:
-            earliest_s = min(earliest_s, read_s - tolerance_s - _lag_s(row, 0))
+            earliest_s = min(earliest_s, read_s - tolerance_s - _lag_s(row, 0, heard_s))
             latest_s = max(latest_s, read_s + tolerance_s)
         elif newest < 0:
-            return min(read_s, heard_s - _lag_s(row, 0)), heard_s
+            return min(read_s, heard_s - _lag_s(row, 0, heard_s)), heard_s
     if earliest_s == math.inf:
-        earliest_s = _break_began_s(row, newest, min(read_s, heard_s), tolerance_s)
+        earliest_s = _break_began_s(row, newest, min(read_s, heard_s), heard_s, tolerance_s)
     # A break between that time and the receipt may have made the clock show the same time again.
     if newest >= 0 and spans[newest]["last_s"] < heard_s:
         latest_s = heard_s
@@ -197,7 +219,7 @@ def _earliest_if_live_s(
     """Return a report's earliest time if it came with about the lead of its span, and else infinity."""
     if newest < 0:
         return math.inf
-    span, lag_s = row["spans"][newest], _lag_s(row, newest)
+    span, lag_s = row["spans"][newest], _lag_s(row, newest, heard_s)
     made_s, slack_s = shown_s - _lead_at_s(span, heard_s), _bend_s(span, heard_s)
     # What came before this core began is not known to have been a break.
     is_within = heard_s <= span["last_s"] or not 0 < row["first_received_s"] <= heard_s
@@ -225,26 +247,29 @@ def _within_spans(
         made_s = shown_s - _lead_at_s(span, shown_s - _lead_at_s(span, heard_s))
         slack_s = tolerance_s + _bend_s(span, made_s)
         if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:
-            earliest_s = min(earliest_s, made_s - slack_s - _lag_s(row, index))
+            earliest_s = min(earliest_s, made_s - slack_s - _lag_s(row, index, heard_s))
             latest_s = max(latest_s, made_s + slack_s)
     return earliest_s, latest_s
 
 
 @kernel
-def _break_began_s(row: Record, newest: int, time_s: float, tolerance_s: float) -> float:
+def _break_began_s(row: Record, newest: int, time_s: float, heard_s: float, tolerance_s: float) -> float:
     """Return the start of the last break that began by this time; that time itself if none did."""
     lag_s = 0.0
     for index in range(newest, -1, -1):
-        lag_s = max(lag_s, _lag_s(row, index))
+        lag_s = max(lag_s, _lag_s(row, index, heard_s))
         if row["spans"][index]["last_s"] <= time_s:
             return float(row["spans"][index]["last_s"] - tolerance_s - lag_s)
     return time_s
 
 
 @kernel
-def _lag_s(row: Record, index: int) -> float:
-    """Return the link's possible lag in one of the spans."""
-    return float(row["spans"][index]["lag_s"] if index < row["count"] - 1 else most_lag_s(row["link"]))
+def _lag_s(row: Record, index: int, heard_s: float) -> float:
+    """Return the link's longest lag in one of the spans, for a report that was heard at this time."""
+    link, span, is_newest = row["link"], row["spans"][index], index >= row["count"] - 1
+    if heard_s < link["unseen_since_s"]:
+        return float(link["lag_s"] if is_newest else span["lag_s"])
+    return float(most_lag_s(link) if is_newest else span["most_lag_s"])
 
 
 @kernel
@@ -318,11 +343,11 @@ def _follow(
         unseen_s = (
             _unseen_s(row, lead_s, heard_s, returned, same_clock, tolerance_s) if count else usual_lag_s
         )
+        raise_unseen(row["link"], unseen_s, span["last_s"], heard_s)
         if returned:
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
             _begin_span(row, same_clock, heard_s, tolerance_s)
-        raise_unseen(row["link"], unseen_s, heard_s)
         follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
         heed_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
@@ -373,7 +398,8 @@ def _note_off(row: Record, boot: int, lead_s: float, heard_s: float) -> None:
 def _begin_span(row: Record, same_clock: bool, heard_s: float, tolerance_s: float) -> None:
     """Make the trial the newest span, and tell the link of the lead that its clock began with."""
     spans, link, lead_s = row["spans"], row["link"], row["trial"]["lead_s"]
-    spans[max(row["count"] - 1, 0)]["lag_s"] = most_lag_s(link)
+    spans[max(row["count"] - 1, 0)]["lag_s"] = link["lag_s"]
+    spans[max(row["count"] - 1, 0)]["most_lag_s"] = most_lag_s(link)
     if row["count"] == _KEPT_SPANS:
         for index in range(1, _KEPT_SPANS):
             spans[index - 1] = spans[index]
