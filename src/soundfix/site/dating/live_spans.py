@@ -83,7 +83,13 @@ SPANS = np.dtype(
 class LiveSpans:
     """A `SPANS` row for each array. Every node's core keeps them, and only their links' lags are stored."""
 
-    def __init__(self, roster: Roster, lags_s: dict[int, float], unseen_s: dict[int, float], good_ages: Sequence[int] = ()) -> None:
+    def __init__(
+        self,
+        roster: Roster,
+        lags_s: dict[int, float],
+        unseen_s: dict[int, float],
+        good_ages: Sequence[int] = (),
+    ) -> None:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
