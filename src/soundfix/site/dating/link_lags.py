@@ -28,7 +28,8 @@ LINK_LAG = np.dtype(
     [
         ("lag_s", "f8"),
         ("unseen_s", "f8"),
-        ("unseen_since_s", "f8"),  # no report that came before this had any
+        ("first_unseen_s", "f8"),  # what it was when this core began, and any fall since made part of it
+        ("unseen_since_s", "f8"),  # no report that came before this had more than that
         ("raised_s", "f8"),  # the receipt by which it may last have grown
         ("states_ages", "?"),  # its reports say how long they have waited, so no lag can go unseen
         ("lead_s", "f8"),  # follows the array's lead, but no faster than a clock can drift
@@ -55,7 +56,7 @@ def most_lag_s(link: Record) -> float:
 def raise_unseen(link: Record, unseen_s: float, since_s: float, heard_s: float) -> None:
     """Say that a link's unseen lag may have become so long between two receipts."""
     if unseen_s > 0:
-        if link["raised_s"] == 0 and link["unseen_s"] == 0:
+        if link["raised_s"] == 0:
             link["unseen_since_s"] = since_s
         link["unseen_s"] = max(link["unseen_s"], min(unseen_s, _LONGEST_UNSEEN_S))
         link["raised_s"], link["num_refuting"] = heard_s, 0
@@ -116,4 +117,5 @@ def heed_sound(link: Record, time_s: float, allowed_s: float, shared_s: float, t
     link["allowed_s"] = max(allowed_s, link["allowed_s"]) if link["num_refuting"] else allowed_s
     link["num_refuting"], link["refuted_s"] = refutes * (link["num_refuting"] + 1), time_s
     if link["num_refuting"] >= _REFUTING_SOUNDS:
+        link["first_unseen_s"] += min(link["lag_s"], link["allowed_s"])
         link["lag_s"], link["fall_s"], link["unseen_s"], link["num_refuting"] = 0.0, 0.0, link["allowed_s"], 0

@@ -100,6 +100,7 @@ class LiveSpans:
         self._know(max([*lags_s, *unseen_s, *good_ages], default=-1) + 1)
         self.rows["has_good_ages"][list(good_ages)] = self.rows["link"]["states_ages"][list(good_ages)] = True
         self.rows["link"]["unseen_s"][list(unseen_s)] = list(unseen_s.values())
+        self.rows["link"]["first_unseen_s"] = self.rows["link"]["unseen_s"]
         self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
 
     @property
@@ -274,7 +275,7 @@ def _lag_s(row: Record, index: int, heard_s: float) -> float:
     """Return the link's longest lag in one of the spans, for a report that was heard at this time."""
     link, span, is_newest = row["link"], row["spans"][index], index >= row["count"] - 1
     if heard_s < link["unseen_since_s"]:
-        return float(link["lag_s"] if is_newest else span["lag_s"])
+        return float(link["first_unseen_s"] + (link["lag_s"] if is_newest else span["lag_s"]))
     return float(most_lag_s(link) if is_newest else span["most_lag_s"])
 
 
