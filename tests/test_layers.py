@@ -11,7 +11,7 @@ ROOT = Path(soundfix.__file__).parent
 LAYERS = [
     "__main__", "cli", "simulator", "plan", "detect", "client", "web", "connectors",
     "cluster", "evidence", "store", "formats",
-    "site", "calibrate", "locate", "model", "compiler",
+    "site", "districts", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these. Folders on one line are level.
 INNER_LAYERS = {
