@@ -35,7 +35,19 @@ twice, in per cent. Without retriggers that is 0.2, and recall is 99.8%.
   found a peak by chance. Gaps are now counted to twice the limit.
 - Adding the retriggers' rate to each report's odds, as is done for echoes, was considered and not built. It would also explain away automatic fire.
 
+## With no directions, and on gunshots alone
+
+- **No directions.** Pittsburgh's echoes were learned because 36 shots from one point counted as 36 chains. A report with no direction now takes the bearing of
+  its located sound, and counts only if that is unlike the last two. Learned gaps then apply to such reports again. Pittsburgh keeps 214 of 215 shots, at 5.12 m RMS.
+- **Gunshots at one level.** A second shot gives every array the same gap. A gap that under half of the shot's other arrays share is evidence, once the array's
+  tally shows that it does so shot after shot. The hand-made sites of the tests have no double after 120 shots. The uneven park's figures did not change.
+- **On `grove` 62 with its true map, neither gained much.** Twins went from 1.21 to 1.12% with retriggers of no direction at 250 ms, and from 8.5 to 8.3% with
+  retriggers on gunshots at 500 ms on every array. In the first, the epoch held windows but the live locator learned none, and most retriggers never entered its memory.
+  The cause was not found.
+
 ## Left
+
+If most arrays retrigger at one gap, on gunshots alone and at their level, the reports are those of double shots. Both events stand.
 
 At 500 ms a volley's own gaps fall in the window, and such a shot is lost to that array. A site that starts from its ties learns from one sound at a time, so
 its epochs seldom hold a window, and a restart must learn it again.

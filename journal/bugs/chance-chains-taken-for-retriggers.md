@@ -16,4 +16,5 @@ whose real reports were then dropped. The first guess, that the wait in crowds w
 | **10, 10 and 4 chains** | 99.96% | 122 / 416 ms |
 | No learned habits at all | 99.96% | 122 / 416 ms |
 
-A detector that fires twice still leaves 0.3% twins. The waits remain longer than 0.5.0's; the wait in busy districts is the likely cause. No test holds this case yet.
+A detector that fires twice still leaves 0.3% twins. The waits remain longer than 0.5.0's; the wait in busy districts is the likely cause. The test is
+`test_chance_chains_on_busy_ground_teach_no_habit` in `tests/locate/test_retriggers.py`.

@@ -10,4 +10,4 @@ one point, so it was learned as a habit, and an onset that followed some other p
 | Learned gaps only | 205 | Doubles the first shots |
 | **Gaps under 50 ms only** | 214 | Handled |
 
-The cost is that a slow retrigger still doubles shots where detectors give no directions. The check is `python bench/real_data.py pittsburgh FOLDER`; no test has the real data.
+That left a slow retrigger doubling shots where detectors give no directions. Such arrays now [learn from new bearings only](../retriggers.md), and 214 are still found. The check is `python bench/real_data.py pittsburgh FOLDER`; no test has the real data.

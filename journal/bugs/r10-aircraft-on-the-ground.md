@@ -24,6 +24,11 @@
   real sound was lost. At -1 many were. Asking 3 more of every young track left 1 and 0 far misses on other fresh seeds, and
   fewer ghosts, but took Fernmoor's p99 wait to 190 ms, where 150 is promised. So that is asked only after a hint, and the
   odds against are 2.
+- **A second pass.** All five far misses in 600 starts were of three reports, in the locator's first second, before any hint could exist. Asking the young track's margin
+  in the first 2 s left two, but a saw's first line then took 2.4 s. So it is asked only of reports labelled `other`.
+  Widening a run along parallel rays, as is done for bangs, took the miss of approach 479 from 39 to 16 squared sigmas, where 6 hold. It was undone.
+- **`sky` 61001** had one helicopter line at commit ba32e65b: a vague first line of five reports from two helicopters, 1.1 km out. It had gone by chance at 1f1cfd9f.
+  Under a known aircraft, a vague first line now needs nine reports.
 - **Left.** An aircraft's echoes and a stranger can still fit a bang, and one that comes into hearing can pass for a vehicle.
 - **Test.** `tests/locate/test_sky.py`: `test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing` and
   `test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off`. Expected to fail:

@@ -24,4 +24,7 @@
 - **Fix.** Nothing is merged. A sound whose reports lie beside a larger one's needs bearings that fit closely, and arrays that prove untouched lose most of their doubt
   ([what-a-reboot-did.md](../what-a-reboot-did.md)). In six worlds 22 of 288 shots stood twice, and now 4 do. In three of those the two fixes are nearer than the second one's semi-major.
 - **What is left.** Two cracks agree on a place much as a faint shot's blasts do, so an event with two of them often stands. Fitting the bullet, as the locator does, might tell them apart.
+- **One incident.** In seeds 1 to 12 of the test, 5 of 576 shots stood twice, each published about 22 s late, and one shot had no event, which was not traced. One of the five
+  was a second incident, since it lay 150 m off. `site/feed/grouping.py` now joins two lone, vague shots within 2 s whose ellipses meet. No event is merged, so no real shot can be lost by it.
+  Seed 8, the worst, is a test of that, and is expected to fail on the count of events.
 - **Test.** `tests/site/test_rifles_after_a_power_cut.py`.

@@ -72,6 +72,54 @@ def test_a_slow_retrigger_is_learned(gap_s, repeats):
     assert (events_by_turn(numbered(*parts), 120)[80:] == 1).all()
 
 
+@pytest.mark.parametrize("gap_s", [0.08, 0.25, 1.0])
+@pytest.mark.parametrize("first", [np.copy, blinded])
+def test_a_slow_retrigger_with_no_direction_is_learned(first, gap_s):
+    reports = day(160)
+    reports = numbered(first(reports), blinded(retriggers(reports, gap_s)))
+    assert (events_by_turn(reports, 160)[100:] == 1).all()
+
+
+@pytest.mark.parametrize("sensed", [np.copy, blinded])
+@pytest.mark.parametrize(("gap_s", "tenths"), [(0.08, 3), (0.25, 4), (0.8, 10)])
+def test_a_retrigger_on_shots_alone_at_their_level_is_learned_from_the_other_arrays(gap_s, tenths, sensed):
+    reports = day(200, [GUNSHOT])
+    reports = sensed(numbered(reports, retriggers(reports[reports["array"] % 10 < tenths], gap_s)))
+    assert (events_by_turn(reports, 200)[120:] == 1).all()
+    site = replace(learn_noise(reports, associate(reports, SITE), SITE), noise=SITE.noise)
+    assert len(associate(reports[reports["received_s"] < START_S + 10 * GAP_S], site).sounds) == 10
+
+
+def learned_windows_s(reports):
+    return learn_noise(reports, associate(reports, SITE), SITE).placements["retrigger_s"]
+
+
+def test_the_echoes_of_a_few_firing_points_teach_no_habit_to_arrays_with_no_directions():
+    rng, parts = np.random.default_rng(4), []
+    for point, spot_m in enumerate(rng.uniform(-400, 400, (5, 2))):
+        delays_s = rng.uniform(0.08, 0.6, 16)
+        for shot in range(30):
+            direct = hear(SITE, *spot_m, GAP_S * (30 * point + shot), count=16)
+            direct["level_db"] = 90
+            parts += [direct, retriggers(direct, delays_s, fainter_db=12)]
+    assert not learned_windows_s(blinded(numbered(*parts))).any()
+
+
+def test_chance_chains_on_busy_ground_teach_no_habit():
+    false = strays(np.random.default_rng(5), 100 * GAP_S, 2.0)
+    reports = numbered(day(100), false[false["array"] < 49])
+    for until_s in GAP_S * np.arange(5, 105, 5):
+        since_s = START_S + until_s - reports["received_s"]
+        assert not learned_windows_s(reports[(since_s > 0) & (since_s < 5 * GAP_S)]).any()
+
+
+@pytest.mark.parametrize("heard_share", [0.6, 0.8])
+def test_like_volleys_that_are_poorly_heard_teach_no_habit(heard_share):
+    reports, rng = day(300, [GUNSHOT], (0, 0.3)), np.random.default_rng(6)
+    reports["array_time_s"] += 0.003 * rng.standard_t(4, len(reports))
+    assert not learned_windows_s(numbered(reports[rng.random(len(reports)) < heard_share])).any()
+
+
 def test_a_retrigger_on_the_tail_of_only_the_loudest_shots_is_learned():
     reports = day(400, kinds=[GUNSHOT])
     again = retriggers(reports[reports["level_db"] > 85], 0.2, fainter_db=12)

@@ -54,6 +54,23 @@ def test_a_long_ellipse_reaches_a_saw_only_along_its_length(covariance_m2, found
     assert incidents(saw(1, 0), bang)[0] == found
 
 
+@pytest.mark.parametrize(
+    ("variance_m2", "after_s", "busy", "joined"),
+    [
+        (900.0, 0.4, False, True),
+        (100.0, 0.4, False, False),
+        (900.0, 5.0, False, False),
+        (900.0, 0.4, True, False),
+    ],
+)
+def test_a_lone_vague_shot_and_what_may_be_its_cracks_are_one_incident(variance_m2, after_s, busy, joined):
+    others = [sound(3, range(20, 26), time_s=90.0, x_m=-500.0)] * busy
+    shot = sound(1, range(9), variance_m2=variance_m2)
+    cracks = sound(2, range(10, 17), time_s=100.0 + after_s, x_m=150.0, variance_m2=130.0**2)
+    *_, first, second = incidents(*others, shot, cracks)[0]
+    assert (first == second) == joined
+
+
 def test_saws_70_m_apart_are_two_incidents_though_their_lines_share_reports():
     assert incidents(saw(1, 0), saw(2, 5, [2, 3, 4], time_s=102.0, x_m=70.0))[0] == [0, 1]
 

@@ -1,5 +1,7 @@
 """Rifle shots with cracks and echoes, while a quiet site's arrays have stand-in clocks."""
 
+import functools
+
 import numpy as np
 import pytest
 
@@ -39,7 +41,8 @@ class Range(Plain):
         return heard_s
 
 
-def events_by_shot(seed, reboot):
+@functools.cache
+def lines_by_shot(seed, reboot):
     site, places = Range(seed), GROVE.placements["position_m"][:, :2] @ [1, 1j]
     site.put(range(len(places)), places)
     site.sounds(0, 200, 1.5, width_m=1800.0)
@@ -51,10 +54,25 @@ def events_by_shot(seed, reboot):
             site.rifle(time_s, site.rng.uniform(-900, 900, 2) @ [1, 1j])
     stage = CalibratedStage(site.reports)
     stage.play(times_s.max() + 600)
-    found_s = np.array([line.time - START_S for line in stage.standing()])
-    return (np.abs(found_s - times_s.reshape(-1, 1)) < 20).sum(axis=1)
+    lines = list(stage.standing())
+    return [[line for line in lines if abs(line.time - START_S - time_s) < 20] for time_s in times_s.ravel()]
+
+
+def events_by_shot(seed, reboot):
+    return np.array([len(lines) for lines in lines_by_shot(seed, reboot)])
 
 
 @pytest.mark.parametrize("reboot", [False, True])
 def test_each_rifle_shot_stands_once(reboot):
     assert (events_by_shot(1, reboot) == 1).all()
+
+
+def test_no_rifle_shot_is_two_incidents_in_the_worst_of_twelve_worlds():
+    assert max(len({line.incident for line in lines}) for lines in lines_by_shot(8, True)) == 1
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="journal/bugs/rifle-after-power-cut-stands-twice.md"
+)
+def test_each_rifle_shot_stands_once_in_the_worst_of_twelve_worlds():
+    assert (events_by_shot(8, True) == 1).all()

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.tracking.learn_detectors import learn_detectors
+from soundfix.calibrate.tracking.learn_detectors import Located, learn_detectors
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
@@ -68,8 +68,9 @@ def learn_noise(reports: Table, sounds: Sounds, calibration: Calibration) -> Cal
     )
     noise, placements["range_scale"] = _learn_detection(window, noise, placements)
     noise, placements["clutter_hz"] = _learn_clutter(window, noise, placements)
+    located = Located(window.sounds, window.matches, placements["position_m"][window.placement])
     noise, placements["retrigger_s"] = learn_detectors(
-        window.reports, window.placement, noise, placements["retrigger_s"], window.site_memory
+        window.reports, window.placement, located, noise, placements["retrigger_s"], window.site_memory
     )
     noise = replace(_learn_ground(window, noise, placements), evidence=noise.evidence + len(window.used))
     return replace(calibration, noise=noise, placements=placements)

@@ -4,19 +4,26 @@ The calibration gives both, so that a batch or a restarted locator has them at o
 take over as soon as they show more.
 """
 
+import math
+
 from soundfix.locate.associate.tracks import dismiss
 from soundfix.locate.clutter.retriggers import (
     FASTEST_FIRE_S,
+    LONGEST_GAP_S,
     MOST_RETRIGGERS,
     follow_chains,
+    gap_slack_s,
     has_shown,
+    is_unshared,
     point_alike,
 )
 from soundfix.locate.clutter.strays import count_stray
+from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
 from soundfix.model.noise import LONGEST_DEAD_S
+from soundfix.model.report import GUNSHOT_KIND
 
 SAME_PULSE_S = 0.02
 """A second report this soon is the same pulse, whatever its direction: it may have come off the ground."""
@@ -32,18 +39,49 @@ _CHANCE_HZ = 1.0
 
 
 @kernel
-def settle_reports(memory: Memory, listener: Record, time_s: float) -> None:
+def settle_reports(laws: Record, memory: Memory, listener: Record, time_s: float) -> None:
     """Learn from the array's reports that have settled since this was last called for it."""
     for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
         serial = listener["heard"][place % RECENT]
         heard, report = at(memory.heard, serial), at(memory.reports, serial)
         if heard["serial"] == serial:
-            follow_chains(listener["chains"], report, memory.scratch["retrigger_s"])
+            track, bearing_rad, unshared = at(memory.tracks, heard["track"]), math.nan, False
+            if heard["track"] != NOBODY and track["serial"] == heard["track"] and track["number"] != NOBODY:
+                bearing_rad = math.atan2(track["source"][1] - heard["y_m"], track["source"][0] - heard["x_m"])
+                unshared = report["kind"] == GUNSHOT_KIND and _has_unshared_gap(laws, memory, track, heard)
+            follow_chains(listener["chains"], report, memory.scratch["retrigger_s"], bearing_rad, unshared)
             count_stray(listener, heard, report)
     window_s = listener["chains"]["window_s"]
     if listener["chains"]["proven"]:
         memory.scratch["retrigger_s"][0], memory.scratch["retrigger_s"][1] = window_s[0], window_s[1]
     listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+
+
+@kernel
+def _has_unshared_gap(laws: Record, memory: Memory, track: Record, heard: Record) -> bool:
+    """Return whether a member's array reported again at a gap that few of the track's other arrays have."""
+    gap_s = _next_gap_s(memory, heard)
+    if gap_s == math.inf:
+        return False
+    onset_var, num_sharing, num_others = compare(laws, track, heard).time.variance, 0, 0
+    for k in range(track["count"]):
+        other = at(memory.heard, track["members"][k])
+        if other["serial"] == track["members"][k] != heard["serial"]:
+            slack_s = gap_slack_s(onset_var, compare(laws, track, other).time.variance)
+            from_s = other["time_s"] + max(gap_s - slack_s, SAME_PULSE_S)
+            again = heard_between(memory.listeners[other["array"]], from_s, other["time_s"] + gap_s + slack_s)
+            num_sharing, num_others = num_sharing + (len(again) > 0), num_others + 1
+    return is_unshared(num_sharing, num_others)
+
+
+@kernel
+def _next_gap_s(memory: Memory, heard: Record) -> float:
+    """Return how soon a report is followed by one that could be its retrigger, or infinity."""
+    listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
+    for place in heard_between(listener, heard["time_s"] + SAME_PULSE_S, heard["time_s"] + LONGEST_GAP_S):
+        if point_alike(report, at(memory.reports, listener["heard"][place % RECENT])):
+            return float(listener["heard_s"][place % RECENT] - heard["time_s"])
+    return math.inf
 
 
 @kernel
@@ -61,8 +99,7 @@ def learn_dead_time(laws: Record, listener: Record, time_s: float) -> None:
 def mark_retriggers(scene: Scene, memory: Memory, heard: Record) -> None:
     """Keep a new report out of use if it is a retrigger, and likewise any of its own that overtook it."""
     listener, report = memory.listeners[heard["array"]], at(memory.reports, heard["serial"])
-    # With no direction, a wall's echo passes for a habit, and a real onset after an echo for a retrigger.
-    from_s, until_s = _window_s(scene, memory, heard) if report["reliability"] > 0 else (0.0, 0.0)
+    from_s, until_s = _window_s(scene, memory, heard)
     # A short gap alone is weak evidence in a surge, or with no direction against the array's own record.
     weak = heard["surge_hz"] > _CHANCE_HZ or (
         report["reliability"] == 0 and has_shown(listener["chains"]) and not listener["chains"]["window_s"][1]

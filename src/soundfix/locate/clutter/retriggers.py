@@ -5,7 +5,9 @@ one if it points the same way as an earlier report, and follows it either sooner
 the gap that its array is known to retrigger at.
 
 That gap is learned from chains. A chain is a report and those that follow it from the same direction at one
-steady gap. A volley is a chain too, so a chain is evidence only if it does not look like gunfire.
+steady gap. A volley is a chain too, but its gap is the same at every array. So a chain that looks like
+gunfire is evidence only if most other arrays that heard the shot lack that gap. A wall's echo keeps one gap
+while the source keeps one place, so a chain counts only if it is from another direction than the last ones.
 """
 
 import math
@@ -44,6 +46,17 @@ _KNOWN = (4, 0.12)
 # For the last two, they must also be this many times as many as those with other gaps within this ratio.
 _PEAK = 3
 _BESIDE_RATIO = 2.0
+# Another array shares a gap if its own is within this many sigmas, as it is for seven in eight in a volley.
+_SHARED_SIGMAS = 1.5
+# With fewer other arrays than this, most of them miss a real second shot too often.
+_LEAST_OTHERS = 4
+# An array's tally rises for each located shot that it reports again at an unshared gap, and falls for any
+# other. Such gaps are evidence from this tally on, which one in fifty reaches where volleys are poorly heard.
+_TELLING_TALLY = 4
+# The tally stops here, so that it soon follows a detector that has been mended.
+_MOST_TALLY = 8
+# An array with no directions remembers the bearings of this many located sounds.
+_BEARINGS = 2
 
 _CHAIN = np.dtype(
     [
@@ -55,6 +68,7 @@ _CHAIN = np.dtype(
         ("length", "i2"),  # in reports, or 0 once it has ended
         ("telling", "?"),  # whether that gap is unlike gunfire's
         ("fresh", "?"),  # whether it is from another direction than the chains before it
+        ("unshared", "?"),  # whether its first gap is its array's own, as that array's gaps usually are
     ],
     align=True,
 )
@@ -65,6 +79,8 @@ CHAINS = np.dtype(
         ("window_s", "f4", 2),  # the least and the greatest gap at which it retriggers, or zeros
         ("proven", "?"),  # whether its own chains show that without help
         ("count", "i4"),  # of the fresh chains that have ended
+        ("tally", "i4"),  # see `_TELLING_TALLY`
+        ("bearings", "f4", (_BEARINGS, 2)),  # unit vectors, newest first
         ("open", _CHAIN, _OPEN_CHAINS),
         ("gaps_s", "f4", _ENDED_CHAINS),  # a ring of those chains' telling gaps, with zero for any other
     ],
@@ -85,8 +101,26 @@ def has_shown(chains: Record) -> bool:
 
 
 @kernel
-def follow_chains(chains: Record, report: Record, known_s: Record) -> None:
-    """Take an array's next report, and renew its window as chains end. `known_s` is a likely window."""
+def gap_slack_s(onset_var: float, other_var: float) -> float:
+    """Return how far two arrays' gaps between the same two shots may differ, given their onsets' errors."""
+    return _SHARED_SIGMAS * math.sqrt(2 * (onset_var + other_var))
+
+
+@kernel
+def is_unshared(num_sharing: int, num_others: int) -> bool:
+    """Return whether too few of a shot's other arrays share a gap for it to be that of a second shot."""
+    return num_others >= _LEAST_OTHERS and 2 * num_sharing < num_others
+
+
+@kernel
+def follow_chains(
+    chains: Record, report: Record, known_s: Record, bearing_rad: float, unshared: bool
+) -> None:
+    """Take an array's next report, and renew its window as chains end. `known_s` is a likely window.
+
+    `bearing_rad` is toward the report's located sound, or NaN if it has none. `unshared` says that it is of
+    a located shot, and that the array's next report from that direction follows at an unshared gap.
+    """
     time_s, joined, oldest, fresh = report["array_time_s"], -1, 0, True
     for place in range(_OPEN_CHAINS):
         chain = chains["open"][place]
@@ -103,15 +137,33 @@ def follow_chains(chains: Record, report: Record, known_s: Record) -> None:
     chain = chains["open"][oldest if joined < 0 else joined]
     if joined < 0:
         _end_chain(chains, chain, known_s)
-        chain["fresh"] = fresh
+        chain["fresh"] = fresh if report["reliability"] > 0 else _is_new_bearing(chains, bearing_rad)
+        if report["kind"] == GUNSHOT_KIND and not math.isnan(bearing_rad):
+            chains["tally"] = min(max(chains["tally"] + (1 if unshared else -1), 0), _MOST_TALLY)
+        chain["unshared"] = unshared and chains["tally"] >= _TELLING_TALLY
     elif chain["length"] == 1:
         chain["gap_s"] = time_s - chain["last_s"]
         gunfire = chain["gap_s"] >= FASTEST_FIRE_S and GUNSHOT_KIND in (report["kind"], chain["kind"])
-        chain["telling"] = not gunfire or report["level_db"] < chain["level_db"] - _TAIL_DB
+        tail = report["level_db"] < chain["level_db"] - _TAIL_DB
+        chain["telling"] = not gunfire or tail or chain["unshared"]
     chain["length"] = min(chain["length"] + 1, MOST_RETRIGGERS + 2)
     chain["last_s"], chain["level_db"], chain["kind"] = time_s, report["level_db"], report["kind"]
     for axis in range(3):
         chain["doa"][axis] = report["doa"][axis] * (report["reliability"] > 0)
+
+
+@kernel
+def _is_new_bearing(chains: Record, bearing_rad: float) -> bool:
+    """Remember a located sound's bearing, and return whether it is unlike the last ones."""
+    if math.isnan(bearing_rad):
+        return False
+    east, north, new = math.cos(bearing_rad), math.sin(bearing_rad), True
+    for place in range(_BEARINGS):
+        old_east, old_north = chains["bearings"][place, 0], chains["bearings"][place, 1]
+        new = new and old_east * math.cos(bearing_rad) + old_north * math.sin(bearing_rad) < _ALIKE_COSINE
+        chains["bearings"][place, 0], chains["bearings"][place, 1] = east, north
+        east, north = old_east, old_north
+    return new
 
 
 @kernel

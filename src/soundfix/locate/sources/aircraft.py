@@ -17,6 +17,7 @@ from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_betwe
 from soundfix.locate.state.scene import Scene, find_district
 from soundfix.locate.sustained.listen import chance_hz
 from soundfix.model.measurement import Sensing
+from soundfix.model.report import OTHER_KIND
 from soundfix.model.vectors import Vector
 
 ALOFT_M = 80.0
@@ -35,6 +36,9 @@ _HEARING = (0.15, 0.5)
 _MOST_ODDS = 40.0
 # Silence has yet to tell against a young track, so it needs up to these log odds more, or these in a chorus.
 _YOUNG_MARGIN, _CHORUS_MARGIN = 3.0, 4.0
+# An array reports an aircraft about this often. A locator that has listened for less has had no hint yet,
+# so it asks that margin of any bang that is not labelled a shot or a saw.
+_UNHINTED_S = 2.0
 
 
 @kernel
@@ -50,6 +54,8 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
         find_district(scene, memory.scratch, anchor, _DISTRICT_ARRAYS)
         fetch_rings(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S)
         fetch_reports(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S, PAIRED_LINES)
+        if anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
+            least = max(least, _YOUNG_MARGIN)
         least_m = _BEYOND * arrival(track, anchor)[0]
         for range_m in _RANGES_M:
             place_m = (
@@ -62,6 +68,11 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
                 margin = young * max(min(hint - scene.options["aircraft_hint"], _YOUNG_MARGIN), least)
                 best = max(best, _odds_of_members(scene, memory, track, anchor, place_m) + hint + margin)
     return float(best - scene.options["aircraft_odds"])
+
+
+@kernel
+def _listened_s(memory: Memory, heard: Record) -> float:
+    return float(memory.scratch["now_s"] - memory.listeners[heard["array"]]["listening_s"])
 
 
 @kernel
@@ -80,8 +91,7 @@ def _odds_of_neighbours(
 ) -> float:
     """Return the log odds on a source there from the reports of no event, at the arrays in `scratch`."""
     scratch, seldom, often = memory.scratch, 0.5, 0.5
-    heard_s = scratch["now_s"] - memory.listeners[anchor["array"]]["listening_s"]
-    span_s = min(max(heard_s, _LEAST_SPAN_S), _SPAN_S)
+    span_s = min(max(_listened_s(memory, anchor), _LEAST_SPAN_S), _SPAN_S)
     for index in range(scratch["num_near"]):
         listener, odds = memory.listeners[scene.posts[scratch["near"][index]]["array"]], 0.0
         if not is_listening(listener):

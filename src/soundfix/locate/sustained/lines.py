@@ -147,7 +147,7 @@ def propose(
     covariance = fit_line(scene, memory, work, line, (first_s, last_s), _is_settled(run))
     if math.isnan(covariance[0]) or may_be_crag(scene, memory, work, run, line):
         return False
-    if _is_vague(scene, work, line) and not _needs_vague_line(memory, line):
+    if _is_vague(scene, work, line) and not _needs_vague_line(memory, line, overflown):
         return False
     run["shown_s"] = memory.scratch["now_s"]
     mistaken, first = work["mistaken"], run["number"] == NOBODY
@@ -195,10 +195,12 @@ def _is_vague(scene: Scene, work: Record, line: Record) -> bool:
 
 
 @kernel
-def _needs_vague_line(memory: Memory, line: Record) -> bool:
+def _needs_vague_line(memory: Memory, line: Record, overflown: bool) -> bool:
     """Return whether a vague line is news: the first that anyone waits for, or a sign that it goes on."""
     if line["number"] == NOBODY:
-        return bool(memory.scratch["streaming"] or line["count"] >= _LEAST_VAGUE_REPORTS)
+        # A few rays of two aircraft, or of one and its echoes, cross as well as a vague run's do.
+        awaited = memory.scratch["streaming"] and not overflown
+        return bool(awaited or line["count"] >= _LEAST_VAGUE_REPORTS)
     return bool(
         line["count"] >= _LEAST_VAGUE_REPORTS and memory.scratch["now_s"] >= line["shown_s"] + _VAGUE_GAP_S
     )

@@ -8,6 +8,7 @@ was lately heard at its spot. An engine is a run or a saw, and only its incident
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 
 import msgspec
 
@@ -33,6 +34,12 @@ _FEW_REPORTS = 4
 _SAME_Q, _APART_Q, _ROUGH_Q = 9.0, 16.0, 6.0
 # Within this, two lines are never reason enough to part what has been shown as one.
 _ONE_SITE_M = 50.0
+# Under vague clocks, a shot's cracks and echoes can make a second event within this time of it.
+_REMAINS_S = 2.0
+# That event lies within this distance of the shot, which is about as far as a bullet stays supersonic.
+_REMAINS_M = 800.0
+# Both ellipses then have at least this semi-major. Sharper clocks let the locator tell cracks and echoes.
+_VAGUE_CLOCKS_M = 40.0
 _CELL_M = 2 * _MAX_APART_M
 # An incident's spot moves to a newer event whose ellipse is at most this much wider.
 _FOLLOW_M = 5.0
@@ -157,7 +164,7 @@ class Incidents:
             return own
         if (name := _carried_on(place, kin)) and not self._is_second_run(name, place, kin):
             return name
-        found = None if place.is_engine else self._find_bang(place)
+        found = None if place.is_engine else self._find_bang(place) or self._find_same_shot(place)
         return found or (self._find_engine(place, kin) if place.is_engine or place.is_nameless else None)
 
     def awaits_engine(self, frame: str, x_m: float, y_m: float, time_s: float) -> bool:
@@ -202,6 +209,22 @@ class Incidents:
                 if (apart_m := place.apart_m(known)) < min(nearest_m, math.hypot(*radii_m) + _SLACK_M):
                     nearest, nearest_m = spot.name, apart_m
         return nearest
+
+    def _find_same_shot(self, place: _Place) -> str | None:
+        """Return the incident of a vague shot that this one may be the cracks and echoes of, or the reverse.
+
+        It must be the only one that was lately heard near by, since on busy ground shots coincide by chance.
+        """
+        if place.kind != _SHOT or place.ellipse.semi_major_m < _VAGUE_CLOCKS_M:
+            return None
+        near = self._around(place.frame, place.x_m, place.y_m, _REMAINS_M)
+        recent = list(islice((spot for spot in near if spot.silence_s(place.time_s) <= _GAP_S), 2))
+        if len(recent) != 1:
+            return None
+        known = recent[0].place
+        vague = known.kind == _SHOT and known.ellipse.semi_major_m >= _VAGUE_CLOCKS_M
+        together = recent[0].silence_s(place.time_s) <= _REMAINS_S
+        return recent[0].name if vague and together and not place.is_apart(known) else None
 
     def _find_engine(self, place: _Place, kin: Kin) -> str | None:
         """Return the incident under which an engine's line is likeliest, of those that could make it."""
