@@ -19,15 +19,16 @@ from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
 from soundfix.site.storage.repeats import Repeats
-from soundfix.store.archive import CHUNK_REPORTS, Archive
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_events import revisions_of
-from soundfix.store.archive_files import check_archive
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import pack_table
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
 from soundfix.store.records import Entry, draft_reports, pack_reports
+from soundfix.store.segments.reports import CHUNK_REPORTS
 from soundfix.store.state import Changes, Committed, State
 
 NUM_REPORTS = 50 * CHUNK_REPORTS

@@ -20,7 +20,7 @@ from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.serving.post import Post
 from soundfix.site.replay import Inline
-from soundfix.store.archive_files import export_archive, import_archive
+from soundfix.store.archive_files import export_state, import_archive
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import Unavailable
 from soundfix.store.records import LEADER
@@ -232,7 +232,7 @@ class Node:
     def kill(self):
         """Stop without a word to the log, and with the archive as it was."""
         copy = self.archive.with_name("as-killed")
-        export_archive(self.archive, copy)
+        export_state(self.archive, copy)
         self.log.cut_at_s = -CUT_OFF_S
         self.stop()
         import_archive(copy, self.archive)

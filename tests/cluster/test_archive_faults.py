@@ -14,11 +14,12 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
 from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
-from soundfix.store.archive_files import check_archive
+from soundfix.store.archive_checks import check_archive
 from soundfix.store.blocks import ArchiveDamaged
 from tests.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
 from tests.cluster.logs import within_deadline
 from tests.cluster.sites import eventually
+from tests.store.spoiling import spoil_block
 
 # A node whose syncs of the archive fail for as long as a file exists. It counts them in that file.
 FAILING_NODE = """
@@ -46,7 +47,7 @@ def test_no_archive_is_set_aside_until_a_sound_copy_has_come(site):
         with contextlib.closing(sqlite3.connect(folder / ARCHIVE_FILE)) as db:
             db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         sound[folder] = (folder / ARCHIVE_FILE).read_bytes()
-        (folder / ARCHIVE_FILE).write_bytes(sound[folder].replace(b"KEY, count", b"KEY, cnunt"))
+        (folder / ARCHIVE_FILE).write_bytes(sound[folder].replace(b"KEY, block", b"KEY, blnck"))
     for node in site.nodes:
         node["pid"] = site.start(node["command"]).pid
     for node in site.nodes:
@@ -73,18 +74,17 @@ def test_the_daily_check_notes_a_damaged_old_block_and_stops_at_other_damage(tmp
     monkeypatch.setattr(scrubbing, "_FIRST_AFTER_S", 0.0)
     add_reports(tmp_path, 9000)
     (folder := NodeFolder(tmp_path)).inspect_archive()
-    change("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    spoil_block(folder.archive, "reports", 0)
     asyncio.run(within_deadline(scrub_until(lambda: folder.damage)))
     assert folder.archived == 0 < folder.synced
-    change("DELETE FROM reports WHERE first = 0")
-    with pytest.raises(ArchiveDamaged, match="some reports are missing"):
+    change("DELETE FROM directories WHERE place = 1")
+    with pytest.raises(ArchiveDamaged, match="directory of the open reports"):
         asyncio.run(within_deadline(scrub_until(lambda: False)))
 
 
 def back_up_with_a_damaged_old_block(folder):
     add_reports(folder / "n1", 9000)
-    with contextlib.closing(sqlite3.connect(folder / "n1" / ARCHIVE_FILE, isolation_level=None)) as db:
-        db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    spoil_block(folder / "n1" / ARCHIVE_FILE, "reports", 0)
     command = ("backup", folder / "backup", "--dir", folder)
     assert "--incomplete" in refusal(*command)
     soundfix(*command, "--incomplete")
@@ -164,8 +164,7 @@ def test_a_node_with_a_damaged_old_block_serves_again_if_no_copy_comes(tmp_path,
     monkeypatch.setattr(scrubbing, "_FIRST_AFTER_S", 0.0)
     add_reports(tmp_path, 9000)
     (folder := NodeFolder(tmp_path)).inspect_archive()
-    with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
-        db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+    spoil_block(folder.archive, "reports", 0)
     assert run_node_until(folder, monkeypatch, lambda: folder.damage).num_copies_tried == 1
 
 
@@ -177,8 +176,7 @@ def test_a_working_service_is_not_ended_before_a_sound_copy_is_at_hand(check):
         for folder in folders:
             add_reports(folder.path, 9000)
             sound = folder.archive.read_bytes()
-            with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
-                db.execute("UPDATE reports SET block = substr(block, 1, 100) WHERE first = 0")
+            spoil_block(folder.archive, "reports", 0)
             folder.note_refill(2)
         own.damage = "a block fails its checksum"
         replaceable = asyncio.create_task(backings[0].until_replaceable())
@@ -201,7 +199,7 @@ def test_an_earlier_release_s_archive_is_indexed_before_the_node_serves(tmp_path
     (folder := NodeFolder(tmp_path)).inspect_archive()
     found = []
     with contextlib.closing(sqlite3.connect(folder.archive, isolation_level=None)) as db:
-        db.execute("DROP INDEX events_mirror")
-        sql = "SELECT count(*) FROM sqlite_master WHERE name = 'events_mirror'"
+        db.execute("DROP INDEX settings_twin")
+        sql = "SELECT count(*) FROM sqlite_master WHERE name = 'settings_twin'"
         run_node_until(folder, monkeypatch, lambda: found.append(db.execute(sql).fetchone()) or True)
     assert found == [(1,)]

@@ -13,8 +13,8 @@ from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Exclude, Prepare, Spare
 from soundfix.model.calibration import Calibration
 from soundfix.site.feed.withdrawals import Withdrawals, Withdrawn
-from soundfix.store.archive import CHUNK_REPORTS
 from soundfix.store.recent import RecentCopies
+from soundfix.store.segments.reports import CHUNK_REPORTS
 from soundfix.store.senders import REVOKED, Sender
 from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
 from tests.cluster.test_guarded_writes import issue, together

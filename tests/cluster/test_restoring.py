@@ -33,7 +33,8 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
-from soundfix.store.archive_files import check_archive, export_archive
+from soundfix.store.archive_checks import check_archive
+from soundfix.store.archive_files import export_archive
 from soundfix.store.atlas import moved_since
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put

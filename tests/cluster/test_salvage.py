@@ -14,8 +14,9 @@ import zstandard
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.serving.feed import CursorGone
 from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_events import read_incident, revisions_of
-from soundfix.store.archive_files import RESTORED_POSITION, check_archive
+from soundfix.store.archive_files import RESTORED_POSITION
 from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
@@ -35,6 +36,7 @@ from tests.cluster.test_copies import at_level, bring, withdraw
 from tests.cluster.test_service import stored_reports
 from tests.cluster.test_withdrawals import HONEST, ROGUE
 from tests.store.ledgers import BASE, START_S, name_of, report
+from tests.store.spoiling import spoil_block
 from tests.web.locating import calibration
 
 PAGE_BYTES = 4096
@@ -68,6 +70,10 @@ def numbered(epoch):
 
 
 def spoil(site, table, where):
+    """`where` is a block's first number, or for a table that is no series an SQL condition."""
+    if isinstance(where, int):
+        spoil_block(site / "n1" / ARCHIVE_FILE, table, where)
+        return
     with contextlib.closing(sqlite3.connect(site / "n1" / ARCHIVE_FILE, isolation_level=None)) as db:
         assert db.execute(f"UPDATE {table} SET block = substr(block, 1, 30) WHERE {where}").rowcount
 
@@ -82,8 +88,8 @@ def salvaged(site):
 
 
 def test_a_restored_site_serves_all_but_the_damaged_blocks(old, monkeypatch, tmp_path):
-    spoil(old, "reports", "first = 4096")
-    spoil(old, "lines", f"first = {BASE + 256}")
+    spoil(old, "reports", 4096)
+    spoil(old, "lines", BASE + 256)
     assert "--incomplete" in refusal("backup", tmp_path / "backup", "--dir", old)
     said, archive = salvaged(old)
     archive.thing.close()
@@ -105,7 +111,7 @@ def test_a_restored_site_serves_all_but_the_damaged_blocks(old, monkeypatch, tmp
 
 @pytest.mark.parametrize(
     ("table", "where", "at_first"),
-    [("reports", "first = 0", "honest"), ("reports", "first = 4096", "rogue"), ("copies", "true", "rogue")],
+    [("reports", 0, "honest"), ("reports", 4096, "rogue"), ("copies", "true", "rogue")],
     ids=["the report", "its reserves", "its copies"],
 )
 def test_one_version_of_a_report_counts_whichever_part_was_lost(
@@ -142,7 +148,7 @@ def test_one_version_of_a_report_counts_whichever_part_was_lost(
 
 
 def test_an_event_whose_newest_line_is_lost_is_not_given_as_it_once_was(old):
-    spoil(old, "lines", f"first = {BASE + 256}")
+    spoil(old, "lines", BASE + 256)
     with salvaged(old)[1] as archive:
         found = [line.cursor - BASE for line in find_events(archive, Query(limit=1000), []).items]
         assert sorted(found) == [*range(2, 256), *range(512, 701)]
@@ -153,7 +159,7 @@ def test_an_event_whose_newest_line_is_lost_is_not_given_as_it_once_was(old):
 
 @pytest.mark.parametrize(("damaged", "left"), [(2, [1, 4, 5, 6]), (5, [1, 2, 3, 4]), (4, [1, 2, 3])])
 def test_the_epochs_that_do_not_rest_on_a_damaged_one_are_kept(old, damaged, left):
-    spoil(old, "epochs", f"epoch = {damaged}")
+    spoil(old, "epochs", damaged)
     with salvaged(old)[1] as archive:
         epochs = [archive.epoch(number) for number in (*range(1, 7), archive.state().epoch)]
         heights_m = [each.calibration.placements["position_m"][0, 2] for each in epochs if each]

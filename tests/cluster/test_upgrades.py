@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from soundfix.cluster.serving.peers import Peers
-from soundfix.store.archive import connect
 from soundfix.store.archive_writer import upgrade_archive
+from soundfix.store.database import connect
 from soundfix.store.marks import Mark, marks_of
 from soundfix.store.records import (
     LEADER,

@@ -18,8 +18,9 @@ from soundfix.model.report import Report, parse_reports
 from soundfix.model.tables import recast
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive, take_over
 from soundfix.store.archive_events import lines_between, revisions_between
-from soundfix.store.archive_files import check_archive, export_archive, restore_archive, take_over
+from soundfix.store.archive_files import export_archive, restore_archive
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
@@ -30,6 +31,7 @@ from soundfix.store.versions import FORMAT, NewerFormat
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
 
 FORMAT_1 = Path(__file__).parent / "format-1.sqlite"
+FIRST_OF_LINES = "(SELECT block FROM open_lines ORDER BY place LIMIT 1)"
 
 
 @pytest.fixture
@@ -238,7 +240,7 @@ def test_damage_to_any_block_is_found(tmp_path):
     path = write_small_site(tmp_path / "archive.sqlite")
     sound = path.read_bytes()
     archive = Archive(path)
-    tables = ("state", "names", "settings", "reports", "lines", "epochs")
+    tables = ("state", "names", "settings", "open_reports", "open_lines", "open_epochs")
     blocks = [archive.select(f"SELECT block FROM {table}")[0][0] for table in tables]
     archive.close()
     for at in [sound.index(block[:24]) + 20 for block in blocks] + [3, 4096]:
@@ -254,9 +256,9 @@ def test_damage_to_any_block_is_found(tmp_path):
 @pytest.mark.parametrize(
     ("text", "offset", "bit"),
     [
-        (b"KEY, count", 6, 0x01),
-        (b"CREATE TABLE reports", 8, 0x80),
-        (b"ON events (time_us)", 12, 0x01),
+        (b"KEY, block", 6, 0x01),
+        (b"CREATE TABLE open_reports", 8, 0x80),
+        (b"ON directories (key", 17, 0x01),
         (b"SQLite format", 47, 0x08),
         (b"SQLite format", 18, 0x04),
     ],
@@ -288,11 +290,13 @@ def change_unseen(path, change):
         ("UPDATE epochs SET key_frame = 1 WHERE epoch = 2", lambda archive: archive.calibration(2)),
         ("UPDATE epochs SET published_s = published_s + 64", lambda archive: archive.epoch(1)),
         ("UPDATE marks SET stop_id = stop_id - 1", Ledger),
-        ("UPDATE lines SET first = first + 1", lambda archive: archive.entries([BASE + 2])),
-        ("UPDATE events SET retracted = 1", lambda archive: find_events(archive, Query(), [])),
-        ("UPDATE events SET x = 5.5", lambda archive: find_events(archive, Query(), [])),
-        ("UPDATE events SET revisions = '0 0 '", lambda archive: lines_between(archive, BASE, BASE + 2)),
-        ("UPDATE report_times SET chunk = 1", lambda archive: archive.chunks_around(0, START_S)),
+        ("UPDATE open_lines SET place = -place", lambda archive: archive.entries([BASE + 2])),
+        (
+            f"UPDATE open_lines SET block = {FIRST_OF_LINES}",
+            lambda archive: find_events(archive, Query(), []),
+        ),
+        ("DELETE FROM tallies WHERE key = 'open lines'", lambda archive: find_events(archive, Query(), [])),
+        ("UPDATE tallies SET tally = tally / 2", lambda archive: archive.reports_around(0, START_S, 2)),
     ],
 )
 def test_damage_outside_the_blocks_is_found(tmp_path, monkeypatch, change, read):
@@ -312,12 +316,12 @@ def search_everything(path):
             *(find(archive, query, []) for find in (find_events, find_incidents) for query in queries),
             revisions_between(archive, START_S - 1, START_S + 1),
             lines_between(archive, BASE, BASE + 2),
-            archive.chunks_around(0, 20),
+            archive.reports_around(0, 20, 2).tobytes(),
             archive.holds(archive.reports_by_id(0, 2)).tolist(),
         ]
 
 
-@pytest.mark.parametrize("name", ["events", "events_by_time", "events_by_incident", "report_times"])
+@pytest.mark.parametrize("name", ["directories_twin", "tallies", "open_lines", "open_reports"])
 def test_no_flipped_bit_of_an_index_changes_what_a_search_finds(tmp_path, name):
     path = write_small_site(tmp_path / "archive.sqlite")
     sound, expected, num_found = path.read_bytes(), search_everything(path), 0

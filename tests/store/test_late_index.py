@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from soundfix.store.archive import CHUNK_REPORTS, connect
+from soundfix.store.segments.reports import CHUNK_REPORTS, read_possible_originals
 from tests.store.ledgers import START_S, Store, report
 
 
@@ -19,36 +19,18 @@ def add_boots(store, boots):
     """Each fills a chunk, from clocks that start at 1970."""
     for boot in boots:
         reports = [report(f"a{seq % 50}", boot, seq, seq / 100) for seq in range(CHUNK_REPORTS)]
-        store.submit(reports, START_S + 86_400 * boot)
+        store.submit(reports, START_S + 20_000 * boot)
         store.flush()
 
 
-def chunks_read_to_find(store, report_id, monkeypatch):
-    wanted, read, report_chunk = (
-        store.archive.reports_by_id(report_id, report_id + 1),
-        [],
-        store.archive.report_chunk,
-    )
-    with monkeypatch.context() as patch:
-        patch.setattr(store.archive, "report_chunk", lambda chunk: read.append(chunk) or report_chunk(chunk))
-        assert store.archive.holds(wanted).all()
-    return sorted(read)
-
-
-def test_a_repeat_from_a_clock_at_1970_is_sought_only_in_its_own_boot(store, monkeypatch):
-    add_boots(store, range(6))
-    assert chunks_read_to_find(store, 3 * CHUNK_REPORTS + 7, monkeypatch) == [3]
-
-
-def test_history_that_an_older_release_wrote_is_searched_whole_until_it_is_indexed(store, monkeypatch):
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_repeat_from_a_clock_at_1970_is_sought_only_in_its_own_boot(store, is_sealed):
     add_boots(store, range(12))
-    with contextlib.closing(connect(store.path)) as db:
-        db.executescript("DROP TABLE late_reports; DROP TABLE late_chunks")
-    assert chunks_read_to_find(store, 11 * CHUNK_REPORTS, monkeypatch) == list(range(12))
-    add_boots(store, [12])
-    assert chunks_read_to_find(store, 11 * CHUNK_REPORTS, monkeypatch) == [9, 10, 11, 12]
-    add_boots(store, [13])
-    assert chunks_read_to_find(store, 11 * CHUNK_REPORTS, monkeypatch) == [11]
+    if is_sealed:
+        store.writer.seal_all()
+    wanted = store.archive.reports_by_id(5 * CHUNK_REPORTS + 7, 5 * CHUNK_REPORTS + 8)
+    assert store.archive.holds(wanted).all()
+    assert [rows["boot"][0] for rows in read_possible_originals(store.archive.blocks, wanted)] == [5]
 
 
 def test_every_stored_report_is_found_however_early_or_late_it_came(store):

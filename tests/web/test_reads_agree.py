@@ -1,7 +1,9 @@
 """A read gives all of its answer, and the same on every node. Marks stay with their sounds."""
 
 import contextlib
+import cProfile
 import json
+import pstats
 import random
 import socket
 import time
@@ -14,7 +16,6 @@ from soundfix.cluster.roles.messages import Decided
 from soundfix.model.ids import make_id
 from soundfix.site.feed.incidents import summarise
 from soundfix.site.storage.history import Batch, Revision
-from soundfix.store import pinning
 from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_incidents
 from soundfix.store.queries import Query
@@ -125,12 +126,12 @@ def test_pages_give_once_whatever_stands_throughout_however_it_changes(node, wha
     assert len(listed) == len(set(listed)) and standing <= set(listed) and len(standing) > 8
 
 
-def test_a_page_from_too_long_ago_is_refused_with_the_cause(node, monkeypatch):
-    node.publish(node.line(), node.line())
+def test_a_page_still_works_after_many_more_lines(node):
+    _, second = node.publish(node.line(), node.line())
     page = node.ask("GET", "/v1/events?limit=1").json["next"]
-    monkeypatch.setattr(pinning, "_MOST_NEW_LINES", 2000)
     node.publish(*(node.line() for _ in range(2001)))
-    assert "first page again" in node.ask("GET", f"/v1/events?limit=1&page={page}").json["error"]
+    answer = node.ask("GET", f"/v1/events?limit=1&page={page}").json
+    assert ([each["event"] for each in answer["events"]], answer["next"]) == ([second.event], None)
 
 
 def test_a_restarted_node_filters_a_delayed_line_as_it_did_before(tmp_path):
@@ -297,13 +298,13 @@ def test_the_work_of_a_next_page_grows_only_in_step_with_the_revisions_since_the
     def work_after(count):
         lines = node.publish(*(node.line() for _ in range(count)))
         node.ask("GET", "/v1/incidents?limit=1")
-        query, steps = Query(since_s=lines[0].time, bbox=bbox, limit=1), []
+        query = Query(since_s=lines[0].time, bbox=bbox, limit=1)
         page = find_incidents(archive, query, []).next
         node.publish(*(node.line(revises=line) for line in lines))
         node.ask("GET", "/v1/incidents?limit=1")
-        archive._db.set_progress_handler(lambda: steps.append(1), 100)
-        assert len(find_incidents(archive, replace(query, page=page, limit=1000), []).items) == count - 1
-        return len(steps)
+        with cProfile.Profile() as calls:
+            assert len(find_incidents(archive, replace(query, page=page, limit=1000), []).items) == count - 1
+        return pstats.Stats(calls).total_calls
 
     with contextlib.closing(Archive(tmp_path / ARCHIVE_FILE)) as archive:
         assert work_after(100) * 6 > work_after(400)

@@ -19,14 +19,24 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 )
 @click.option("--name", help="The node to copy. By default the one on this machine that is furthest on.")
 @click.option("--incomplete", is_flag=True, help="Copy what the node has, even if it is behind or damaged.")
-def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool) -> None:
+@click.option(
+    "--since",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    metavar="BACKUP",
+    help="Leave out the history that this earlier backup has. A restore then needs both, in one folder.",
+)
+def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool, since: Path | None) -> None:
     """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
 
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
     for the rangers' tools and the brokers.
     """
-    state, lost = back_up(site_dir, name, file, incomplete)
+    state, lost = back_up(site_dir, name, file, incomplete, since)
     click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")
+    if since and not lost:
+        click.echo(
+            f"It adds to {since.name}. Keep that under its name, with any backup that it adds to in turn."
+        )
     if lost:
         click.echo(
             f"The archive is DAMAGED. The copy is sound, but has lost {lost.reports} of those reports, "

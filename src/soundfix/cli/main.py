@@ -18,6 +18,7 @@ COMMANDS = {
     "recover": ("recover", "Go on when a node will never return."),
     "backup": ("backup", "Copy a site's whole history to one file."),
     "restore": ("restore", "Start a site again from a backup."),
+    "retention": ("retention", "Show or set how long reports are kept, and when the disk will be full."),
     "plan": ("plan", "Lay arrays out inside a boundary, and forecast what they will give."),
     "detect": ("detect", "Turn an array's audio into reports."),
     "simulate": ("simulate", "Write a simulated world, or play it to a service."),

@@ -2,7 +2,7 @@
 
 from soundfix.store.log import Unavailable
 
-__all__ = ["RETRY_AFTER_S", "Conflict", "CursorGone", "Overloaded", "Revoked", "Unavailable"]
+__all__ = ["RETRY_AFTER_S", "Conflict", "CursorGone", "Expired", "Overloaded", "Revoked", "Unavailable"]
 
 RETRY_AFTER_S = 1
 """For `Unavailable` (503) and `Overloaded` (429). Part of a write may have landed; resending is safe."""
@@ -14,6 +14,10 @@ class Overloaded(Exception):
 
 class CursorGone(Exception):
     """The cursor is from another site, or was lost in a restore (410). The message names the cause."""
+
+
+class Expired(Exception):
+    """Retention has deleted what the answer needs (410)."""
 
 
 class Revoked(Exception):

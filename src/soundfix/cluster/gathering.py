@@ -7,8 +7,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from soundfix.cluster.errors import Expired
 from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.evidence.record import Clock, EpochNote, Fix, Observation, Sound
+from soundfix.formats.times import format_time
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s, has_heading
 from soundfix.model.ids import make_id
@@ -18,12 +20,12 @@ from soundfix.model.noise import RANGE_KNOTS, with_defaults
 from soundfix.model.report import OTHER_KIND, REPORT, Report, Roster
 from soundfix.site.backfill.past_calibration import as_of
 from soundfix.site.epochs.calibration_lines import tie_line
-from soundfix.site.storage.history import Head
+from soundfix.site.storage.history import Head, is_deleted
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import BY_INCIDENT, read_incident, restate, revisions_of
+from soundfix.store.archive_events import read_incident, restate, revisions_of
 from soundfix.store.blocks import join
-from soundfix.store.departures import departures_from
 from soundfix.store.epochs import StoredEpoch
+from soundfix.store.event_index import rows_of_incidents
 from soundfix.store.queries import Line, StoredIncident
 from soundfix.store.records import decode_location, decode_report_ids
 
@@ -45,10 +47,9 @@ def gather(
     """Return an incident, each sound that was ever in it, and their epochs. None if there is no such one."""
     if (incident := read_incident(archive, number)) is None:
         return None
-    members = [
-        event for (event,) in archive.select(f"SELECT id FROM {BY_INCIDENT} WHERE incident = ?", number)
+    events = [
+        make_id("e", event) for event in np.unique(rows_of_incidents(archive, [number])["event"]).tolist()
     ]
-    events = [make_id("e", event) for event in sorted({*members, *departures_from(archive, number)})]
     revisions, state, roster = revisions_of(archive, events), archive.state(), archive.roster()
     # Each epoch is unpacked once, for all the lines that it is to explain.
     wanted: dict[int, list[Line]] = defaultdict(list)
@@ -58,14 +59,18 @@ def gather(
             if (restated := restate(archive, line)).location.as_published:
                 wanted[state.epoch].append(restated)
     history = _HistoryUntil(path, archive, state.next_report_id, 0)
-    fixes, notes = {}, []
-    for epoch in filter(None, map(archive.epoch, sorted(wanted))):
+    fixes, notes, kept = {}, [], archive.kept_reports()
+    for number in sorted(wanted):
+        if (epoch := archive.epoch(number)) is None:
+            if number < archive.horizon().epoch:
+                raise _expired(archive)
+            continue
         notes.append(_note(epoch, incident, roster))
         for line in wanted[epoch.number]:
             at = line.location
             history.until_s = max(at.published, epoch.published_s)
             ids = decode_report_ids(archive.entries([line.cursor])[line.cursor].report_ids)
-            reports = join([archive.reports_by_id(each, each + 1) for each in ids], REPORT)
+            reports = join([_report_at(archive, kept, each) for each in ids], REPORT)
             calibration = as_of(history, epoch.calibration, at.time or 0.0)
             fixes[at.event, bool(at.as_published)] = _fix(at, epoch.number, calibration, reports, roster)
     sounds = [
@@ -78,6 +83,21 @@ def gather(
         if event in revisions
     ]
     return incident, sounds, notes
+
+
+def _report_at(archive: Archive, kept: Table, report_id: int) -> Table:
+    if not is_deleted(report := archive.reports_by_id(report_id, report_id + 1)).any():
+        return report
+    if not len(report := kept.compress(kept["id"] == report_id)[:1]):
+        raise _expired(archive)
+    return report
+
+
+def _expired(archive: Archive) -> Expired:
+    return Expired(
+        f"the reports from before {format_time(archive.horizon().time_s)} have been deleted, and this "
+        "incident had no mark by then, which would have kept its own"
+    )
 
 
 def _note(epoch: StoredEpoch, incident: StoredIncident, roster: Roster) -> EpochNote:

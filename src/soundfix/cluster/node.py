@@ -35,13 +35,14 @@ from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
+from soundfix.store.segments.files import SegmentAwaited
 from soundfix.store.settings import Role
 from soundfix.store.versions import NewerFormat
 
 _RESTART_S = 1.0
 # A node is out of service while it copies, so one that can serve does not try again at once.
 _COPY_AGAIN_S = 3600.0
-_FORESEEN = (Trimmed, ArchiveDamaged, SyncFailed)
+_FORESEEN = (Trimmed, ArchiveDamaged, SyncFailed, SegmentAwaited)
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +83,7 @@ async def run_node(
                 calibrator_processes=settings.calibration.processes,
                 start_worker=start_worker,
             )
-            folder = NodeFolder(node.dir)
+            folder = NodeFolder(node.dir, has_peers=not settings.embedded)
             folder.check_log(node.name, alone=settings.embedded)
             # A full disk must not silence the node: after a power cut the others wait for its answer.
             with contextlib.suppress(sqlite3.Error, OSError):
@@ -95,6 +96,8 @@ async def run_node(
                     vote_fault=backing.vote_fault,
                     unlisted_voters=backing.unlisted_voters,
                     damage=lambda: folder.damage,
+                    keeps_all=node.replica,
+                    num_lacking=lambda: len(folder.lacking),
                     ask_clocks=backing.ask_clocks,
                 )
                 await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()

@@ -11,8 +11,10 @@ from typing import NoReturn
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.helpers import Helper
-from soundfix.store.archive_files import OldBlockDamaged, check_archive
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive, damaged_segments
+from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
+from soundfix.store.segments.files import folder_of, names_in
 
 # The first is soon, as a large archive is not checked whole at start-up, but not while the node catches up.
 _FIRST_AFTER_S = 600.0
@@ -28,7 +30,11 @@ async def keep_scrubbing(folder: NodeFolder) -> NoReturn:
     while True:
         await asyncio.sleep(wait_s)
         try:
-            await _scrub(folder.archive)
+            if damaged := await _scrub(folder.archive, folder.has_peers):
+                _logger.error(
+                    "%d segments are damaged, and will be fetched again: %s", len(damaged), damaged[0]
+                )
+                await asyncio.to_thread(folder.survey_segments, damaged)
         except OldBlockDamaged as damage:
             _logger.error("the archive is damaged: %s", damage)
             folder.damage = str(damage)
@@ -39,23 +45,27 @@ async def keep_scrubbing(folder: NodeFolder) -> NoReturn:
         wait_s = _EVERY_S
 
 
-async def _scrub(path: Path) -> None:
-    with contextlib.closing(Helper(_check, path)) as helper:
+async def _scrub(path: Path, has_peers: bool) -> list[str]:
+    """Returns the damaged segments that other nodes can replace."""
+    with contextlib.closing(Helper(_check, path, has_peers)) as helper:
         answer = asyncio.ensure_future(asyncio.to_thread(helper.receive))
         try:
-            error = await asyncio.shield(answer)
+            found: list[str] | Exception = await asyncio.shield(answer)
         finally:
             # The pipe must not be closed under the thread that reads it.
             helper.process.kill()
             await asyncio.gather(answer, return_exceptions=True)
-    if error is not None:
-        raise error
+    if isinstance(found, Exception):
+        raise found
+    return found
 
 
-def _check(pipe: Connection, path: Path) -> None:
+def _check(pipe: Connection, path: Path, has_peers: bool) -> None:
     os.nice(_NICENESS)
     try:
-        check_archive(path, whole=True)
-        pipe.send(None)
+        check_archive(path, whole=True, partial=has_peers)
+        with contextlib.closing(Archive(path, patience_s=0)) as archive:
+            names = names_in(folder_of(path)) if has_peers else ()
+            pipe.send([name for name, _ in damaged_segments(archive, names)])
     except (ArchiveDamaged, OSError, sqlite3.Error) as error:
         pipe.send(error)

@@ -25,6 +25,8 @@ from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
+from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
+from soundfix.cluster.serving.housekeeping import Housekeeping
 from soundfix.cluster.serving.intake import Admit, Intake
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
@@ -32,6 +34,7 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.presence import AskClocks, Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.retention import Retention
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.tasks import keep_running, running
@@ -87,6 +90,10 @@ class ServiceOptions:
     unlisted_voters: Callable[[], list[str]] = list
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
+    keeps_all: bool = True
+    """Whether this node is to have every segment, as a replica is."""
+    num_lacking: Callable[[], int] = int
+    """How many segments it has no sound file of."""
 
 
 class Service(SendersDesk):
@@ -103,7 +110,7 @@ class Service(SendersDesk):
         if not archive_path.exists():
             create_archive(archive_path)
         with contextlib.ExitStack() as files:
-            archive = files.enter_context(contextlib.closing(Archive(archive_path)))
+            archive = files.enter_context(contextlib.closing(Archive(archive_path, CLIENT_PATIENCE_S)))
             ledger = Ledger(archive)
             self._archiver = files.enter_context(contextlib.closing(Archiver(archive_path, ledger, metrics)))
             self._files = files.pop_all()
@@ -120,6 +127,7 @@ class Service(SendersDesk):
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
+        self.retention = Retention(replica, metrics)
         self._intake = Intake(replica, presence, census, metrics)
         self._calibrator = calibrator = CalibratorRole(
             replica,
@@ -136,13 +144,14 @@ class Service(SendersDesk):
         ]
         presence.able = {LEADER: self._core.able, CALIBRATOR: calibrator.able}
         presence.faults, presence.core_lag = self.faults, self._core.lag
-        self._leader_tasks: list[Callable[[], Awaitable[None]]] = []
+        self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
         self._add_gauges(metrics)
 
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
         parts += [self.census.run, self.census.keep_reading_ahead]
+        parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         try:
             async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
                 await self._watch_readiness()
@@ -168,7 +177,17 @@ class Service(SendersDesk):
         """Return what on this node does not work."""
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
         damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
-        parts = (damage, self._archiver.failure, self._core.fault(), self._calibrator.fault())
+        count = self._options.num_lacking() * self._options.keeps_all
+        lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
+        filling = self.retention.fault() if self._options.keeps_all else None
+        parts = (
+            damage,
+            lacking,
+            filling,
+            self._archiver.failure,
+            self._core.fault(),
+            self._calibrator.fault(),
+        )
         unlisted = [
             f"{name} has a vote, but is not in its settings" for name in self._options.unlisted_voters()
         ]
@@ -396,7 +415,6 @@ class Service(SendersDesk):
         gauge("log_position", "The last entry applied", lambda: state.position)
         gauge("synced_position", "The last entry that the archive has synced", lambda: self.synced_position)
         gauge("archive_failing", "Whether the disk refuses writes", lambda: bool(self._archiver.failure))
-        gauge("archive_bytes", "The size of the archive", lambda: self._archiver.path.stat().st_size)
         gauge(
             "clock_error_seconds",
             "This machine's clock less the service's",

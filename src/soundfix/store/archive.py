@@ -1,95 +1,50 @@
-"""The archive's file, and reading it: one SQLite database that holds the ledger at one position.
+"""Reading the archive: an SQLite file that holds the ledger at one position, and the segments that it lists.
 
-Reports and lines lie in chunks of consecutive ids and cursors. A finished chunk is one block and never
-changes; the open one is a few. Nothing here reads more than it is asked for, so a year of history slows
-neither opening the file nor reading last night. An `Archive` belongs to one thread at a time.
+Nothing here reads more than it is asked for, so a year of history slows neither opening the archive nor
+reading last night. A read is complete or it raises, whichever segments the node has.
 """
 
 import bisect
-import contextlib
-import sqlite3
-from collections import Counter
-from collections.abc import Iterable, Iterator
+import itertools
+import math
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 import numpy as np
 from cachetools import LRUCache
 
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
-from soundfix.model.kinds import kind_key
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
+from soundfix.site.storage.history import showing
 from soundfix.site.storage.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.copies import COPY
+from soundfix.store.database import Database, as_json
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
-from soundfix.store.late_index import chunks_that_may_hold
-from soundfix.store.mirrors import ESSENTIALS, by_key, check_mirror, has_mirrors, mirrored
+from soundfix.store.mirrors import ESSENTIALS, check_mirror
 from soundfix.store.records import DeviceHints, Entry
+from soundfix.store.retention import HORIZON_KEY, KEPT_PREFIX, Horizon, decode_horizon
+from soundfix.store.segments import reports as report_blocks
+from soundfix.store.segments.directory import END, Column, Directory
+from soundfix.store.segments.epochs import key_frame_of, read_epochs
+from soundfix.store.segments.files import SegmentFiles
+from soundfix.store.segments.frozen import Frozen, has_frozen_tables
+from soundfix.store.segments.lines import CHUNK_LINES, last_before, read_lines
+from soundfix.store.segments.reader import BlockReader, Test
+from soundfix.store.segments.reports import CHUNK_REPORTS, showing_times
 from soundfix.store.state import PAGE_PREFIX, STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
-# Long enough to compress well, and short enough to unpack in under a millisecond.
-CHUNK_REPORTS = 4096
-CHUNK_LINES = 256
-# The grain of the index from a report's time to its chunk.
-BUCKET_S = 16
-_CACHED_CHUNKS = 32  # 10 MB of reports: a few minutes of an 800-array site at its peak
-_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
-# These say nothing of what the file holds: there is no room, memory, descriptor or lock to be had just now.
-_PASSING_CODES = (
-    *(sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_CANTOPEN),
-    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL, sqlite3.SQLITE_PERM),
-)
+_CACHED_LINE_CHUNKS = 32  # 5 MB: a few minutes of an 800-array site at its peak
 
 _NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
 _Value = TypeVar("_Value")
 _Number = TypeVar("_Number", int, Ints)
-
-
-def connect(path: Path, mode: str = "rw") -> sqlite3.Connection:
-    """Open an SQLite file, with no implicit transactions."""
-    uri = f"{path.resolve().as_uri()}?mode={mode}"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
-
-
-@contextlib.contextmanager
-def naming_damage() -> Iterator[None]:
-    """Raise `ArchiveDamaged` where SQLite finds its file corrupt."""
-    try:
-        yield
-    except sqlite3.DatabaseError as error:
-        if error_code(error) in _DAMAGE_CODES:
-            raise ArchiveDamaged(str(error)) from error
-        raise
-    except UnicodeDecodeError as error:
-        # Python fails to decode a message of SQLite's that quotes a damaged byte.
-        raise ArchiveDamaged(error.object.decode(errors="replace")) from error
-
-
-def error_code(error: Exception) -> int:
-    """Return SQLite's primary result code, or 0."""
-    return int(getattr(error, "sqlite_errorcode", 0)) & 0xFF
-
-
-def may_pass(error: Exception) -> bool:
-    """Return whether the same call may work later on the same file."""
-    return error_code(error) in _PASSING_CODES
-
-
-def as_json(values: object) -> str:
-    """Return a list for `json_each`, which passes SQLite many values in one call."""
-    return msgspec.json.encode(values).decode()
-
-
-def unpack_reports_block(block: bytes) -> Table:
-    """Return a block's `REPORT` rows."""
-    return recast(unpack_table(block), REPORT)
 
 
 def copies_key(owner: _Number, report_id: _Number) -> _Number:
@@ -102,20 +57,25 @@ def unpack_copies_block(block: bytes) -> Table:
     return recast(unpack_table(block), COPY)
 
 
-class Archive:
-    """A reader. Each call sees the file as it was at one moment."""
+class Archive(Database):
+    """A reader, which belongs to one thread at a time. Each call sees the archive as it was at one moment.
 
-    def __init__(self, path: Path) -> None:
-        self._db = connect(path)
-        self._db.create_function("kind_key", 1, kind_key, deterministic=True)
-        self._reports: LRUCache[int, Table] = LRUCache(_CACHED_CHUNKS)
-        self._lines: LRUCache[int, dict[int, Entry]] = LRUCache(_CACHED_CHUNKS)
+    On a node that is fetching segments, a read waits for those that it needs. After `patience_s` it
+    raises `SegmentAwaited`. With no patience at all, it does not ask for them, and raises `SegmentMissing`.
+    A copy of just the SQLite file reads the `segments_of` the archive that it was made from.
+    """
+
+    def __init__(self, path: Path, patience_s: float = math.inf, segments_of: Path | None = None) -> None:
+        super().__init__(path)
+        self.blocks = BlockReader(self, SegmentFiles(segments_of or path, patience_s))
+        self._lines: LRUCache[int, dict[int, Entry]] = LRUCache(_CACHED_LINE_CHUNKS)
         self._unpacked: dict[tuple[str, ...], tuple[int, Tables]] = {}
         self._last_epoch = _NO_EPOCH
+        self._may_be_frozen = True
         try:
             self._check_format()
         except BaseException:
-            self._db.close()
+            self.close()
             raise
 
     def _check_format(self) -> None:
@@ -124,33 +84,14 @@ class Archive:
         check_format(self.select("PRAGMA user_version")[0][0], "the archive")
 
     def close(self) -> None:
-        """Close the file."""
-        self._db.close()
+        """Close the files."""
+        self.blocks.files.close()
+        super().close()
 
-    def select(self, sql: str, *values: object) -> list[Any]:
-        """Return the rows of one statement. One that names an index is checked against that index's copy."""
-        with naming_damage():
-            if (twin := mirrored(sql)) is None or not has_mirrors(self.select, twin):
-                return self._db.execute(sql, values).fetchall()
-            with contextlib.nullcontext() if self._db.in_transaction else self.snapshot():
-                rows, again = (self._db.execute(each, values).fetchall() for each in (sql, twin))
-        if rows != again and Counter(rows) != Counter(again):
-            raise ArchiveDamaged("an index differs from its copy")
-        return rows
-
-    def scan(self, sql: str) -> Iterator[Any]:
-        """Yield the rows of one statement, however many."""
-        with naming_damage():
-            yield from self._db.execute(sql)
-
-    @contextlib.contextmanager
-    def snapshot(self) -> Iterator[None]:
-        """Make several calls see the same moment."""
-        self._db.execute("BEGIN")
-        try:
-            yield
-        finally:
-            self._db.rollback()
+    def frozen(self) -> Frozen | None:
+        """Return an earlier release's tables, if the caller's snapshot still has them."""
+        self._may_be_frozen = self._may_be_frozen and has_frozen_tables(self)
+        return Frozen(self.blocks) if self._may_be_frozen else None
 
     def state(self) -> State:
         """Return the ledger's state."""
@@ -170,12 +111,22 @@ class Archive:
 
     def hints(self) -> list[DeviceHints]:
         """Return the changes of gateways and batteries, oldest first. An earlier release stored none."""
-        has_table = self.select("SELECT 1 FROM sqlite_master WHERE name = 'hints'")
-        return self._unseal_all("hints", DeviceHints) if has_table else []
+        return self._unseal_all("hints", DeviceHints) if self.has("hints") else []
 
     def settings(self) -> dict[str, Setting]:
         """Return every setting by its key, but for the pages."""
         return {setting.key: setting for setting in self._unseal_all("settings", Setting)}
+
+    def values_under(self, prefix: str) -> list[bytes]:
+        """Return the values of the settings whose keys begin so, in the keys' order."""
+        rows = self.select(
+            "SELECT block FROM settings WHERE key BETWEEN ?1 AND ?1 || '~' ORDER BY key", prefix
+        )
+        return [value for (block,) in rows if (value := unseal(block, Setting).value)]
+
+    def horizon(self) -> Horizon:
+        """Return how much retention has deleted."""
+        return decode_horizon(b"".join(self.values_under(HORIZON_KEY)))
 
     def _unseal_all(self, table: str, kind: type[_Value]) -> list[_Value]:
         return [unseal(block, kind) for (block,) in self.essential(table)]
@@ -183,7 +134,7 @@ class Archive:
     def essential(self, table: str) -> list[Any]:
         """Return the rows of one of the `ESSENTIALS`."""
         if table == "marks":
-            check_mirror(self.select, table)
+            check_mirror(self, table)
         where = f"WHERE ifnull(key, '') NOT GLOB '{PAGE_PREFIX}*'" if table == "settings" else ""
         return self.select(f"SELECT {ESSENTIALS[table]} FROM {table} NOT INDEXED {where} ORDER BY rowid")
 
@@ -205,47 +156,100 @@ class Archive:
             return stop_id, recast(unpack_table(block), STORED_MARK)
         return 0, None
 
-    def report_chunk(self, chunk: int) -> Table:
-        """Return one chunk's reports. The caller must not change them."""
-        table = self._reports.get(chunk)
-        if table is None:
-            blocks = self._blocks("reports", chunk, CHUNK_REPORTS)
-            table = join([unpack_reports_block(block) for _, block in blocks], REPORT)
-            if not np.array_equal(table["id"], chunk * CHUNK_REPORTS + np.arange(len(table))):
-                raise ArchiveDamaged(f"chunk {chunk} of the reports has a hole")
-            if len(table) == CHUNK_REPORTS:
-                self._reports[chunk] = table
-        return table
-
-    def _blocks(self, table: str, chunk: int, size: int) -> list[tuple[int, bytes]]:
-        sql = f"SELECT first, block FROM {table} WHERE first >= ? AND first < ? ORDER BY first"
-        return self.select(sql, chunk * size, (chunk + 1) * size)
-
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
-        """Return the reports with first_id <= id < stop_id, which must all have been stored."""
-        pieces = []
-        while first_id < stop_id:
-            chunk, row = divmod(first_id, CHUNK_REPORTS)
-            pieces.append(self.report_chunk(chunk)[row : row + stop_id - first_id])
-            if not len(pieces[-1]):
-                raise ArchiveDamaged(f"report {first_id} is missing")
-            first_id += len(pieces[-1])
-        return join(pieces, REPORT)
+        """Return the reports with first_id <= id < stop_id, which must all have been stored.
+
+        One that retention has deleted is a row that `is_lost`.
+        """
+        if stop_id <= first_id:
+            return np.zeros(0, REPORT)
+        with self.snapshot():
+            if len(rows := self.reports_of(None, first_id, stop_id)) == stop_id - first_id:
+                return rows
+            kept_id = min(max(self.horizon().report_id, first_id), stop_id)
+        if len(rows := _with_ids(rows, kept_id, stop_id)) != stop_id - kept_id:
+            raise ArchiveDamaged(f"a report from {kept_id} on is missing")
+        return join([report_blocks.lost_rows(np.arange(first_id, kept_id), 0.0), rows], REPORT)
+
+    def kept_reports(self) -> Table:
+        """Return the deleted reports that marked incidents rest on."""
+        return join(list(map(report_blocks.unpack_reports, self.values_under(KEPT_PREFIX))), REPORT)
+
+    def reports_of(self, arrays: Ints | None, first_id: int, stop_id: int) -> Table:
+        """Return the reports of these arrays, or of all, that there are with first_id <= id < stop_id."""
+        return self._reports(
+            lambda directory: directory.between(first_id, stop_id),
+            lambda frozen: frozen.reports_between(first_id, stop_id),
+            lambda rows: _with_ids(rows, first_id, stop_id),
+            arrays,
+        )
+
+    def reports_around(
+        self, since_s: float, until_s: float, stop_id: int, arrays: Ints | None = None
+    ) -> Table:
+        """Return the reports below an id whose `received_s` or `array_time_s` is in [since_s, until_s)."""
+        lows_s, highs_s = np.array([[since_s], [until_s]])
+
+        def test(directory: Directory) -> Mask:
+            timely = directory.meeting(Column.STORED_S, lows_s, highs_s) | showing_times(
+                lows_s, highs_s, directory
+            )
+            return timely & directory.between(0, stop_id)
+
+        return self._reports(
+            test,
+            lambda frozen: frozen.reports_at(lows_s, highs_s),
+            lambda rows: around(_with_ids(rows, 0, stop_id), since_s, until_s),
+            arrays,
+        )
+
+    def reports_showing(
+        self, spans_s: Floats, first_id: int, stop_id: int, arrays: Ints | None = None
+    ) -> Table:
+        """Return the reports in this range of ids that are `showing` a time in these spans."""
+        lows_s, highs_s = spans_s.T
+        return self._reports(
+            lambda directory: (
+                showing_times(lows_s, highs_s, directory) & directory.between(first_id, stop_id)
+            ),
+            lambda frozen: frozen.reports_at(lows_s, highs_s),
+            lambda rows: _with_ids(rows.compress(showing(rows, spans_s)), first_id, stop_id),
+            arrays,
+        )
+
+    def _reports(
+        self,
+        test: Test,
+        read_frozen: Callable[[Frozen], Iterator[Table]],
+        sift: Callable[[Table], Table],
+        arrays: Ints | None,
+    ) -> Table:
+        with self.snapshot():
+            old = read_frozen(frozen) if (frozen := self.frozen()) else ()
+            if arrays is None:
+                parts = list(map(sift, itertools.chain(old, report_blocks.read_blocks(self.blocks, test))))
+            else:
+                new = report_blocks.read_blocks(
+                    self.blocks, test, report_blocks.with_arrays(self.blocks, arrays)
+                )
+                is_wanted = np.append(np.bincount(arrays) > 0, False)
+                sifted = map(sift, itertools.chain(old, new))
+                parts = [rows.compress(is_wanted.take(rows["array"], mode="clip")) for rows in sifted]
+        ids = (rows := join(parts, REPORT))["id"]
+        return rows if (ids[1:] > ids[:-1]).all() else rows.take(np.argsort(ids))
 
     def first_id_since(self, received_s: float, stop_id: int) -> int:
-        """Return the id of the first report received at or after this time; `stop_id` if none before it."""
+        """Return the id of the first report that is kept of those received from a time on, or `stop_id`."""
 
         def receipt_s(report_id: int) -> float:
-            chunk, row = divmod(report_id, CHUNK_REPORTS)
-            return float(self.report_chunk(chunk)["received_s"][row])
+            return float(self.reports_by_id(report_id, report_id + 1)["received_s"][0])
 
-        return bisect.bisect_left(range(stop_id), received_s, key=receipt_s)
-
-    def chunks_around(self, since_s: float, until_s: float) -> list[int]:
-        """Return, in order, every chunk that may have a `received_s` or `array_time_s` in the range."""
-        sql = f"""SELECT DISTINCT chunk FROM {by_key("report_times")}
-            WHERE bucket > ? AND bucket <= ? ORDER BY chunk"""
-        return [chunk for (chunk,) in self.select(sql, since_s / BUCKET_S - 1, until_s / BUCKET_S)]
+        with self.snapshot():
+            received_s = max(received_s, self.horizon().time_s)
+            ids = frozen.numbers("reports", stop_id) if (frozen := self.frozen()) else range(0)
+            if ids and receipt_s(ids[-1]) >= received_s:
+                return ids[bisect.bisect_left(ids, received_s, key=receipt_s)]
+            return report_blocks.first_id_since(self.blocks, received_s, stop_id)
 
     def holds(self, reports: Table) -> Mask:
         """Return which of these reports are stored."""
@@ -253,14 +257,17 @@ class Archive:
 
     def repeated_by(self, reports: Table) -> Table:
         """Return the stored reports that these repeat."""
-        chunks = map(self.report_chunk, chunks_that_may_hold(self.select, reports, BUCKET_S))
-        return join([chunk[among(chunk, reports)] for chunk in chunks], REPORT)
+        with self.snapshot():
+            times_s = reports["array_time_s"]
+            old = frozen.reports_at(times_s, times_s) if (frozen := self.frozen()) else ()
+            blocks = itertools.chain(old, report_blocks.read_possible_originals(self.blocks, reports))
+            return join([rows[among(rows, reports)] for rows in blocks], REPORT)
 
     def copies(self, owner: int, first_id: int, stop_id: int) -> Iterator[Table]:
         """Yield in order the `COPY` rows of one sender's reports, by whole chunks that hold these ids."""
-        if self.select("SELECT 1 FROM sqlite_master WHERE name = 'copies'"):
+        if self.has("copies"):
             first, last = copies_key(owner, first_id), copies_key(owner, stop_id - 1)
-            check_mirror(self.select, "copies", first, last)
+            check_mirror(self, "copies", first, last)
             for (block,) in self.scan(
                 f"SELECT block FROM copies WHERE key BETWEEN {first} AND {last} ORDER BY key"
             ):
@@ -268,42 +275,49 @@ class Archive:
 
     def copies_stop(self, owner: int, first_id: int, num_chunks: int) -> int:
         """Return the id at which a sender's copies go on after so many chunks of them, or 0 if they end."""
-        if not self.select("SELECT 1 FROM sqlite_master WHERE name = 'copies'"):
+        if not self.has("copies"):
             return 0
         sql = "SELECT key FROM copies WHERE key >= ? AND key < ? ORDER BY key LIMIT 1 OFFSET ?"
         found = self.select(sql, copies_key(owner, first_id), copies_key(owner + 1, 0), num_chunks)
         return int(found[0][0] - copies_key(owner, 0)) * CHUNK_REPORTS if found else 0
 
-    def line_chunk(self, chunk: int) -> dict[int, Entry]:
-        """Return one chunk's lines by cursor, in order."""
-        entries = self._lines.get(chunk)
-        if entries is None:
-            entries = {}
-            check_mirror(self.select, "lines", chunk * CHUNK_LINES, (chunk + 1) * CHUNK_LINES - 1)
-            for first, block in self._blocks("lines", chunk, CHUNK_LINES):
-                entries.update(enumerate(unseal(block, list[Entry]), first))
-            if (chunk + 1) * CHUNK_LINES - 1 in entries:
-                self._lines[chunk] = entries
-        return entries
+    def last_cursor(self, before: int = END) -> int:
+        """Return the cursor of the newest line, or of the last before another; 0 if there is none."""
+        with self.snapshot():
+            old = frozen.numbers("lines", before)[-1:] if (frozen := self.frozen()) else ()
+            return max([last_before(self.blocks, before), *old])
 
     def lines_before(self, cursor: int) -> list[Entry]:
         """Return the last lines before a cursor, in order: at most a chunk, and none only at the start."""
-        for (first,) in self.select(
-            "SELECT first FROM lines WHERE first < ? ORDER BY first DESC LIMIT 1", cursor
-        ):
-            return [entry for each, entry in self.line_chunk(first // CHUNK_LINES).items() if each < cursor]
-        return []
+        last = self.last_cursor(cursor)
+        entries = self._lines_near(np.arange(last - last % CHUNK_LINES, last + 1))
+        return [entries[each] for each in sorted(entries) if each <= last]
 
     def entries(self, cursors: Iterable[int]) -> dict[int, Entry]:
         """Return the lines with these cursors, which must all have been stored."""
+        found, lacking = {}, []
+        for chunk, group in itertools.groupby(sorted(cursors), lambda cursor: cursor // CHUNK_LINES):
+            known = self._lines.get(chunk, {})
+            for cursor in group:
+                if cursor in known:
+                    found[cursor] = known[cursor]
+                else:
+                    lacking.append(cursor)
+        for start in range(0, len(lacking), CHUNK_LINES):
+            read = self._lines_near(np.array(wanted := lacking[start : start + CHUNK_LINES]))
+            if missing := set(wanted).difference(read):
+                raise ArchiveDamaged(f"line {min(missing)} is missing")
+            found |= {cursor: read[cursor] for cursor in wanted}
+        return found
+
+    def _lines_near(self, cursors: Ints) -> dict[int, Entry]:
+        """Return by cursor all the lines of the blocks that have any of these, and remember them."""
         found: dict[int, Entry] = {}
-        chunk: dict[int, Entry] = {}
-        for cursor in sorted(cursors):
-            if cursor not in chunk:
-                chunk = self.line_chunk(cursor // CHUNK_LINES)
-                if cursor not in chunk:
-                    raise ArchiveDamaged(f"line {cursor} is missing")
-            found[cursor] = chunk[cursor]
+        with self.snapshot():
+            old = frozen.lines(cursors) if (frozen := self.frozen()) else ()
+            for first, lines in itertools.chain(old, read_lines(self.blocks, cursors)):
+                found |= (own := dict(enumerate(lines, first)))
+                self._lines.setdefault(first // CHUNK_LINES, {}).update(own)
         return found
 
     def epoch(self, number: int) -> StoredEpoch | None:
@@ -311,31 +325,54 @@ class Archive:
         if number == 0:
             return _NO_EPOCH
         if number != self._last_epoch.number:
-            check_mirror(self.select, "epochs", number, number)
-            sql = "SELECT published_s, block FROM epochs WHERE epoch = ? AND published_s NOT NULL"
-            if not (rows := self.select(sql, number)):
-                return None
-            published_s, block = rows[0]
+            with self.snapshot():
+                check_mirror(self, "epochs", number, number)
+                sql = "SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL"
+                if not (rows := self.select(sql, number)):
+                    return None
+                calibration, (block,) = self.calibration(number), read_epochs(self.blocks, number, number + 1)
             # Every open map asks for the epoch in force again and again.
-            self._last_epoch = StoredEpoch(number, published_s, self.calibration(number), is_widened(block))
+            self._last_epoch = StoredEpoch(number, rows[0][0], calibration, is_widened(block))
         return self._last_epoch
+
+    def epoch_at(self, time_s: float) -> int:
+        """Return the last epoch that is kept of those that had come into force by a time, or 0."""
+
+        def stored(number: int) -> tuple[int, float]:
+            """Return the newest epoch up to a number, and when it came into force."""
+            sql = "SELECT epoch, published_s FROM epochs WHERE epoch <= ? ORDER BY epoch DESC LIMIT 1"
+            epoch, published_s = next(iter(self.select(sql, number)), (0, -math.inf))
+            return epoch, math.inf if published_s is None else published_s
+
+        with self.snapshot():
+            numbers = range(1, stored(END)[0] + 1)
+            return stored(bisect.bisect_right(numbers, time_s, key=lambda number: stored(number)[1]))[0]
 
     def calibration(self, epoch: int, tables: tuple[str, ...] = TABLES) -> Calibration:
         """Return a stored calibration with only these tables. Reading in order unpacks one block each."""
         if epoch == 0:
             return Calibration()
-        sql = "SELECT epoch FROM epochs WHERE epoch <= ? AND key_frame ORDER BY epoch DESC LIMIT 1"
-        key_frames = self.select(sql, epoch)
-        first = key_frames[0][0] if key_frames else epoch
-        check_mirror(self.select, "epochs", first, epoch)
-        unpacked, base = self._unpacked.get(tables, (0, {}))
-        first, base = (unpacked + 1, base) if first <= unpacked < epoch else (first, {})
-        sql = "SELECT block FROM epochs WHERE epoch BETWEEN ? AND ? ORDER BY epoch"
-        blocks = [block for (block,) in self.select(sql, first, epoch)]
-        if not key_frames or len(blocks) != epoch - first + 1:
+        with self.snapshot():
+            first = (key_frame := key_frame_of(self, epoch)) or epoch
+            check_mirror(self, "epochs", first, epoch)
+            unpacked, base = self._unpacked.get(tables, (0, {}))
+            first, base = (unpacked + 1, base) if first <= unpacked < epoch else (first, {})
+            blocks = read_epochs(self.blocks, first, epoch + 1)
+        if not key_frame or len(blocks) != epoch - first + 1:
             raise ArchiveDamaged(f"epoch {epoch} is missing")
         self._unpacked[tables] = epoch, unpack_tables(blocks, base, tables)
         return unpack_calibration(blocks[-1], self._unpacked[tables][1])
+
+
+def around(reports: Table, since_s: float, until_s: float) -> Table:
+    """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
+    received = (reports["received_s"] >= since_s) & (reports["received_s"] < until_s)
+    heard = (reports["array_time_s"] >= since_s) & (reports["array_time_s"] < until_s)
+    return reports.compress(received | heard)
+
+
+def _with_ids(reports: Table, first_id: int, stop_id: int) -> Table:
+    return reports[slice(*reports["id"].searchsorted([first_id, stop_id]))]
 
 
 def extend_roster(roster: Roster, arrays: Iterable[str], kinds: Iterable[str]) -> None:

@@ -1,47 +1,34 @@
-"""Reading events and incidents from the archive, through its index of each event's newest revision.
+"""Reading events and incidents from the archive.
 
 The feed's lines are given as published. History is given by the epoch in force: see `atlas`.
 """
 
 import itertools
-import weakref
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from typing import Any
 
 import msgspec
+import numpy as np
 
-from soundfix.model.ids import make_id, number_of
-from soundfix.model.kinds import kind_key
+from soundfix.model.arrays import Table
+from soundfix.model.ids import number_of
 from soundfix.model.location import Location, Position
 from soundfix.site.feed.incidents import Incident, as_retracted, summarise
 from soundfix.site.storage.history import Revision
-from soundfix.store.archive import CHUNK_LINES, Archive, as_json
-from soundfix.store.atlas import atlas_of
-from soundfix.store.departures import departures_from
+from soundfix.store.archive import Archive
+from soundfix.store.atlas import Atlas, atlas_of
+from soundfix.store.blocks import join
+from soundfix.store.event_index import (
+    TimeWalk,
+    in_order_of_time,
+    newest,
+    rows_of_events,
+    rows_of_incidents,
+    standing,
+)
 from soundfix.store.queries import Line, StoredIncident
 from soundfix.store.records import Entry, decode_outline, decode_report_ids
-
-# Stands for no limit: beyond any report's time, yet its microseconds fit SQLite's integers.
-FAR_S = 1e11
-INDEX_COLUMNS = ("time_us", "retracted", "kind", "incident", "frame", "region", "x", "y", "lat", "lon")
-BY_INCIDENT = "events INDEXED BY events_by_incident"
-_founders: "weakref.WeakKeyDictionary[Archive, dict[int, int]]" = weakref.WeakKeyDictionary()
-
-
-def to_microseconds(time_s: float) -> int:
-    """Return a time as the index holds it. Whole numbers compare exactly, in and out of SQL."""
-    return round(min(max(time_s, -FAR_S), FAR_S) * 1e6)
-
-
-def index_values(at: Location) -> tuple[object, ...]:
-    """Return a revision's `INDEX_COLUMNS`."""
-    return (
-        None if at.time is None else to_microseconds(at.time),
-        at.status == "retracted",
-        at.kind,
-        at.incident and number_of(at.incident),
-        *(at.frame, at.region, at.x, at.y, at.lat, at.lon),
-    )
+from soundfix.store.segments.lines import LINE, kind_code, to_microseconds
 
 
 def as_revision(entry: Entry) -> Revision:
@@ -49,20 +36,23 @@ def as_revision(entry: Entry) -> Revision:
     return Revision(decode_outline(entry.json), decode_report_ids(entry.report_ids))
 
 
+def lines_at(archive: Archive, cursors: Sequence[int]) -> list[Line]:
+    """Return the lines with these cursors, in the same order."""
+    entries = archive.entries(cursors)
+    return [Line.of(cursor, entries[cursor].json) for cursor in cursors]
+
+
 def revisions_of(archive: Archive, events: Iterable[str]) -> dict[str, list[Line]]:
     """Return every stored revision of each of these events that exists, oldest first."""
-    sql = "SELECT id, revisions FROM events NOT INDEXED WHERE id IN (SELECT value FROM json_each(?))"
-    rows = archive.select(sql, as_json([number_of(event) for event in events]))
-    cursors = [event + int(offset) for event, offsets in rows for offset in offsets.split()]
     found: dict[str, list[Line]] = {}
-    for line in _lines(archive, cursors):
+    for line in lines_at(archive, rows_of_events(archive, map(number_of, events))["cursor"].tolist()):
         found.setdefault(line.location.event, []).append(line)
     return found
 
 
 def lines_between(archive: Archive, after: int, last: int) -> list[Line]:
     """Return the lines with after < cursor <= last, each with its event's earlier revisions."""
-    lines = _lines(archive, range(after + 1, last + 1))
+    lines = lines_at(archive, range(after + 1, last + 1))
     revised = revisions_of(archive, {line.location.event for line in lines if line.location.revision > 1})
     return [
         msgspec.structs.replace(line, earlier=_before(revised.get(line.location.event, []), line.cursor))
@@ -76,9 +66,11 @@ def _before(revisions: list[Line], cursor: int) -> tuple[Location, ...]:
 
 def revisions_between(archive: Archive, since_s: float, until_s: float) -> list[Revision]:
     """Return the newest revision of each event in the range, retracted too, in the feed's order."""
-    sql = "SELECT id, revisions FROM events INDEXED BY events_by_time WHERE time_us >= ? AND time_us < ?"
-    rows = archive.select(sql, to_microseconds(since_s), to_microseconds(until_s))
-    return [as_revision(entry) for entry in archive.entries(newest_cursors(rows)).values()]
+    with archive.snapshot():
+        rows = join(list(TimeWalk(archive, to_microseconds(since_s), to_microseconds(until_s))), LINE)
+        cursors = sorted(standing(archive, rows)["cursor"].tolist())
+        entries = archive.entries(cursors)
+    return [as_revision(entries[cursor]) for cursor in cursors]
 
 
 def restate(archive: Archive, line: Line) -> Line:
@@ -88,84 +80,87 @@ def restate(archive: Archive, line: Line) -> Line:
 
 def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident as it stands, or None if no line has named it."""
-    sql = f"SELECT id, revisions FROM {BY_INCIDENT} WHERE incident = ? ORDER BY time_us, id"
-    if not (lines := _lines(archive, newest_cursors(archive.select(sql, incident)))):
-        return _deserted(archive, incident)
-    atlas, published = atlas_of(archive), [line.location for line in lines]
-    events = [atlas.restate(line).location for line in lines]
-    located = [event.event for event in events if event.status == "located"]
-    return StoredIncident(
-        **msgspec.structs.asdict(_as_of_departures(archive, summarise(events))),
-        as_published=Position.of(summarise(published))
-        if any(event.as_published for event in events)
-        else None,
-        last_event=max(located, key=number_of, default=None),
-        joined_cursor=str(_last_joining(archive, lines)) if located else None,
-    )
+    return read_incidents(archive, [incident]).get(incident)
+
+
+def read_incidents(archive: Archive, incidents: Collection[int]) -> dict[int, StoredIncident]:
+    """Return, as they stand, those of these incidents that a line has named."""
+    return _incidents_of(archive, incidents, rows_of_incidents(archive, incidents))
 
 
 def read_incidents_of_kinds(
     archive: Archive, names: list[str], kinds: Collection[str]
 ) -> tuple[int, list[Incident]]:
     """Return the feed's end plus the epoch, and the incidents. Only events of `kinds` keep one located."""
-    state, wanted, incidents = archive.state(), set(map(kind_key, kinds)), list[Incident]()
-    for name in names:
-        incident = read_incident(archive, number_of(name)) or Incident(
+    state, numbers, incidents = archive.state(), list(map(number_of, names)), list[Incident]()
+    stored = _incidents_of(archive, numbers, rows := rows_of_incidents(archive, numbers))
+    live = (last := newest(rows)).compress(~last["retracted"])
+    is_wanted = np.isin(live["kind"], list(map(kind_code, kinds)))
+    unwanted = set(live["incident"].tolist()).difference(live["incident"][is_wanted].tolist())
+    for name, number in zip(names, numbers, strict=True):
+        incident = stored.get(number) or Incident(
             incident=name, status="retracted", events=0, published=0.0, cursor=str(state.cursor)
         )
-        sql = f"SELECT DISTINCT kind FROM {BY_INCIDENT} WHERE incident = ? AND NOT retracted"
-        own = {kind_key(kind) for (kind,) in archive.select(sql, number_of(name))}
-        incidents.append(incident if own & wanted or not own else as_retracted(incident))
+        incidents.append(as_retracted(incident) if number in unwanted else incident)
     return state.cursor + state.epoch, incidents
 
 
-def _as_of_departures(archive: Archive, incident: Incident) -> Incident:
-    """The line by which an event leaves changes its incident too."""
-    cursor = max(departures_from(archive, number_of(incident.incident)).values(), default=0)
-    if cursor <= int(incident.cursor):
-        return incident
-    (line,) = _lines(archive, [cursor])
-    return msgspec.structs.replace(incident, cursor=str(cursor), published=line.location.published)
+def _incidents_of(archive: Archive, incidents: Collection[int], rows: Table) -> dict[int, StoredIncident]:
+    members: dict[int, list[int]] = defaultdict(list)
+    for incident, cursor in in_order_of_time(newest(rows))[["incident", "cursor"]].tolist():
+        members[incident].append(cursor)
+    joined, left, abandoned = _comings_and_goings(rows)
+    wanted = [
+        cursor
+        for each in incidents
+        for cursor in (*members[each], left.get(each), abandoned.get(each))
+        if cursor
+    ]
+    lines, atlas, found = dict(zip(wanted, lines_at(archive, wanted), strict=True)), atlas_of(archive), {}
+    for incident in incidents:
+        if members[incident]:
+            stored = _summed_up(atlas, [lines[cursor] for cursor in members[incident]], joined)
+        elif incident in abandoned:
+            # Its events have all gone to others, so it is retracted.
+            ended = msgspec.structs.replace(lines[abandoned[incident]].location, status="retracted")
+            stored = StoredIncident(**msgspec.structs.asdict(summarise([ended])))
+        else:
+            continue
+        if left.get(incident, 0) > int(stored.cursor):
+            # The line by which an event leaves changes its incident too.
+            going = lines[left[incident]].location
+            stored = msgspec.structs.replace(stored, cursor=going.cursor, published=going.published)
+        found[incident] = stored
+    return found
 
 
-def _last_joining(archive: Archive, newest: list[Line]) -> int:
-    """An event may have been `delayed`, or in another incident, before it was located in this one."""
-    last = 0
-    for line in sorted(newest, key=lambda line: -line.cursor):
-        if line.cursor > last and (at := line.location).status == "located":
-            revisions = reversed(revisions_of(archive, [at.event])[at.event])
-            *_, first = itertools.takewhile(lambda each: each.location.incident == at.incident, revisions)
-            last = max(last, first.cursor)
-    return last
+def _comings_and_goings(rows: Table) -> tuple[dict[int, int], dict[int, int], dict[int, int]]:
+    """Return three kinds of cursor.
+
+    1. By each event's newest cursor, that of the line by which it joined its incident.
+    2. By incident, that of the last line by which an event left it.
+    3. By incident, the last that the event which began it had in it, if that event has left.
+    """
+    joined, left, abandoned = {}, dict[int, int](), {}
+    for _, group in itertools.groupby(rows[["event", "incident", "cursor"]].tolist(), lambda row: row[0]):
+        lines = [row[1:] for row in group]
+        joining, founded = lines[0][1], {incident for incident, cursor in lines if incident == cursor}
+        for (former, before), (incident, cursor) in itertools.pairwise(lines):
+            if incident != former:
+                joining, left[former] = cursor, max(cursor, left.get(former, 0))
+                if former in founded:
+                    abandoned[former] = before
+        joined[lines[-1][1]] = joining
+    return joined, left, abandoned
 
 
-def founder_of(archive: Archive, incident: int) -> int | None:
-    """Return the event whose line first named an incident, if one did."""
-    known = _founders.setdefault(archive, {})
-    if incident not in known and (entry := archive.line_chunk(incident // CHUNK_LINES).get(incident)):
-        line = decode_outline(entry.json)
-        if line.incident == make_id("i", incident):
-            known[incident] = number_of(line.event)
-    return known.get(incident)
-
-
-def _deserted(archive: Archive, incident: int) -> StoredIncident | None:
-    """Return an incident whose events have all gone to others. It is retracted, as of its founder's going."""
-    if (initializer := founder_of(archive, incident)) is None:
-        return None
-    name, event = make_id("i", incident), make_id("e", initializer)
-    if not (lines := revisions_of(archive, [event]).get(event)):
-        return None  # Its newest line was lost to damage.
-    steps = itertools.pairwise(line.location for line in lines)
-    own, gone = [(before, after) for before, after in steps if before.incident == name][-1]
-    ended = msgspec.structs.replace(own, status="retracted", published=gone.published, cursor=gone.cursor)
-    return StoredIncident(**msgspec.structs.asdict(_as_of_departures(archive, summarise([ended]))))
-
-
-def newest_cursors(rows: Iterable[Sequence[Any]]) -> list[int]:
-    return [event + int(offsets.rsplit(maxsplit=1)[-1]) for event, offsets in rows]
-
-
-def _lines(archive: Archive, cursors: Sequence[int]) -> list[Line]:
-    entries = archive.entries(cursors)
-    return [Line.of(cursor, entries[cursor].json) for cursor in cursors]
+def _summed_up(atlas: Atlas, lines: list[Line], joined: dict[int, int]) -> StoredIncident:
+    events = [atlas.restate(line).location for line in lines]
+    located = [line for line in lines if line.location.status == "located"]
+    is_restated = any(event.as_published for event in events)
+    return StoredIncident(
+        **msgspec.structs.asdict(summarise(events)),
+        as_published=Position.of(summarise([line.location for line in lines])) if is_restated else None,
+        last_event=max((line.location.event for line in located), key=number_of, default=None),
+        joined_cursor=str(max(joined[line.cursor] for line in located)) if located else None,
+    )

@@ -1,12 +1,13 @@
-"""Whole archives: checking, copying and restoring them. Every call blocks."""
+"""Whole archives: copying and restoring them. Every call blocks."""
 
 import contextlib
+import fcntl
 import functools
 import math
 import operator
-import os
 import secrets
 import sqlite3
+import zipfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -14,44 +15,22 @@ from typing import TypeVar
 import msgspec
 
 from soundfix.model.errors import InputError
-from soundfix.store.archive import (
-    CHUNK_LINES,
-    CHUNK_REPORTS,
-    Archive,
-    connect,
-    error_code,
-    may_pass,
-    naming_damage,
-)
-from soundfix.store.archive_writer import (
-    COPIES_TABLE,
-    HINTS_TABLE,
-    SCHEMA,
-    ArchiveWriter,
-    install,
-    new_draft,
-    remove_archive,
-)
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal, verify
-from soundfix.store.departures import DEPARTURES_TABLE
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive, damaged_segments
+from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
+from soundfix.store.blocks import seal, unseal
+from soundfix.store.database import Database, connect
+from soundfix.store.disk import holding_lock
 from soundfix.store.epochs import pack_calibration
-from soundfix.store.late_index import num_indexed
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
+from soundfix.store.segments.files import folder_of, store_copy
+from soundfix.store.segments.sealing import catalogue_of, forget_positions
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
 from soundfix.store.state import Changes, Setting, State
 
 RESTORED_POSITION = 1
 """Where a restored archive stands. Its new log begins after it."""
-
-# An archive up to this size is read whole at start-up, in about a second. In a larger one, damage
-# to old history is found when that is next read, or by the node's daily check.
-_SMALL_BYTES = 128 * 2**20
-_BLOCK_TABLES = ("reports", "lines", "epochs")
-_COLUMNS = """
-SELECT m.name, c.cid, c.name, c.pk FROM sqlite_master AS m, pragma_table_info(m.name) AS c
-UNION SELECT m.name, c.seqno, c.name, c.cid FROM sqlite_master AS m, pragma_index_info(m.name) AS c
-"""
 
 # Clients may have seen counters that no archive here holds. So a new log begins above a level that rises with
 # the site's age faster than any site can count, and that is the same whichever backup it begins from.
@@ -70,116 +49,59 @@ _UNKNOWN_AGE_S = 365 * 86_400.0  # when the clock is earlier than the archive
 _Value = TypeVar("_Value")
 
 
-class OldBlockDamaged(ArchiveDamaged):
-    """Only old history is lost: a read of it fails, and every other answer is right."""
-
-
 def read_state(path: Path) -> State:
     """Return where an archive stands."""
     with contextlib.closing(Archive(path)) as archive:
         return archive.state()
 
 
-def check_archive(path: Path, *, whole: bool = False) -> int:
-    """Return the archive's position, or raise `ArchiveDamaged`. Unless `whole`, it takes bounded time."""
-    with _blaming_the_file(), contextlib.closing(Archive(path)) as archive, archive.snapshot():
-        has = "SELECT 1 FROM sqlite_master WHERE name LIKE ?"
-        names = ("late%", "copies%", "departures%", "hints%")
-        has_late_index, has_copies, *has_others = (bool(archive.select(has, name)) for name in names)
-        if missing := _columns(has_late_index, has_copies, *has_others) - set(archive.select(_COLUMNS)):
-            raise ArchiveDamaged(f"the schema of {min(missing)[0]} is wrong")
-        state = archive.state()
-        archive.roster()
-        archive.settings()
-        archive.marks()
-        archive.calibration(state.stored_epoch)
-        archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
-        archive.line_chunk(state.cursor // CHUNK_LINES)
-        if whole or path.stat().st_size <= _SMALL_BYTES:
-            _check_everything(archive, state, has_copies)
-        return state.position
+def read_catalogue(path: Path) -> dict[str, int]:
+    """Return an archive's `catalogue_of`."""
+    with contextlib.closing(Archive(path)) as archive:
+        return catalogue_of(archive.blocks)
 
 
-def take_over(path: Path, *, whole: bool = False) -> int:
-    """Like `check_archive`, for a node that is about to write it. `sqlite3.Error` and `OSError` may pass.
-
-    With `whole`, what the write-ahead file holds is first written anew, which makes good a failed sync.
-    """
-    with _blaming_the_file(), naming_damage(), contextlib.closing(connect(path)) as db:
-        if not all(os.access(each, os.W_OK) for each in (path.parent, *path.parent.glob(f"{path.name}*"))):
-            raise PermissionError(f"{path} is read-only")
-        try:
-            db.executescript("BEGIN IMMEDIATE; ROLLBACK;")
-        except sqlite3.OperationalError as error:
-            if error_code(error) == sqlite3.SQLITE_READONLY:
-                raise ArchiveDamaged("its header forbids writing") from error
-            raise
-        if whole and db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
-            raise BlockingIOError("another program is reading it")
-    return check_archive(path, whole=whole)
-
-
-@contextlib.contextmanager
-def _blaming_the_file() -> Iterator[None]:
-    """For fixed statements, which fail on a sound archive only for a passing cause."""
-    try:
-        yield
-    except sqlite3.Error as error:
-        if may_pass(error) or error_code(error) == sqlite3.SQLITE_READONLY:
-            raise
-        raise ArchiveDamaged(str(error)) from error
-
-
-@functools.cache
-def _columns(
-    has_late_index: bool, has_copies: bool, has_departures: bool, has_hints: bool
-) -> frozenset[tuple[str, int, str, int]]:
-    with contextlib.closing(sqlite3.connect(":memory:")) as db:
-        db.executescript(SCHEMA)
-        if has_late_index:
-            num_indexed(db)
-        if has_copies:
-            db.execute(COPIES_TABLE)
-        if has_departures:
-            db.execute(DEPARTURES_TABLE)
-        if has_hints:
-            db.execute(HINTS_TABLE)
-        return frozenset(db.execute(_COLUMNS))
-
-
-def _check_everything(archive: Archive, state: State, has_copies: bool) -> None:
-    (verdict,) = archive.select("PRAGMA integrity_check(1)")[0]
-    if verdict != "ok":
-        raise ArchiveDamaged(verdict)
-    for table, expected in (("reports", state.next_report_id), ("lines", state.num_lines)):
-        if archive.select(f"SELECT total(count) FROM {table}")[0][0] != expected:
-            raise ArchiveDamaged(f"some {table} are missing")
-    for table in (*_BLOCK_TABLES, "copies") if has_copies else _BLOCK_TABLES:
-        for (block,) in archive.scan(f"SELECT block FROM {table}"):
-            try:
-                verify(block)
-            except ArchiveDamaged as error:
-                raise OldBlockDamaged(f"among the {table}, {error}") from error
+def export_state(path: Path, copy_path: Path) -> None:
+    """Write a checked copy of just the SQLite file, at one moment. The node may be running."""
+    with _copying(path, copy_path, (), path) as draft:
+        check_archive(draft, whole=True, partial=True)
 
 
 def export_archive(
     path: Path,
     copy_path: Path,
     *,
-    whole: bool = False,
     enclosure: object = None,
     rest: Sequence[Entry] = (),
-) -> int:
-    """Write a checked copy of the archive at one moment, and return its position. The node may be running.
+    base: Path | None = None,
+    segments_of: Path | None = None,
+) -> None:
+    """Write a checked backup of the archive at one moment, as one file. The node may be running.
 
     `rest` is the end of its log. An enclosure goes with the copy, for `read_enclosure`, and is no part of an
-    archive restored from it.
+    archive restored from it. The segments that the backup `base` lists are left out.
     """
-    with _copying(path, copy_path, rest) as draft:
-        if enclosure is not None:
-            with contextlib.closing(connect(draft)) as db:
-                db.execute("CREATE TABLE enclosure AS SELECT ? AS block", [seal(enclosure)])
-        return check_archive(draft, whole=whole)
+    segments_of = segments_of or path
+    with keeping_segments(segments_of), _copying(path, copy_path, rest, segments_of) as draft:
+        with contextlib.closing(Archive(draft, 0, segments_of)) as archive:
+            archive.select("CREATE TABLE backup AS SELECT ? AS base", base and base.name)
+            if enclosure is not None:
+                archive.select("CREATE TABLE enclosure AS SELECT ? AS block", seal(enclosure))
+            if names := sorted(catalogue_of(archive.blocks).keys() - (read_catalogue(base) if base else {})):
+                with zipfile.ZipFile(draft, "a") as carrier:
+                    for name in names:
+                        with carrier.open(name, "w", force_zip64=True) as file:
+                            archive.blocks.files.use(name, lambda source: file.write(source.read()))
+        check_archive(draft, whole=True, partial=True)
+        with contextlib.closing(Archive(draft, 0)) as archive:
+            for _, damage in damaged_segments(archive, names):
+                raise damage
+
+
+def keeping_segments(path: Path) -> contextlib.AbstractContextManager[None]:
+    """Keep a running node from deleting any of its segments' files."""
+    folder = folder_of(path)
+    return holding_lock(folder, fcntl.LOCK_SH) if folder.exists() else contextlib.nullcontext()
 
 
 def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
@@ -195,36 +117,40 @@ def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
 def read_enclosure(path: Path, kind: type[_Value]) -> _Value | None:
     """Return what `export_archive` enclosed, if anything."""
     with contextlib.closing(Archive(path)) as archive:
-        if archive.select("SELECT 1 FROM sqlite_master WHERE name = 'enclosure'"):
+        if archive.has("enclosure"):
             return unseal(archive.select("SELECT block FROM enclosure")[0][0], kind)
     return None
 
 
 def import_archive(copy_path: Path, path: Path, make_way: Callable[[], None] = lambda: None) -> int:
-    """Move a copy, on the same disk, into the place of a stopped node's archive. Return its position.
+    """Move an `export_state`, on the same disk, into the place of a stopped node's archive.
 
-    `make_way` is called once the copy is known to be sound.
+    Return its position. `make_way` is called once the copy is known to be sound.
     """
-    position = check_archive(copy_path, whole=True)
+    position = check_archive(copy_path, whole=True, partial=True)
     copy_path.chmod(0o600)
     make_way()
     install(copy_path, path)
     return position
 
 
-def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = ()) -> bool:
+def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = (), patience_s: float = 0.0) -> bool:
     """Return whether an archive has the last report and line of another, and its settings or later ones.
 
-    It has, if it is a later state of the same log. `rest` is the end of the other's log.
+    It has, if it is a later state of the same log. `rest` is the end of the other's log. Both read the
+    other's segments.
     """
-    with contextlib.closing(Archive(path)) as later, contextlib.closing(Archive(earlier_path)) as earlier:
+    with (
+        contextlib.closing(Archive(path, patience_s, earlier_path)) as later,
+        contextlib.closing(Archive(earlier_path, patience_s)) as earlier,
+    ):
         now, settings = later.state(), later.settings()
         # A copy may be taken before the site's archives have all of that end, which the log then still has.
         ledger = ledger_after(earlier, [entry for entry in rest if entry[0] <= now.position])
         then = ledger.state
         if then.next_report_id > now.next_report_id or then.cursor_base not in (0, now.cursor_base):
             return False
-        last = max(then.next_report_id - 1, 0), then.next_report_id
+        last = max(then.next_report_id - 1, later.horizon().report_id), then.next_report_id
         own, other = ledger.reports.by_id(*last), later.reports_by_id(*last)
         own_lines, other_lines = (each.lines_before(then.cursor + 1) for each in (earlier, later))
         own_lines += [line.entry for line in ledger.take_changes().lines]
@@ -254,15 +180,20 @@ def restore_archive(
     Cursors, epochs and revisions jump past any that clients may have seen, of the source's history or of the
     `others`, each as of a time. The `kept` settings replace the source's, and `rest` is the end of its log.
     """
-    with _copying(source, path, rest) as draft:
-        with contextlib.closing(Archive(draft)) as archive:
+    with _copying(source, path, rest, source) as draft:
+        with contextlib.closing(Archive(draft, 0, source)) as archive:
+            for name in catalogue_of(archive.blocks):
+                archive.blocks.files.use(name, functools.partial(store_copy, path=folder_of(path) / name))
             old = archive.state()
             own = old, max(old.active_s, as_of_s)
             state = _jump(old, position, now_s, _began_s(archive, old), [own, *others])
             changes = _jumping(archive, old, state)
         changes.settings = {setting.key: setting for setting in kept}
-        _write(draft, changes)
-        check_archive(draft, whole=True)
+        with _writing(draft) as writer:
+            writer.write(changes)
+            with writer.transaction() as blocks:
+                forget_positions(blocks)
+        check_archive(draft, whole=True, partial=True)
     return state
 
 
@@ -303,23 +234,22 @@ def _jumping(archive: Archive, old: State, state: State) -> Changes:
 
 
 @contextlib.contextmanager
-def _copying(path: Path, destination: Path, rest: Sequence[Entry]) -> Iterator[Path]:
-    """Yield a copy with no enclosure, which then goes to the destination whole, or is removed."""
+def _copying(path: Path, destination: Path, rest: Sequence[Entry], segments_of: Path) -> Iterator[Path]:
+    """Yield a copy of the SQLite file with no enclosure. It then goes to the destination, or is removed."""
     draft = new_draft(destination)
     try:
-        with (
-            naming_damage(),
-            contextlib.closing(connect(path)) as source,
-            contextlib.closing(connect(draft)) as copy,
-        ):
-            source.backup(copy)
-            copy.execute("PRAGMA journal_mode = DELETE")
-            # It holds secrets, and an archive is copied from node to node.
-            copy.executescript("PRAGMA secure_delete = ON; DROP TABLE IF EXISTS enclosure;")
+        # This leaves out the free pages, which hold blocks that have since been sealed.
+        with contextlib.closing(Database(path)) as source:
+            source.select("VACUUM INTO ?", draft.resolve().as_uri())
+        with contextlib.closing(connect(draft)) as copy:
+            # An enclosure holds secrets, and an archive is copied from node to node.
+            copy.execute("PRAGMA secure_delete = ON")
+            copy.executescript("DROP TABLE IF EXISTS enclosure; DROP TABLE IF EXISTS backup;")
         if rest:
-            with contextlib.closing(Archive(draft)) as archive:
+            with contextlib.closing(Archive(draft, 0, segments_of)) as archive:
                 changes = ledger_after(archive, rest).take_changes()
-            _write(draft, changes)
+            with _writing(draft) as writer:
+                writer.write(changes)
         yield draft
         install(draft, destination)
     except sqlite3.OperationalError as error:
@@ -328,9 +258,10 @@ def _copying(path: Path, destination: Path, rest: Sequence[Entry]) -> Iterator[P
         remove_archive(draft)
 
 
-def _write(draft: Path, changes: Changes) -> None:
+@contextlib.contextmanager
+def _writing(draft: Path) -> Iterator[ArchiveWriter]:
     with contextlib.closing(ArchiveWriter(draft)) as writer:
-        writer.write(changes)
+        yield writer
     # Closing gives no error if the disk has no room to take in the write-ahead file. This does.
     with contextlib.closing(connect(draft)) as db:
         db.execute("PRAGMA journal_mode = DELETE")
@@ -340,7 +271,7 @@ def _began_s(archive: Archive, state: State) -> float:
     """Return when the site received its first report, on which all of its backups agree."""
     if not state.next_report_id:
         return state.published_s or math.inf
-    return float(archive.reports_by_id(0, 1)["received_s"][0])
+    return archive.horizon().began_s or float(archive.reports_by_id(0, 1)["received_s"][0])
 
 
 def _counters_after(start: State, span_s: float) -> tuple[int, int, int]:

@@ -5,41 +5,32 @@ A write is not synced until `sync`: the log still holds whatever a power cut tak
 
 import contextlib
 import os
-import sqlite3
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.ids import number_of
-from soundfix.model.report import REPORT
-from soundfix.store.archive import (
-    APPLICATION_ID,
-    BUCKET_S,
-    CHUNK_LINES,
-    CHUNK_REPORTS,
-    as_json,
-    connect,
-    copies_key,
-    naming_damage,
-    unpack_copies_block,
-    unpack_reports_block,
-)
-from soundfix.store.archive_events import INDEX_COLUMNS, index_values
-from soundfix.store.blocks import ArchiveDamaged, join, pack_table, seal, unseal
+from soundfix.store.archive import APPLICATION_ID, Archive, copies_key, unpack_copies_block
+from soundfix.store.blocks import pack_table, seal
 from soundfix.store.copies import merged
-from soundfix.store.departures import DEPARTURES_TABLE, note_departures
+from soundfix.store.database import Database, connect, naming_damage
 from soundfix.store.disk import sync_path
-from soundfix.store.late_index import index_chunk, num_indexed
 from soundfix.store.mirrors import add_mirrors
-from soundfix.store.records import Entry
-from soundfix.store.state import Changes, Committed, State
+from soundfix.store.retention import HORIZON_KEY, deleted_epochs, horizon_of
+from soundfix.store.segments.conversion import Conversion
+from soundfix.store.segments.directory import Series
+from soundfix.store.segments.epochs import add_epoch
+from soundfix.store.segments.frozen import has_frozen_tables
+from soundfix.store.segments.ground import Cells
+from soundfix.store.segments.lines import add_lines, index_rows
+from soundfix.store.segments.reports import add_reports
+from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
+from soundfix.store.segments.writer import TABLES, BlockWriter
+from soundfix.store.state import Changes, State
 from soundfix.store.versions import FORMAT, check_format
 
-SCHEMA = f"""
+FIRST_SCHEMA = f"""
 PRAGMA application_id = {APPLICATION_ID};
 PRAGMA user_version = {FORMAT};
 BEGIN;
@@ -47,61 +38,25 @@ CREATE TABLE state (block BLOB NOT NULL);
 CREATE TABLE names (block BLOB NOT NULL);
 CREATE TABLE marks (stop_id INTEGER NOT NULL, block BLOB NOT NULL);
 CREATE TABLE settings (key TEXT NOT NULL UNIQUE, block BLOB NOT NULL);
-CREATE TABLE reports (first INTEGER PRIMARY KEY, count INTEGER NOT NULL, block BLOB NOT NULL);
-CREATE TABLE report_times (bucket INTEGER, chunk INTEGER, PRIMARY KEY (bucket, chunk)) WITHOUT ROWID;
-CREATE TABLE lines (first INTEGER PRIMARY KEY, count INTEGER NOT NULL, block BLOB NOT NULL);
 CREATE TABLE epochs (epoch INTEGER PRIMARY KEY, key_frame INTEGER, published_s REAL, block BLOB NOT NULL);
-CREATE TABLE events (
-    id INTEGER PRIMARY KEY, -- the cursor of its first line
-    revisions TEXT NOT NULL, -- each line's cursor less the id, followed by a space
-    time_us INTEGER, retracted INTEGER, kind TEXT, incident INTEGER,
-    frame TEXT, region TEXT, x REAL, y REAL, lat REAL, lon REAL
-);
-CREATE INDEX events_by_time ON events (time_us);
-CREATE INDEX events_by_incident ON events (incident, time_us);
 COMMIT;
 """
-COPIES_TABLE = "CREATE TABLE IF NOT EXISTS copies (key INTEGER PRIMARY KEY, block BLOB NOT NULL)"
-HINTS_TABLE = "CREATE TABLE IF NOT EXISTS hints (block BLOB NOT NULL)"
-# One statement for all the lines: a call for each would contend with the event loop for Python's lock.
-_INDEX_EVENTS = f"""
-INSERT INTO events (id, revisions, {", ".join(INDEX_COLUMNS)})
-SELECT {", ".join(f"json_extract(value, '$[{column}]')" for column in range(2 + len(INDEX_COLUMNS)))}
-FROM json_each(?) WHERE true
-ON CONFLICT (id) DO UPDATE SET revisions = revisions || excluded.revisions,
-{", ".join(f"{column} = excluded.{column}" for column in INDEX_COLUMNS)}
-"""
-_INDEX_TIMES = "INSERT OR IGNORE INTO report_times SELECT value, ? FROM json_each(?)"
+"""The tables that the archive of every release has. The first write adds the others."""
+LATER_TABLES = (
+    "TABLE IF NOT EXISTS copies (key INTEGER PRIMARY KEY, block BLOB NOT NULL)",
+    "TABLE IF NOT EXISTS hints (block BLOB NOT NULL)",
+    *TABLES,
+)
 # The write-ahead file is cut back to this after a long read has made it grow.
 _WAL_LIMIT_BYTES = 16 * 2**20
-# Each write indexes this many more chunks than it fills, until the index has all that an older release wrote.
-_OLD_CHUNKS_A_WRITE = 8
-
-
-@dataclass(frozen=True, slots=True)
-class _Series:
-    """A table of numbered things in chunks."""
-
-    table: str
-    chunk_size: int
-    pack: Callable[[Any], bytes]
-    prepend: Callable[[bytes, Any], Any]
-
-
-_REPORTS = _Series(
-    "reports",
-    CHUNK_REPORTS,
-    lambda rows: pack_table(rows, rising=("id", "received_s")),
-    lambda block, rows: join([unpack_reports_block(block), rows], REPORT),
-)
-_LINES = _Series("lines", CHUNK_LINES, seal, lambda block, entries: unseal(block, list[Entry]) + entries)
+_DELETED_AT_ONCE = 1024  # So many blocks of copies take some tens of milliseconds to delete.
 
 
 def create_archive(path: Path) -> None:
     """Make an empty archive, readable by its owner only. It appears whole or not at all."""
     draft = new_draft(path)
     with contextlib.closing(connect(draft)) as db:
-        db.executescript(SCHEMA)
+        db.executescript(FIRST_SCHEMA)
         db.execute("INSERT INTO state VALUES (?)", [seal(State())])
     install(draft, path)
 
@@ -145,8 +100,13 @@ class ArchiveWriter:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._is_upgraded = False
+        self._cells: Cells | None = None
         with contextlib.ExitStack() as files, naming_damage():
-            self._db = files.enter_context(contextlib.closing(connect(path)))
+            self._archive = files.enter_context(contextlib.closing(Archive(path, patience_s=0)))
+            self._db, self._blocks = self._archive.connection, BlockWriter(self._archive.blocks)
+            self._conversion = Conversion(self._blocks)
+            # Some builds would write every sealed block once more, as zeros. Its pages are soon used again.
+            self._db.execute("PRAGMA secure_delete = FAST")
             self._db.execute("PRAGMA journal_mode = WAL")
             self._db.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
             self._db.execute("PRAGMA synchronous = NORMAL")
@@ -175,13 +135,55 @@ class ArchiveWriter:
 
         A full or failing disk raises `sqlite3.OperationalError`, and the same changes can be given again.
         """
+        with self.transaction():
+            self._write(changes)
+
+    @contextlib.contextmanager
+    def transaction(self) -> Iterator[BlockWriter]:
+        """Make some changes to the blocks, whole or not at all."""
         with naming_damage():
             self._db.execute("BEGIN IMMEDIATE")
             with self._db:
                 if not self._is_upgraded:
-                    _upgrade(self._db)
-                self._write(changes)
+                    _upgrade(self._archive)
+                yield self._blocks
         self._is_upgraded = True
+
+    def sort_by(self, cells: Cells) -> None:
+        """From the next segment on, sort each write of many reports by these cells."""
+        self._cells = cells
+
+    def delete_rows(self) -> bool:
+        """Delete some of what lies behind the horizon in tables, and return whether there was any."""
+        with self.transaction():
+            kept_id = self._archive.horizon().report_id
+            if has_frozen_tables(self._archive) and self._conversion.delete_reports(kept_id):
+                return True
+            sql = "DELETE FROM copies WHERE key IN (SELECT key FROM copies WHERE key % ? < ? LIMIT ?)"
+            return (
+                self._db.execute(sql, [copies_key(1, 0), copies_key(0, kept_id), _DELETED_AT_ONCE]).rowcount
+                > 0
+            )
+
+    def list_sealed(self, sealed: Sealed) -> None:
+        """Finish what `write_segment_file` began."""
+        with self.transaction() as blocks:
+            list_sealed(blocks, sealed)
+
+    def seal_all(self) -> None:
+        """Seal every complete segment. A running node writes their files on another thread instead."""
+        while sealed := write_segment_file(self._archive):
+            self.list_sealed(sealed)
+
+    def convert(self) -> bool:
+        """Convert a little of what an earlier release wrote, and return whether there was any."""
+        if not has_frozen_tables(self._archive):
+            return False
+        with self.transaction():
+            self._conversion.step(self._archive.horizon().report_id)
+        if not has_frozen_tables(self._archive):
+            self._archive.select("VACUUM")
+        return True
 
     def _write(self, changes: Changes) -> None:
         execute = self._db.execute
@@ -189,7 +191,7 @@ class ArchiveWriter:
         if changes.arrays or changes.kinds:
             execute("INSERT INTO names VALUES (?)", [seal((changes.arrays, changes.kinds))])
         if changes.reports is not None:
-            self._add_reports(changes.reports)
+            add_reports(self._blocks, changes.reports, self._cells)
         if changes.copies:
             self._add_copies(merged(changes.copies))
         if changes.marks is not None:
@@ -202,26 +204,29 @@ class ArchiveWriter:
         if changes.hints:
             execute("INSERT INTO hints VALUES (?)", [seal(changes.hints)])
         if changes.lines:
-            self._extend(_LINES, changes.lines[0].cursor, [line.entry for line in changes.lines])
-            note_departures(self._db, changes.lines)
-            execute(_INDEX_EVENTS, [as_json(_event_rows(changes.lines))])
-        for calibration in changes.calibrations:
-            execute("INSERT INTO epochs VALUES (?, ?, NULL, ?)", calibration)
+            index = index_rows(changes.lines[0].cursor, [line.location for line in changes.lines])
+            add_lines(self._blocks, [line.entry for line in changes.lines], index)
+        for epoch, is_key_frame, block in changes.calibrations:
+            execute("INSERT INTO epochs VALUES (?, ?, NULL, x'')", [epoch, is_key_frame])
+            add_epoch(self._blocks, epoch, block, changes.state.active_s)
         for after, epoch, published_s in changes.in_force:
             sql = "UPDATE epochs SET published_s = ? WHERE epoch > ? AND epoch <= ?"
             execute(sql, [published_s, after, epoch])
         for key, setting in changes.settings.items():
             execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [key, seal(setting)])
+        if HORIZON_KEY in changes.settings:
+            self._delete(Series.REPORTS, 0, horizon_of(changes.settings).report_id)
+        for first, stop in deleted_epochs(changes.settings):
+            execute("DELETE FROM epochs WHERE epoch >= ? AND epoch < ?", [first, stop])
+            self._delete(Series.EPOCHS, first, stop)
 
-    def _add_reports(self, reports: Table) -> None:
-        self._extend(_REPORTS, int(reports["id"][0]), reports)
-        chunks = reports["id"] // CHUNK_REPORTS
-        for chunk in range(chunks[0], chunks[-1] + 1):
-            times_s = [reports[name][chunks == chunk] for name in ("array_time_s", "received_s")]
-            buckets = np.unique(np.concatenate(times_s) // BUCKET_S)
-            buckets = buckets[~np.isnan(buckets)].astype(np.int64)  # A lost report has no time.
-            self._db.execute(_INDEX_TIMES, [chunk, as_json(buckets.tolist())])
-        self._index_finished(len(reports) // CHUNK_REPORTS + _OLD_CHUNKS_A_WRITE)
+    def _delete(self, series: Series, first: int, stop: int) -> None:
+        """Forget all that lies within a span. The files go later, once no reader can still want them."""
+        for sealed in (False, True):
+            directory = self._archive.blocks.directory(series, sealed=sealed)
+            units = directory.units
+            inside = (first <= units["first"]) & (units["first"] < stop) & (units["stop"] <= stop)
+            self._blocks.remove(series, sealed, directory.only(inside))
 
     def _add_copies(self, copies: Table) -> None:
         keys = copies_key(copies["owner"].astype(np.int64), copies["id"])
@@ -231,64 +236,28 @@ class ArchiveWriter:
             block = pack_table(rows, rising=("id", "first_s", "received_s"))
             self._db.execute("INSERT OR REPLACE INTO copies VALUES (?, ?)", [key, block])
 
-    def _index_finished(self, most_chunks: int) -> None:
-        first = num_indexed(self._db)
-        sql = "SELECT block FROM reports WHERE first = ? AND count = ?"
-        # Damage to old history must not stop new reports. It is dealt with when somebody reads it.
-        with contextlib.suppress(ArchiveDamaged):
-            for chunk in range(first, first + most_chunks):
-                if not (row := self._db.execute(sql, [chunk * CHUNK_REPORTS, CHUNK_REPORTS]).fetchone()):
-                    break
-                index_chunk(self._db, chunk, unpack_reports_block(row[0]))
 
-    def _extend(self, series: _Series, first: int, items: Table | list[Entry]) -> None:
-        start = 0
-        while start < len(items):
-            stop = start + series.chunk_size - (first + start) % series.chunk_size
-            self._add_block(series, first + start, items[start:stop])
-            start = stop
-
-    def _add_block(self, series: _Series, first: int, items: Table | list[Entry]) -> None:
-        """Add to the open chunk, swallowing earlier blocks unless they are over twice as long.
-
-        The open chunk then has a logarithmic number of blocks, however slowly it fills.
-        """
-        finishes = (first + len(items)) % series.chunk_size == 0
-        sql = f"SELECT first, count, block FROM {series.table} WHERE first >= ? ORDER BY first DESC"
-        for start, count, block in self._db.execute(sql, [first - first % series.chunk_size]).fetchall():
-            if start + count != first or (count > 2 * len(items) and not finishes):
-                break
-            first, items = start, series.prepend(block, items)
-        self._db.execute(f"DELETE FROM {series.table} WHERE first >= ?", [first])
-        row = [first, len(items), series.pack(items)]
-        self._db.execute(f"INSERT INTO {series.table} VALUES (?, ?, ?)", row)
+def write_segment_file(archive: Archive) -> Sealed | None:
+    """Write the file of one complete segment, if there is any, for `ArchiveWriter.list_sealed`."""
+    with archive.snapshot():
+        return write_next(archive.blocks, lambda: archive.state().position)
 
 
 def upgrade_archive(path: Path) -> None:
-    """Bring an archive, if there is one, to this release's format, which earlier releases refuse."""
+    """Bring an archive, if there is one, to this release's format, which earlier releases refuse.
+
+    It reads no history, so its time does not depend on the archive's size.
+    """
     if path.exists():
-        with naming_damage(), contextlib.closing(connect(path)) as db, db:
-            db.execute("BEGIN IMMEDIATE")
+        with contextlib.closing(Database(path)) as db, naming_damage(), db.connection:
+            db.select("BEGIN IMMEDIATE")
             _upgrade(db)
 
 
-def _upgrade(db: sqlite3.Connection) -> None:
-    if (found := db.execute("PRAGMA user_version").fetchone()[0]) != FORMAT:
+def _upgrade(db: Database) -> None:
+    if (found := db.select("PRAGMA user_version")[0][0]) != FORMAT:
         check_format(found, "the archive")
-        db.execute(f"PRAGMA user_version = {FORMAT}")
-    num_indexed(db)  # makes its tables
-    db.execute(COPIES_TABLE)
-    db.execute(DEPARTURES_TABLE)
-    db.execute(HINTS_TABLE)
+        db.select(f"PRAGMA user_version = {FORMAT}")
+    for table in LATER_TABLES:
+        db.select(f"CREATE {table}")
     add_mirrors(db)
-
-
-def _event_rows(lines: Sequence[Committed]) -> list[tuple[object, ...]]:
-    """Return one row for each event: its new revisions, and the columns of the newest."""
-    revisions: dict[int, str] = {}
-    newest = {}
-    for line in lines:
-        event = number_of(line.location.event)
-        revisions[event] = f"{revisions.get(event, '')}{line.cursor - event} "
-        newest[event] = line.location
-    return [(event, revisions[event], *index_values(at)) for event, at in newest.items()]

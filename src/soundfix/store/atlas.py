@@ -79,15 +79,20 @@ class Atlas:
             return line
         assert at.solved_epoch is not None and at.frame is not None
         passage = self.passage(at.solved_epoch, at.frame)
-        # If its epoch was lost to damage, the passage is from an earlier one, which may have had other ties.
-        if passage is None or not self._archive.select(
-            "SELECT 1 FROM epochs WHERE epoch = ?", at.solved_epoch
-        ):
+        if passage is None or self._is_lost(at.solved_epoch):
             return line
         whole = decode_location(line.json)
         if (restated := passage.restate(whole, self._heard_by(whole))) is whole:
             return line
         return Line.of(line.cursor, msgspec.json.encode(restated))
+
+    def _is_lost(self, epoch: int) -> bool:
+        """If an epoch was lost to damage, the one before it may have had other ties.
+
+        Retention deletes an epoch only if the last one that it keeps has the same map.
+        """
+        is_stored = self._archive.select("SELECT 1 FROM epochs WHERE epoch = ?", epoch)
+        return not is_stored and epoch >= self._archive.horizon().epoch
 
     def has_moved_since(self, epoch: int) -> bool:
         """Return whether the map has moved. A placement that came later is compared with its first self."""

@@ -29,6 +29,10 @@ class ArchiveDamaged(Exception):
     """Stored bytes are not what was written. The archive must be refilled from a peer or a backup."""
 
 
+class OldBlockDamaged(ArchiveDamaged):
+    """Only old history is lost: a read of it fails, and every other answer is right."""
+
+
 class _Layout(msgspec.Struct, array_like=True):
     fields: list[tuple[str, str, tuple[int, ...]]]
     rising: list[str]

@@ -19,6 +19,17 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+@contextlib.contextmanager
+def holding_lock(folder: Path, kind: int) -> Iterator[None]:
+    """Hold a lock of `fcntl.flock` on a folder."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, kind)
+        yield
+    finally:
+        os.close(descriptor)
+
+
 def create(path: Path, mode: int = OWNER_ONLY) -> BinaryIO:
     """Open a new file in the place of any old one, whose readers would keep their access."""
     path.unlink(missing_ok=True)

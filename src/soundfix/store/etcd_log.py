@@ -115,6 +115,14 @@ class EtcdLog:
         self._wanting_head.put_nowait(head := asyncio.Future[int]())
         return await head
 
+    async def has_trimmed(self, position: int) -> bool:
+        """Whether the entry at a position is known to have left the log."""
+        try:
+            await self._read(position - 1)
+        except Trimmed:
+            return True
+        return False
+
     async def trim(self, through: int) -> None:
         if through <= self._base:
             return

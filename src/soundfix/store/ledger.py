@@ -12,7 +12,7 @@ import copy
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Collection, Container
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 import msgspec
@@ -54,6 +54,7 @@ from soundfix.store.records import (
     needs_guard,
     unpack_rows,
 )
+from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import (
     NOT_ITS_ARRAY,
     REGAINED_PREFIX,
@@ -73,7 +74,6 @@ from soundfix.store.state import (
     Committed,
     Seat,
     Setting,
-    State,
     fingerprint,
 )
 from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, GUARDED_KEY
@@ -119,6 +119,7 @@ class Ledger:
         self._changes = Changes()
         self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
         self._marks_id, marks = archive.marks()
+        self._marks_day = math.nan
         self._repeats = Repeats(marks)
         self._last_heard = LastHeard(self.roster, marks, archive.hints())
         self.changed_hints = self._last_heard.news_in
@@ -137,7 +138,7 @@ class Ledger:
     @property
     def guarded(self) -> bool:
         """Whether the ledger judges tokens. It does not among the entries of a release before 0.5.0."""
-        return is_guarded(self.state, self.settings)
+        return self.state.format >= ALWAYS_GUARDED_FORMAT or GUARDED_KEY in self.settings
 
     @property
     def last_heard(self) -> Table:
@@ -192,7 +193,10 @@ class Ledger:
         changes.hints, changes.hints_are_whole = self._last_heard.take_unstored()
         if stop_id > first_id:
             changes.reports = self.reports.by_id(first_id, stop_id)
-        if stop_id >= self._marks_id + _MARKS_EVERY:
+        # With marks from each day, start-up needs no older segment, which retention may have deleted.
+        day = self.state.received_s // DAY_S
+        if stop_id >= self._marks_id + _MARKS_EVERY or (stop_id > first_id and day != self._marks_day):
+            self._marks_day = day
             marks = recast(self._repeats.marks(len(self.roster.arrays)), STORED_MARK)
             marks[["received_s", "sender"]] = self.last_heard[["received_s", "sender"]]
             self._marks_id, changes.marks = stop_id, marks
@@ -209,6 +213,10 @@ class Ledger:
     def setting(self, key: str) -> Setting:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
+
+    def num_settings(self, prefix: str) -> int:
+        """Return how many keys begin so. It goes through all of them."""
+        return sum(key.startswith(prefix) for key in self.settings)
 
     def regained(self, sender: str) -> Regained:
         """Return a sender's count as it stands, with no names yet."""
@@ -427,7 +435,7 @@ class Ledger:
     def _add_step(self, step: Step, outcome: Outcome) -> bool:
         state = self.state
         lines = [
-            Committed(cursor, entry, decode_outline(entry.json), self.guarded)
+            Committed(cursor, entry, decode_outline(entry.json))
             for cursor, entry in enumerate(step.entries, state.cursor + 1)
         ]
         in_order = state.epoch <= step.epoch <= state.stored_epoch and step.published_s >= state.published_s
@@ -465,6 +473,10 @@ class Ledger:
         ]
         if fenced_out or any(self.setting(key).version != version for key, version in versions):
             return Outcome(taken=False)
+        if isinstance(put, GuardedPut) and put.counts != {
+            each: self.num_settings(each) for each in put.counts
+        }:
+            return Outcome(taken=False)
         outcome = Outcome(replaced=self.setting(put.key))
         self._store(Setting(counter, put.version + 1, put.value if counter == put.key else None))
         self._changes.settings[put.key] = Setting(put.key, put.version + 1, put.value)
@@ -484,11 +496,6 @@ class Ledger:
             for array in retirement.arrays:
                 if self._heard_s(array) <= retirement.time:
                     self._retired_s[array] = max(self._retired_s.get(array, -math.inf), retirement.time)
-
-
-def is_guarded(state: State, settings: Container[str]) -> bool:
-    """Return `Ledger.guarded` of a ledger with this state and these settings."""
-    return state.format >= ALWAYS_GUARDED_FORMAT or GUARDED_KEY in settings
 
 
 def _in_use(names: list[str], column: NDArray[np.int32]) -> list[str]:

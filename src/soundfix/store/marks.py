@@ -19,7 +19,7 @@ Verdict = Literal["seen", "confirmed", "false"]
 
 MAX_MARKS = 200
 """Of one incident. Every node holds them all in memory, and sends them with the incident."""
-_PREFIX = "mark/"
+MARK_PREFIX = "mark/"
 _REPLACED_PREFIX = "mark-replaced/"
 
 
@@ -57,7 +57,7 @@ decode_mark = msgspec.msgpack.Decoder(Mark).decode
 
 
 def _numbered_keys(incident: str) -> Iterator[str]:
-    return (f"{_PREFIX}{incident}/{number}" for number in itertools.count(1))
+    return (f"{MARK_PREFIX}{incident}/{number}" for number in itertools.count(1))
 
 
 def next_mark_key(settings: Mapping[str, Setting], incident: str) -> str:
@@ -69,7 +69,7 @@ def keyed_marks(settings: Mapping[str, Setting], incident: str) -> list[tuple[st
     """Return an incident's marks, oldest first, each with its setting's key."""
     keys = itertools.takewhile(settings.__contains__, _numbered_keys(incident))
     marks = [(key, decode_mark(value)) for key in keys if (value := settings[key].value)]
-    if unnumbered := settings.get(_PREFIX + incident):
+    if unnumbered := settings.get(MARK_PREFIX + incident):
         copies = (settings.get(_replaced_key(incident, version)) for version in range(1, unnumbered.version))
         place = 0
         for setting in (*copies, unnumbered):
@@ -94,7 +94,7 @@ def marks_of(settings: Mapping[str, Setting], incident: str) -> list[Mark]:
 
 def marked_incidents(settings: Mapping[str, Setting]) -> list[str]:
     """Return the incidents that have a mark."""
-    return list(dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(_PREFIX)))
+    return list(dict.fromkeys(key.split("/")[1] for key in settings if key.startswith(MARK_PREFIX)))
 
 
 def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:

@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
-from soundfix.store.archive import Archive
+from soundfix.store.archive import Archive, around
 from soundfix.store.blocks import join
 from soundfix.store.copies import COPY, merged
 
@@ -45,15 +45,8 @@ class RecentReports:
 
     def around(self, since_s: float, until_s: float) -> Table:
         """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
-
-        def within(rows: Table, stop_id: int) -> Table:
-            received = (rows["received_s"] >= since_s) & (rows["received_s"] < until_s)
-            heard = (rows["array_time_s"] >= since_s) & (rows["array_time_s"] < until_s)
-            return rows[(received | heard) & (rows["id"] < stop_id)]
-
-        chunks = self._archive.chunks_around(since_s, until_s)
-        older = [within(self._archive.report_chunk(chunk), self.first_id) for chunk in chunks]
-        return join([*older, within(self.by_id(self.first_id, self.next_id), self.next_id)], REPORT)
+        older = self._archive.reports_around(since_s, until_s, self.first_id)
+        return join([older, around(self.by_id(self.first_id, self.next_id), since_s, until_s)], REPORT)
 
 
 class RecentCopies:

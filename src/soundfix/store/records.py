@@ -219,6 +219,8 @@ class GuardedPut(Put, tag=8, kw_only=True):
     """The version that each of these settings must still have."""
     beside: dict[str, bytes] = {}
     """Settings that it adds, none of which may exist."""
+    counts: dict[str, int] = {}
+    """How many settings there must still be whose keys begin with each of these."""
 
 
 Record = (

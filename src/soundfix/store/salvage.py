@@ -6,6 +6,7 @@ lost, and nothing takes its place that could be a wrong answer:
 - The first reserve of a lost report becomes the report. A reserve is lost with its `COPY` row, and that row
   with it, so that its sender can bring it again.
 - Lines leave a hole in the feed. An event whose newest is lost leaves history: it may be retracted.
+- A segment whose file is missing, or has lost its directory, is lost whole.
 - An epoch takes with it those that are stored as differences from it.
 
 The state, the roster, the settings and the marks cannot be done without. Each is kept twice, and
@@ -13,30 +14,39 @@ damage to both copies is raised.
 """
 
 import contextlib
-import sqlite3
+import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.report import REPORT
 from soundfix.site.feed.withdrawals import is_reserve
-from soundfix.store.archive import CHUNK_REPORTS, Archive, connect, unpack_copies_block, unpack_reports_block
-from soundfix.store.archive_events import newest_cursors
-from soundfix.store.archive_files import ledger_after
+from soundfix.store.archive import Archive, unpack_copies_block
+from soundfix.store.archive_files import keeping_segments, ledger_after
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.blocks import ArchiveDamaged, join, seal, unseal, verify
+from soundfix.store.blocks import ArchiveDamaged, join, unseal
 from soundfix.store.copies import COPY, succeeding
+from soundfix.store.damaged import DamagedArchive, read_if_sound
+from soundfix.store.database import Database
 from soundfix.store.epochs import pack_calibration
-from soundfix.store.ledger import is_guarded
 from soundfix.store.log import Entry as LogEntry
-from soundfix.store.mirrors import ESSENTIALS
-from soundfix.store.records import DeviceHints, Entry, decode_outline
-from soundfix.store.state import Changes, Committed, State
+from soundfix.store.records import Entry, decode_outline
+from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
+from soundfix.store.segments.epochs import add_epoch, read_epochs
+from soundfix.store.segments.lines import (
+    add_lines,
+    index_rows,
+    read_index,
+    unlist,
+    unpack_index,
+    unpack_lines,
+)
+from soundfix.store.segments.reader import Segment
+from soundfix.store.segments.reports import CHUNK_REPORTS, lost_rows, unpack_reports
+from soundfix.store.state import Changes, State
 
 
 @dataclass(slots=True)
@@ -49,130 +59,101 @@ class Lost:
     blocks_of_copies: int = 0
 
 
-class DamagedArchive(Archive):
-    """Reads each table that is kept twice from whichever copy is sound."""
-
-    def hints(self) -> list[DeviceHints]:
-        """Return none if both copies are damaged, since the arrays' next reports bring them again."""
-        with contextlib.suppress(ArchiveDamaged):
-            return super().hints()
-        return []
-
-    def essential(self, table: str) -> list[Any]:
-        """Return the rows of a table that is kept twice. A copy that has lost some gives way to the other."""
-        if self.select("SELECT 1 FROM sqlite_master WHERE name = ?", f"{table}_twin"):
-            ways = ["NOT INDEXED", f"INDEXED BY {table}_twin"]
-        else:  # The archive of an earlier release has one copy.
-            ways = ["NOT INDEXED"] * (self.select(f"PRAGMA integrity_check({table})") == [("ok",)])
-        copies = []
-        for way in ways:
-            with contextlib.suppress(ArchiveDamaged):
-                rows = self.select(f"SELECT {ESSENTIALS[table]} FROM {table} {way} ORDER BY rowid")
-                for *_, block in rows:
-                    verify(block)
-                copies.append(rows)
-        if not copies:
-            raise ArchiveDamaged(f"its {table} cannot be read")
-        copies.sort(key=len)
-        shortest, longest = copies[0], copies[-1]
-        if list(filter(set(shortest).__contains__, longest)) != shortest:
-            raise ArchiveDamaged(f"the two copies of its {table} differ")
-        return longest
-
-
-def salvage_archive(path: Path, copy_path: Path, rest: Sequence[LogEntry] = ()) -> Lost:
+def salvage_archive(
+    path: Path, copy_path: Path, rest: Sequence[LogEntry] = (), segments_of: Path | None = None
+) -> Lost:
     """Write the copy, with the `rest` of the log taken in. The node may be running."""
     lost = Lost()
     create_archive(copy_path)
     with (
-        contextlib.closing(DamagedArchive(path)) as source,
+        keeping_segments(segments_of or path),
+        contextlib.closing(DamagedArchive(path, segments_of)) as source,
         source.snapshot(),
         contextlib.closing(ArchiveWriter(copy_path)) as writer,
-        contextlib.closing(connect(copy_path)) as db,
+        contextlib.closing(Archive(copy_path)) as copy,
     ):
-        state = _copy_essentials(source, writer, db)
+        state = _copy_essentials(source, writer, copy)
         _copy_reports(source, writer, state, lost)
         _copy_lines(source, writer, state, lost)
-        if state.lost_lines:
-            _drop_outdated_events(source, db)
-        _copy_epochs(source, db, lost)
+        _copy_epochs(source, writer, lost)
         writer.write(Changes(state))
-        with contextlib.closing(Archive(copy_path)) as copy:
-            writer.write(changes := ledger_after(copy, rest).take_changes())
-            _mend_epochs(copy, db, changes.state, lost)
+        changes = ledger_after(copy, rest).take_changes()
+        for epoch, is_key_frame, block in changes.calibrations:
+            _copy_epoch(writer, (epoch, is_key_frame, None), block, lost)
+        changes.calibrations, state = [], changes.state
+        writer.write(changes)
+        if (last := _last_epoch(copy)) != state.stored_epoch:
+            # The newest is lost, so the last that is left is stored again.
+            state.stored_epoch += 1
+            block = pack_calibration(copy.calibration(last), None)
+            writer.write(Changes(state, calibrations=[(state.stored_epoch, True, block)]))
     return lost
 
 
-def _copy_essentials(source: Archive, writer: ArchiveWriter, db: sqlite3.Connection) -> State:
+def _copy_essentials(source: Archive, writer: ArchiveWriter, copy: Archive) -> State:
     state, roster = source.state(), source.roster()
     writer.write(Changes(state, roster.arrays.names, roster.kinds.names, settings=source.settings()))
-    db.executemany("INSERT INTO marks VALUES (?, ?)", source.essential("marks"))
+    copy.connection.executemany("INSERT INTO marks VALUES (?, ?)", source.essential("marks"))
     for hints in source.hints():
         writer.write(Changes(state, hints=hints))
     return state
 
 
-def _rows(source: Archive, table: str, *columns: str) -> Iterator[tuple[Any, ...] | None]:
-    """Yield in order each row's columns, the first its key, and its block; None for one that is damaged."""
-    listed, names = dict[int, tuple[Any, ...]](), ", ".join(columns)
-    indexes = {name for (name,) in source.select("SELECT name FROM sqlite_master")}
-    # A walk ends at a damaged page, so each way of listing the rows is walked from both ends.
-    for name, way in ((table, "NOT INDEXED"), (f"{table}_mirror", f"INDEXED BY {table}_mirror")):
-        for order in ("ASC", "DESC") if name in indexes else ():
-            with contextlib.suppress(ArchiveDamaged):
-                for row in source.scan(f"SELECT {names} FROM {table} {way} ORDER BY {columns[0]} {order}"):
-                    listed[row[0]] = row
-    for key in sorted(listed):
-        try:
-            rows = source.select(f"SELECT {names}, block FROM {table} WHERE {columns[0]} = ?", key)
-            is_whole = bool(rows) and rows[0][:-1] == listed[key]
-            if is_whole:
-                verify(rows[0][-1])
-        except ArchiveDamaged:
-            is_whole = False
-        yield rows[0] if is_whole else None
+def _sound_reports(source: DamagedArchive) -> Iterator[Table]:
+    """Yield the reports that are kept and can be read, in order of id."""
+
+    def tables() -> Iterator[Table]:
+        yield from (unpack_reports(block) for *_, block in filter(None, source.rows("reports", "first")))
+        blocks = source.sound_blocks(Series.REPORTS, Role.ROWS, Role.TILE)
+        for _, tiles in itertools.groupby(blocks, lambda each: each[0].first):
+            yield join([unpack_reports(block) for _, block in tiles], REPORT)
+
+    next_id = source.horizon().report_id
+    for rows in tables():
+        if len(rows := rows.compress(rows["id"] >= next_id)):
+            next_id = int(rows["id"].max()) + 1
+            yield rows.take(np.argsort(rows["id"]))
 
 
-def _copy_reports(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
-    next_id, received_s = 0, 0.0
+def _copy_reports(source: DamagedArchive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
+    next_id, received_s = source.horizon().report_id, 0.0
     reserves, promoted = _copy_copies(source, writer, state, lost)
 
     def fill(stop_id: int, at_s: float) -> None:
         for first_id in range(next_id, stop_id, CHUNK_REPORTS):
             ids = np.arange(first_id, min(first_id + CHUNK_REPORTS, stop_id))
-            writer.write(Changes(state, reports=_lost_rows(ids, at_s)))
+            writer.write(Changes(state, reports=lost_rows(ids, at_s)))
+            writer.seal_all()
             lost.reports += len(ids)
 
-    for *_, block in filter(None, _rows(source, "reports", "first")):
-        if (rows := unpack_reports_block(block).copy())["id"][0] >= next_id:
-            fill(int(rows["id"][0]), received_s or rows["received_s"][0])
-            rows["sender"][_is_among(rows["id"], promoted)] *= -1
-            if lost.blocks_of_copies:
-                orphans = is_reserve(rows) & ~_is_among(rows["id"], reserves)
-                rows[orphans] = _lost_rows(rows["id"][orphans], rows["received_s"][orphans])
-                lost.reports += int(orphans.sum())
-            writer.write(Changes(state, reports=rows))
-            next_id, received_s = int(rows["id"][-1]) + 1, rows["received_s"][-1]
+    for sound in _sound_reports(source):
+        fill(int(sound["id"][0]), received_s or sound["received_s"][0])
+        ids = np.arange(sound["id"][0], sound["id"][-1] + 1)
+        rows = sound.take(sound["id"].searchsorted(ids))
+        rows["sender"][_is_among(ids, promoted)] *= -1
+        gone = rows["id"] != ids
+        if lost.blocks_of_copies:
+            gone |= is_reserve(rows) & ~_is_among(ids, reserves)
+        rows[gone] = lost_rows(ids[gone], rows["received_s"][gone])
+        lost.reports += int(gone.sum())
+        writer.write(Changes(state, reports=rows))
+        writer.seal_all()
+        next_id, received_s = int(ids[-1]) + 1, rows["received_s"][-1]
     fill(state.next_report_id, received_s or state.received_s)
 
 
-def _lost_rows(ids: Ints, received_s: float | Floats) -> Table:
-    rows = np.zeros(len(ids), REPORT)
-    rows["id"], rows["received_s"] = ids, received_s
-    rows["seq"], rows["kind"], rows["array_time_s"] = -1, HEARTBEAT_KIND, np.nan
-    return rows
-
-
-def _copy_copies(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> tuple[Ints, Ints]:
+def _copy_copies(
+    source: DamagedArchive, writer: ArchiveWriter, state: State, lost: Lost
+) -> tuple[Ints, Ints]:
     """Return in order the ids of the reserves that stay so, and of those that become reports."""
-    blocks = filter(None, _rows(source, "reports", "first", "count"))
-    edges = np.array([edge for first, count, _ in blocks for edge in (first, first + count)], np.int64)
+    runs = (np.setxor1d(rows["id"], rows["id"] + 1) for rows in _sound_reports(source))
+    edges = np.concatenate([np.zeros(0, np.int64), *runs])
 
     def is_readable(ids: Ints) -> Mask:
         return np.asarray(np.searchsorted(edges, ids, "right") % 2 == 1)
 
     reserves, promoted = [edges[:0]], [edges[:0]]
-    for row in _rows(source, "copies", "key"):
+    for row in source.rows("copies", "key"):
         if row is None:
             lost.blocks_of_copies += 1
             continue
@@ -191,8 +172,8 @@ def _is_among(ids: Ints, in_order: Ints) -> Mask:
     return np.asarray(np.searchsorted(in_order, ids) < np.searchsorted(in_order, ids, "right"))
 
 
-def _copy_lines(source: Archive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
-    cursor, guarded, holes = state.cursor_base, is_guarded(state, source.settings()), list[tuple[int, int]]()
+def _copy_lines(source: DamagedArchive, writer: ArchiveWriter, state: State, lost: Lost) -> None:
+    cursor, holes = state.cursor_base, list[tuple[int, int]]()
 
     def pass_over(after: int, last: int) -> None:
         for start, stop in [*state.holes, (last, last)]:
@@ -200,46 +181,118 @@ def _copy_lines(source: Archive, writer: ArchiveWriter, state: State, lost: Lost
                 holes.append((after, end))
             after = max(after, stop)
 
-    for *_, block in filter(None, _rows(source, "lines", "first")):
-        entries = [(entry, decode_outline(entry.json)) for entry in unseal(block, list[Entry])]
-        lines = [Committed(int(line.cursor), entry, line, guarded) for entry, line in entries]
-        if lines[0].cursor > cursor:
-            pass_over(cursor, lines[0].cursor - 1)
-            writer.write(Changes(state, lines=lines))
-            cursor = lines[-1].cursor
+    for first, lines in _sound_lines(source):
+        pass_over(cursor, first - 1)
+        cursor = first + len(lines) - 1
     pass_over(cursor, state.cursor)
     lost.lines, state.lost_lines = sum(stop - start for start, stop in holes), [*state.lost_lines, *holes]
+    outdated = _Outdated(source, state.lost_lines)
+    for first, lines in _sound_lines(source):
+        index = index_rows(first, [decode_outline(line.json) for line in lines])
+        unlist(index, outdated.among(index))
+        with writer.transaction() as blocks:
+            add_lines(blocks, lines, index)
+        writer.seal_all()
 
 
-def _drop_outdated_events(source: Archive, db: sqlite3.Connection) -> None:
-    sql = "SELECT id, revisions FROM events NOT INDEXED WHERE id = ?"
-    outdated = [
-        row[:1]
-        for row in db.execute("SELECT id, revisions FROM events")
-        if newest_cursors(source.select(sql, row[0])) != newest_cursors([row])
-    ]
-    db.execute("BEGIN")
-    db.executemany("DELETE FROM events WHERE id = ?", outdated)
-    db.execute("COMMIT")
+def _sound_lines(source: DamagedArchive) -> Iterator[tuple[int, list[Entry]]]:
+    for *_, block in filter(None, source.rows("lines", "first")):
+        lines = unseal(block, list[Entry])
+        yield int(decode_outline(lines[0].json).cursor), lines
+    for unit, block in source.sound_blocks(Series.LINES, Role.ROWS):
+        yield unit.first, unpack_lines(block)
 
 
-def _copy_epochs(source: Archive, db: sqlite3.Connection, lost: Lost) -> None:
-    for row in _rows(source, "epochs", "epoch", "key_frame", "published_s"):
-        lost.epochs += row is None
-        db.executemany("INSERT INTO epochs VALUES (?, ?, ?, ?)", [row] if row else [])
+class _Outdated:
+    """Knows the events whose newest line may be among the lost ones.
 
+    The index of the lost lines names them. Where that is lost too, its directory still has their ranges.
+    """
 
-def _mend_epochs(copy: Archive, db: sqlite3.Connection, state: State, lost: Lost) -> None:
-    """Drop the differences that have no base. If the newest is lost, store again the last that is left."""
-    last = 0
-    for epoch, is_key_frame in copy.select("SELECT epoch, key_frame FROM epochs ORDER BY epoch"):
-        if is_key_frame or epoch == last + 1:
-            last = epoch
+    def __init__(self, source: DamagedArchive, lost_lines: list[tuple[int, int]]) -> None:
+        self._frozen, self._edges = source.frozen(), np.sort(np.array(lost_lines, np.int64).ravel())
+        # Each row says that the events from its first number to its second may have a line at its third.
+        self._revised = [np.zeros((0, 3), np.int64)]
+        unlisted = [np.zeros(0, np.int64), *self._read_index(source.blocks.open_segment(Series.LINES))]
+        catalogue = source.blocks.directory(Series.LINES, sealed=True)
+        for whole, found in source.sealed_segments(Series.LINES) if lost_lines else ():
+            if found is None:
+                self._note_ranges(catalogue, whole)
+            else:
+                unlisted += self._read_index(found)
+        self._unlisted = np.sort(np.concatenate(unlisted))
+        self._lows, self._highs, self._cursors = np.concatenate(self._revised).T
+        self._source = source
+
+    def among(self, index: Table) -> Mask:
+        """Return which of these `LINE` rows must leave history."""
+        found = _is_among(index["cursor"], self._unlisted)
+        events, last = index["event"], dict[int, int]()
+        if self._frozen and int(index["cursor"][0]) in self._frozen.numbers("lines"):
+            last = self._frozen.last_cursors(events)
+            found |= ~np.isin(events, list(last))
         else:
-            db.execute("DELETE FROM epochs WHERE epoch = ?", [epoch])
+            events = events[(self._lows.min(initial=END) <= events) & (events <= self._highs.max(initial=0))]
+        for event in set(events.tolist()):
+            cursors = self._cursors[(self._lows <= event) & (event <= self._highs)]
+            cursor = int(cursors.max(initial=last.get(event, 0)))
+            if self._is_lost(np.array(cursor)) and not self._has_line_after(event, cursor):
+                found |= index["event"] == event
+        return found
+
+    def _has_line_after(self, event: int, cursor: int) -> bool:
+        def test(directory: Directory) -> Mask:
+            return directory.between(cursor + 1, END) & directory.meeting(Column.EVENT, [event], [event])
+
+        with contextlib.suppress(ArchiveDamaged):
+            for rows in read_index(self._source.blocks, test):
+                if (rows["cursor"][rows["event"] == event] > cursor).any():
+                    return True
+        return False
+
+    def _is_lost(self, cursors: Ints) -> Mask:
+        return np.asarray(self._edges.searchsorted(cursors) % 2 == 1)
+
+    def _read_index(self, segment: Segment) -> Iterator[Ints]:
+        """Take note of a segment's lost lines, and yield the cursors that an earlier salvage unlisted."""
+        for unit in segment.directory.chosen(segment.directory.of_role(Role.INDEX)):
+            if (block := read_if_sound(segment, unit)) is None:
+                self._note_ranges(segment.directory, unit)
+                continue
+            rows = unpack_index(block)
+            gone = rows.compress(self._is_lost(rows["cursor"]))
+            self._revised.append(np.column_stack([gone["event"], gone["event"], gone["cursor"]]))
+            yield rows["cursor"][rows["event"] == 0]
+
+    def _note_ranges(self, directory: Directory, unit: Unit) -> None:
+        _, lows, highs = directory.only(directory.units["place"] == unit.place).ranges(Column.EVENT)
+        cursors = np.arange(unit.first, unit.stop)
+        for last in cursors[self._is_lost(cursors)][-1:]:
+            self._revised.append(np.column_stack([lows, highs, np.full(len(lows), last)]).astype(np.int64))
+
+
+def _copy_epochs(source: DamagedArchive, writer: ArchiveWriter, lost: Lost) -> None:
+    for row in source.rows("epochs", "epoch", "key_frame", "published_s"):
+        blocks = []
+        with contextlib.suppress(ArchiveDamaged):
+            blocks = read_epochs(source.blocks, row[0], row[0] + 1) if row else []
+        if row and blocks:
+            _copy_epoch(writer, row[:3], blocks[0], lost)
+        else:
             lost.epochs += 1
-    if last != state.stored_epoch:
-        state = msgspec.structs.replace(state, stored_epoch=state.stored_epoch + 1)
-        block = pack_calibration(copy.calibration(last), None)
-        db.execute("INSERT INTO epochs VALUES (?, true, NULL, ?)", [state.stored_epoch, block])
-        db.execute("UPDATE state SET block = ?", [seal(state)])
+
+
+def _copy_epoch(writer: ArchiveWriter, row: tuple[int, bool, float | None], block: bytes, lost: Lost) -> None:
+    """A difference is lost with the epoch before it."""
+    epoch, is_key_frame, published_s = row
+    with writer.transaction() as blocks:
+        if is_key_frame or epoch == _last_epoch(blocks.reader.db) + 1:
+            blocks.reader.db.select("INSERT INTO epochs VALUES (?, ?, ?, x'')", *row)
+            add_epoch(blocks, epoch, block, published_s or 0.0)
+        else:
+            lost.epochs += 1
+    writer.seal_all()
+
+
+def _last_epoch(db: Database) -> int:
+    return int(db.select("SELECT coalesce(max(epoch), 0) FROM epochs")[0][0])

@@ -123,8 +123,6 @@ class Committed(msgspec.Struct, frozen=True, gc=False):
     cursor: int
     entry: Entry
     location: Location
-    guarded: bool = False
-    """As `Ledger.guarded`."""
 
 
 @dataclass(slots=True)

@@ -4,16 +4,20 @@ An event leaves its incident when it proves to be of another kind or source, whe
 or when it is retracted and its sound is located anew.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+
+import numpy as np
 
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident, agree
-from soundfix.store.archive import Archive, as_json
-from soundfix.store.archive_events import BY_INCIDENT, founder_of, revisions_between, revisions_of
-from soundfix.store.departures import departures_from
+from soundfix.store.archive import Archive
+from soundfix.store.archive_events import revisions_between, revisions_of
+from soundfix.store.event_index import incidents_near, newest, rows_of_incidents
 from soundfix.store.queries import Line
 from soundfix.store.records import decode_report_ids
+from soundfix.store.segments.directory import Column
 
 _SAME_SOUND_S = 2.0  # two solutions from the same reports differ by less
 # An event that was dated by a wrong clock may be merged into one this much earlier or later.
@@ -25,43 +29,40 @@ def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident])
 
     Only what can lead to the incidents that are `shown` is followed.
     """
-    sql = f"""SELECT value FROM json_each(?)
-        WHERE NOT EXISTS (SELECT 1 FROM {BY_INCIDENT} WHERE incident = value AND NOT retracted)"""
-    ended = archive.select(sql, as_json([number_of(name) for name in marked]))
-    times_s = [time_s or 0.0 for each in shown for time_s in (each.first_time, each.last_time)]
-    span_us = 1e6 * (min(times_s) - _MISDATED_S), 1e6 * (max(times_s) + _MISDATED_S)
-    sql = f"""SELECT id FROM {BY_INCIDENT} WHERE incident = ?1 AND time_us BETWEEN ?3 AND ?4
-        UNION SELECT id FROM events NOT INDEXED
-        WHERE id IN (SELECT value FROM json_each(?2)) AND time_us BETWEEN ?3 AND ?4"""
-
-    def leavers(incident: int) -> str:
-        return as_json([founder_of(archive, incident), *departures_from(archive, incident)])
-
-    heirs = {
-        make_id("i", incident): {
-            heir
-            for (event,) in archive.select(sql, incident, leavers(incident), *span_us)
-            for heir in _holders(archive, make_id("e", event))
-        }
-        for (incident,) in ended
+    numbers, heirs = set(map(number_of, marked)), defaultdict[str, set[str]](set)
+    # An event that has itself come to a shown incident is found from there, however far its time has moved.
+    rows = rows_of_incidents(archive, [number_of(each.incident) for each in shown])
+    present = dict(newest(rows)[["event", "incident"]].tolist())
+    moves = {
+        (former, present[event])
+        for event, former in rows[["event", "incident"]].tolist()
+        if former in numbers
     }
-    # An event that left before departures were noted is found from where it is now.
-    sql = f"""SELECT id FROM {BY_INCIDENT}
-        WHERE incident IN (SELECT value FROM json_each(?)) AND revisions != '0 '"""
-    revised = archive.select(sql, as_json([number_of(each.incident) for each in shown if heirs]))
-    for *earlier, newest in revisions_of(archive, [make_id("e", event) for (event,) in revised]).values():
-        for former in {line.location.incident or "" for line in earlier}.intersection(heirs):
-            heirs[former].update(filter(None, {newest.location.incident} - {former}))
-    return heirs
+    times_s = [time_s or 0.0 for each in shown for time_s in (each.first_time, each.last_time)]
+    low_us, high_us = 1e6 * (min(times_s) - _MISDATED_S), 1e6 * (max(times_s) + _MISDATED_S)
+    near = {
+        *incidents_near(archive, numbers, Column.TIME_US, low_us, high_us),
+        *(former for former, _ in moves),
+    }
+    last = newest(rows := rows_of_incidents(archive, near))
+    ended = near.difference(last["incident"][~last["retracted"]].tolist())
+    timely = last["event"][(low_us <= last["time_us"]) & (last["time_us"] <= high_us)]
+    for event, former in set(rows.compress(np.isin(rows["event"], timely))[["event", "incident"]].tolist()):
+        if former in ended:
+            heirs[make_id("i", former)].update(holders(archive, make_id("e", event)))
+    for former, heir in moves:
+        if former in ended and heir not in (0, former):
+            heirs[make_id("i", former)].add(make_id("i", heir))
+    return dict(heirs)
 
 
-def _holders(archive: Archive, event: str) -> Iterator[str]:
+def holders(archive: Archive, event: str) -> Iterator[str]:
     """Yield the incident that has an event's sound now, if any has."""
     if not (lines := revisions_of(archive, [event]).get(event)):
         return  # Its newest line was lost to damage.
     newest = lines[-1].location
     if newest.merged_into:
-        yield from _holders(archive, newest.merged_into)
+        yield from holders(archive, newest.merged_into)
     elif newest.status != "retracted":
         yield from filter(None, [newest.incident])
     elif newest.time is not None:

@@ -13,7 +13,8 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.feed.withdrawals import Withdrawn, is_reserve, is_withdrawn
-from soundfix.store.archive import CHUNK_REPORTS, Archive
+from soundfix.store.archive import Archive
+from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _SLICE_REPORTS = 32 * CHUNK_REPORTS  # 10 MB
 

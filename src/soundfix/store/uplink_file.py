@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from soundfix.store.archive import connect, may_pass, naming_damage
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.database import connect, may_pass, naming_damage
 from soundfix.store.disk import sync_path
 
 _SCHEMA = """

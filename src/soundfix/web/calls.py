@@ -17,7 +17,15 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from soundfix.cluster.errors import RETRY_AFTER_S, Conflict, CursorGone, Overloaded, Revoked, Unavailable
+from soundfix.cluster.errors import (
+    RETRY_AFTER_S,
+    Conflict,
+    CursorGone,
+    Expired,
+    Overloaded,
+    Revoked,
+    Unavailable,
+)
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
@@ -257,7 +265,7 @@ async def refusals(
         return _refuse(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
     except Conflict as error:
         return _refuse(409, str(error))
-    except CursorGone as error:
+    except (CursorGone, Expired) as error:
         return _refuse(410, str(error))
     except (Overloaded, Unavailable) as error:
         status = 429 if isinstance(error, Overloaded) else 503

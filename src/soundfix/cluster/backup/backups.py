@@ -34,11 +34,13 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import export_archive, read_state
+from soundfix.store.archive import Archive
+from soundfix.store.archive_files import export_archive, read_catalogue, read_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import exclusive
 from soundfix.store.log import Entry
 from soundfix.store.salvage import Lost, salvage_archive
+from soundfix.store.segments.files import SegmentMissing, folder_of, names_in
 from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
@@ -51,24 +53,25 @@ _ROOM_TO_READ_BYTES = 1 << 20
 
 
 def back_up(
-    site_dir: Path, name: str | None, destination: Path, incomplete: bool = False
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool = False, base: Path | None = None
 ) -> tuple[State, Lost | None]:
     """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
 
     With `incomplete`, it is copied even if the site may have acknowledged more, and so is what can be
-    read of a damaged archive. What was lost of that is returned too.
+    read of a damaged archive. What was lost of that is returned too. With a `base`, the segments that this
+    earlier backup has, or rests on, are left out.
     """
     destination.parent.mkdir(parents=True, exist_ok=True)
     with exclusive(destination.with_name(f".{destination.name}.lock")):
         if destination.exists():
             raise InputError(f"{destination} exists already: a backup never replaces a file")
-        return _back_up(site_dir, name, destination, incomplete)
+        return _back_up(site_dir, name, destination, incomplete, base)
 
 
 def _back_up(
-    site_dir: Path, name: str | None, destination: Path, incomplete: bool
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool, base: Path | None
 ) -> tuple[State, Lost | None]:
-    settings = settings_in(site_dir)
+    settings, held = settings_in(site_dir), _held_by(base, destination) if base else set()
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
     with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
@@ -80,6 +83,7 @@ def _back_up(
         wanted = [each for each in ([named] if named else folders) if (each / ARCHIVE_FILE).exists()]
         if not wanted:
             raise InputError(f"{name or 'no node'} of {site_dir} has {'no' if name else 'an'} archive here")
+        wanted = [each for each in wanted if not _lacks_segments(each, held)] or wanted
         rest: Sequence[Entry] = ()
         if running := [each for each in wanted if not any(map(each.samefile, stopped))]:
             locks.close()
@@ -98,27 +102,58 @@ def _back_up(
             )
         carried = collect(site_dir) if settings else None
         try:
-            export_archive(readable / ARCHIVE_FILE, destination, whole=True, enclosure=carried, rest=rest)
+            export_archive(
+                readable / ARCHIVE_FILE,
+                destination,
+                enclosure=carried,
+                rest=rest,
+                base=base,
+                segments_of=folder / ARCHIVE_FILE,
+            )
             with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
                 (folder / BACKUP_MARK_FILE).touch(0o600)
             return read_state(destination), None
         except ArchiveDamaged as error:
             if not incomplete:
+                fault = "lacks part of history" if isinstance(error, SegmentMissing) else "is damaged"
                 raise InputError(
-                    f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node, or give --incomplete "
+                    f"{folder / ARCHIVE_FILE} {fault} ({error}): name another node, or give --incomplete "
                     "to copy all that can be read"
                 ) from error
         spare = scratch.enter_context(
             tempfile.TemporaryDirectory(prefix=".soundfix-", dir=destination.parent)
         )
         try:
-            lost = salvage_archive(readable / ARCHIVE_FILE, sound := Path(spare, ARCHIVE_FILE), rest)
-            export_archive(sound, destination, whole=True, enclosure=carried)
+            lost = salvage_archive(
+                readable / ARCHIVE_FILE, sound := Path(spare, ARCHIVE_FILE), rest, folder / ARCHIVE_FILE
+            )
+            export_archive(sound, destination, enclosure=carried)
         except ArchiveDamaged as error:
             raise InputError(f"{folder / ARCHIVE_FILE} is damaged ({error}): name another node") from error
         except sqlite3.Error as error:
             raise InputError(f"cannot copy {folder / ARCHIVE_FILE} to {destination}: {error}") from error
     return read_state(destination), lost
+
+
+def _held_by(base: Path, destination: Path) -> set[str]:
+    if base.name == destination.name:
+        raise InputError(
+            "give the new backup another name than the earlier: a restore needs both in one folder"
+        )
+    try:
+        with contextlib.closing(Archive(base)) as archive:
+            if not archive.has("backup"):
+                raise InputError(f"{base} is no backup of release 0.6.0 or later, so none can add to it")
+        return set(read_catalogue(base))
+    except UNREADABLE as error:
+        raise InputError(f"{base} is not a sound backup: {error}") from error
+
+
+def _lacks_segments(folder: Path, held: set[str]) -> bool:
+    with contextlib.suppress(*UNREADABLE):
+        path = folder / ARCHIVE_FILE
+        return bool(read_catalogue(path).keys() - held - names_in(folder_of(path)))
+    return False
 
 
 @contextlib.contextmanager

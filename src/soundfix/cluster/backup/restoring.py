@@ -52,10 +52,10 @@ from soundfix.cluster.quorum.channel import Peers
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import (
     CLOCK_ALLOWANCE_S,
     RESTORED_POSITION,
-    check_archive,
     read_enclosure,
     restore_archive,
     restored_to,

@@ -22,11 +22,11 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
 from soundfix.model.errors import InputError
-from soundfix.store.archive import may_pass
 from soundfix.store.archive_files import ledger_after
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.damaged import DamagedArchive
+from soundfix.store.database import may_pass
 from soundfix.store.log import Entry, Trimmed
-from soundfix.store.salvage import DamagedArchive
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import Setting, State
 

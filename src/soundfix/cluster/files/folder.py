@@ -7,8 +7,9 @@ import os
 import shutil
 import sqlite3
 import tempfile
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -33,10 +34,15 @@ from soundfix.cluster.files.origin import (
     write_durably,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import OldBlockDamaged, has_all_of, import_archive, read_state, take_over
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive_checks import take_over
+from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state
+from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.disk import sync_path
+from soundfix.store.segments.files import folder_of, names_in
 from soundfix.store.state import fingerprint
+
+REFILL_PATIENCE_S = 120.0
+"""How long a refill waits for one segment. A full one takes that long at 3 Mbit/s."""
 
 _SCRATCH_FOLDER = "scratch"
 _LOCK_TRIES, _LOCK_RETRY_S = 10, 0.1  # longer than a reader's lock is exclusive
@@ -85,7 +91,7 @@ def _try_lock(descriptor: int, kind: int) -> bool:
 class NodeFolder:
     """`archived` is never more than what the archive in the folder has synced. Lock the folder first."""
 
-    def __init__(self, path: Path, archived: int = 0) -> None:
+    def __init__(self, path: Path, archived: int = 0, *, has_peers: bool = False) -> None:
         self.path = path
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
@@ -97,6 +103,15 @@ class NodeFolder:
         """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
         self.log_end = load_log_end(path) or LogEnd()
         """What it had past its archive, until the site's history is seen to have that too."""
+        self.has_peers = has_peers
+        """Whether there are nodes to fetch segments from. Otherwise the lack of one is damage."""
+        self.lacking: dict[str, int] = {}
+        """The part of the archive's `catalogue_of` that has no sound file here."""
+        self.is_refilling = False
+        """Whether it is taking another node's copy, and so is about to need segments."""
+        self._damaged_segments: set[str] = set()
+        # The fetcher's thread must not have the archive open while that is being replaced.
+        self._replacing = threading.RLock()
         self._archived = archived
         self._unread = False
         self._site = 0
@@ -189,7 +204,10 @@ class NodeFolder:
         """
         self._unread = not self._archived
         try:
-            archived = take_over(self.archive, whole=whole) if self.archive.exists() else 0
+            archived = (
+                take_over(self.archive, whole=whole, partial=self.has_peers) if self.archive.exists() else 0
+            )
+            self.survey_segments()
         except ArchiveDamaged as error:
             self.damage, self.lacks_only_old_blocks = str(error), isinstance(error, OldBlockDamaged)
             return
@@ -197,24 +215,44 @@ class NodeFolder:
         if archived > self.origin.base:
             self.untried = None
 
+    def survey_segments(self, damaged: Iterable[str] = ()) -> None:
+        """Learns which segments it lacks, given any that were found damaged. It blocks."""
+        with self._replacing:
+            self._damaged_segments.update(damaged)
+            listed = read_catalogue(self.archive) if self.has_peers and self.archive.exists() else {}
+            sound = names_in(folder_of(self.archive)) - self._damaged_segments
+            self.lacking = {name: position for name, position in listed.items() if name not in sound}
+
+    def note_segment(self, name: str) -> None:
+        """It now has a sound file of this segment."""
+        with self._replacing:
+            self._damaged_segments.discard(name)
+            self.lacking.pop(name, None)
+
     def take_copy(self, copy: Path) -> None:
         """Puts a copy in the archive's place, or raises `ArchiveDamaged` and changes nothing. It blocks.
 
         Raises InputError if the archive has records that the copy lacks.
         """
 
-        def make_way() -> None:
+        def make_way(locks: contextlib.ExitStack) -> None:
             if self.archived:
                 try:
-                    if not has_all_of(copy, self.archive, self.log_end.committed):
+                    if not has_all_of(copy, self.archive, self.log_end.committed, REFILL_PATIENCE_S):
                         raise self.forked()
+                except OldBlockDamaged:
+                    raise  # No node has sent the segment that would tell.
                 except ArchiveDamaged as error:
                     self.damage = str(error)
+            locks.enter_context(self._replacing)
             if self.damage:
                 _logger.warning("setting the damaged archive aside: %s", self.damage)
                 set_aside(self.path, ARCHIVE_FILE)
 
-        self.note_refill(import_archive(copy, self.archive, make_way))
+        with contextlib.ExitStack() as locks:
+            archived = import_archive(copy, self.archive, lambda: make_way(locks))
+            self.survey_segments()
+        self.note_refill(archived)
         self.forget_log_end()
 
     def last_entry(self) -> tuple[int, int] | None:
@@ -271,7 +309,9 @@ class NodeFolder:
         if origin > self.origin:
             _logger.info("taking up the log that begins after position %d", origin.base)
             self.note_refill(0)
-            adopt_origin(self.path, origin)
+            with self._replacing:
+                adopt_origin(self.path, origin)
+                self.lacking = {}
             self.origin, self._earlier, self.log_end = origin, origins_set_aside(self.path), LogEnd()
         if for_good:
             self.forget_untried()

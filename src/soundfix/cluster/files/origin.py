@@ -20,6 +20,7 @@ from typing import Self
 import msgspec
 
 from soundfix.store.disk import replacing, sync_path
+from soundfix.store.segments.files import folder_of
 
 ARCHIVE_FILE = "archive.sqlite"
 ETCD_FOLDER = "etcd"
@@ -218,7 +219,8 @@ def set_aside(node_dir: Path, name: str) -> None:
     if any(node_dir.glob(f"{name}*")):
         (folder := _next_aside(node_dir, name)).mkdir()
         sync_path(folder.parent)
-        _move(node_dir, (name,), folder)
+        # The archive's segments stay, since the copy that takes its place lists the same ones.
+        _move(node_dir, (name,), folder, staying=folder_of(node_dir / ARCHIVE_FILE))
         for surplus in sorted(folder.parent.glob(f"*-{name}"), key=_number)[1 : 1 - _UNUSABLE_KEPT]:
             shutil.rmtree(surplus, ignore_errors=True)
 
@@ -244,11 +246,12 @@ def _number(folder: Path) -> int:
     return int(number) if number.isdecimal() else 0
 
 
-def _move(source: Path, names: tuple[str, ...], destination: Path) -> None:
+def _move(source: Path, names: tuple[str, ...], destination: Path, staying: Path | None = None) -> None:
     """A file's journals go with it."""
     for name in names:
         for path in sorted(source.glob(f"{name}*")):
-            path.rename(destination / path.name)
+            if path != staying:
+                path.rename(destination / path.name)
     sync_path(destination)
     sync_path(source)
 

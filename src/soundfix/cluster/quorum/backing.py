@@ -15,11 +15,12 @@ from typing import Protocol
 import aiohttp
 from aetcd import rpc
 
-from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.folder import REFILL_PATIENCE_S, NodeFolder
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
+from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
@@ -29,12 +30,15 @@ from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive, export_archive
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive, read_newest
+from soundfix.store.archive_files import export_state
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Log, Trimmed, Unavailable
 from soundfix.store.records import SeatName
+from soundfix.store.segments.files import NAME, folder_of, make_folder
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import fingerprint
 
@@ -184,6 +188,7 @@ class Replicated:
         self._copy: Path | None = None
         self._scratch = contextlib.ExitStack()
         self._lacks_copies = False
+        self._known_trimmed = 0
 
     @property
     def waiting_for(self) -> str:
@@ -238,19 +243,20 @@ class Replicated:
 
     def _drop_copy(self) -> None:
         self._copy = self._fetching = None
+        self._folder.is_refilling = False
         self._scratch.close()
 
     async def _fetch(self, cause: str) -> Path | None:
-        """Returns a sound copy of another node's archive, which stays until `_drop_copy`."""
+        """Returns a sound copy of another node's SQLite file, which stays until `_drop_copy`."""
         live = await self._live_peers()
         ahead = [name for name in live if live[name].archived > self._folder.archived]
         for name in sorted(ahead, key=lambda name: live[name].archived, reverse=True):
             _logger.info("copying the archive of %s: %s", name, cause)
-            self._fetching = live[name].archived
+            self._fetching, self._folder.is_refilling = live[name].archived, True
             try:
                 copy = self._scratch.enter_context(self._folder.scratch_file())
                 await self._peers.fetch_archive(self._settings.node(name), copy)
-                await asyncio.to_thread(check_archive, copy, whole=True)
+                await asyncio.to_thread(self._check_copy, copy)
                 self._copy = copy
                 return copy
             except (aiohttp.ClientError, OSError, sqlite3.Error, ArchiveDamaged) as error:
@@ -260,6 +266,17 @@ class Replicated:
                     self._drop_copy()
         return None
 
+    def _check_copy(self, copy: Path) -> None:
+        """Also fetches the few segments without which the node could not start."""
+        check_archive(copy, whole=True, partial=True)
+        make_folder(folder_of(self._folder.archive))
+        with contextlib.closing(Archive(copy, REFILL_PATIENCE_S, self._folder.archive)) as archive:
+            read_newest(archive)
+
+    def segment_file(self, name: str) -> Path | None:
+        is_sound = NAME.fullmatch(name) and name not in self._folder.lacking
+        return folder_of(self._folder.archive) / name if is_sound else None
+
     def progress(self) -> Progress:
         archived = self._folder.archived
         joining = self._voter is not None and self._voter.joining
@@ -268,10 +285,17 @@ class Replicated:
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
-        known = self._folder.taken_up, list(self._named_members), served
+        known = self._folder.taken_up, list(self._named_members), served, *self._lacks()
         return Progress(
             self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known
         )
+
+    def _lacks(self) -> tuple[bool, bool]:
+        """Returns `Progress.lacks_logged` and `Progress.lacks_base`."""
+        positions, base = list(self._folder.lacking.values()) if self._voter else [], self._folder.origin.base
+        return max(positions, default=0) > max(base, self._known_trimmed), min(
+            positions, default=base + 1
+        ) <= base
 
     async def holding(self) -> Holding:
         if self._voter is None:
@@ -285,7 +309,7 @@ class Replicated:
     async def archive_copy(self) -> AsyncIterator[Path]:
         with self._folder.scratch_file() as copy:
             try:
-                await asyncio.to_thread(export_archive, self._folder.archive, copy, whole=True)
+                await asyncio.to_thread(export_state, self._folder.archive, copy)
             except ArchiveDamaged as error:
                 self._folder.damage = str(error)
                 raise
@@ -348,7 +372,9 @@ class Replicated:
         self._folder.check_site([peer.site for peer in peers.values()])
         base, live = self._folder.origin.base, peers | {self._name: own}
         copies = sum(
-            live[node.name].archived >= base for node in self._settings.replicas if node.name in live
+            live[node.name].archived >= base and not live[node.name].lacks_base
+            for node in self._settings.replicas
+            if node.name in live
         )
         self._lacks_copies = base > 0 and copies < majority(len(self._settings.replicas))
         return not self._lacks_copies
@@ -356,9 +382,12 @@ class Replicated:
     def _fit_home(self) -> Member | None:
         return self._home if self._disk.is_quick else None
 
-    async def _keep_trimming(self, log: Log) -> None:
+    async def _keep_trimming(self, log: EtcdLog) -> None:
         trimmer = Trimmer(self._settings.log)
         while True:
+            if self._lacks()[0]:
+                sealed_at = max(list(self._folder.lacking.values()), default=0)
+                self._known_trimmed = sealed_at if await log.has_trimmed(sealed_at) else self._known_trimmed
             live = {**await self._live_peers(), self._name: self.progress()}
             # A damaged archive is never copied, so it counts only as far as no node could need a copy.
             everywhere = min(
@@ -366,7 +395,9 @@ class Replicated:
                 for node in self._settings.nodes
             )
             archived = [
-                max(live[node.name].archived, everywhere) if node.name in live else 0
+                max(live[node.name].archived, everywhere)
+                if node.name in live and not live[node.name].lacks_logged
+                else 0
                 for node in self._settings.replicas
             ]
             needs_after = min(progress.needs_after for progress in live.values())
@@ -409,8 +440,9 @@ async def _replicated(
     async with contextlib.aclosing(Peers(identity)) as peers, connect(settings, identity) as members:
         backing = Replicated(settings, node, folder, members, peers, histories)
         await backing.read_log_end()
-        async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
-            yield backing
+        with Fetcher(settings, node, folder).running():
+            async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
+                yield backing
 
 
 async def _first_head(log: EtcdLog) -> int:

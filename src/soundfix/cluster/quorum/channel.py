@@ -28,12 +28,14 @@ from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_quorum import Identity
 
+SEGMENTS_PATH = "/v1/segments"
+
 _CONNECT_TIMEOUT_S = 1.0
 _PROGRESS_TIMEOUT_S = 1.0
 # Answering means reading up to 128 MB of write-ahead log.
 _HOLDING_TIMEOUT_S = 10.0
 _HISTORIES_TIMEOUT_S = 120.0  # the same, for each history that it has set aside
-# A large archive takes many minutes to copy before it can be sent. Meanwhile the sender shows that it lives.
+# An earlier release's archive can take minutes to copy. Meanwhile the sender shows that it lives.
 _COPYING, _COPIED = b".", b"\n"
 _COPYING_EVERY_S = 1.0
 _ARCHIVE_SILENCE_S = 15.0
@@ -66,6 +68,10 @@ class Progress(msgspec.Struct, frozen=True):
     replicas: list[str] = []
     # As `archived`, though an old block be damaged. 0 unless the node is ready.
     served: int = 0
+    # Whether it lacks a segment with records that the log still holds, and so may not vouch for them.
+    lacks_logged: bool = False
+    # Whether it lacks a segment from before the log began.
+    lacks_base: bool = False
 
 
 class Histories(Protocol):
@@ -89,6 +95,8 @@ class Answers(Protocol):
     async def histories(self) -> bytes: ...
 
     def archive_copy(self) -> contextlib.AbstractAsyncContextManager[Path]: ...
+
+    def segment_file(self, name: str) -> Path | None: ...
 
     def go_on_without(self, names: Sequence[str]) -> None: ...
 
@@ -117,6 +125,11 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
                 _logger.error("the archive is damaged, so no copy was sent: %s", error)
         return response
 
+    async def segment(request: web.Request) -> web.StreamResponse:
+        if (path := answers.segment_file(request.match_info["name"])) is None:
+            raise web.HTTPNotFound
+        return web.FileResponse(path, _CHUNK_BYTES)
+
     async def without(request: web.Request) -> web.Response:
         answers.go_on_without(msgspec.json.decode(await request.read(), type=list[str]))
         return web.Response()
@@ -128,6 +141,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/holding", holding),
             web.get("/v1/histories", histories),
             web.get("/v1/archive", archive),
+            web.get(SEGMENTS_PATH + "/{name}", segment),
             web.put("/v1/without", without),
             web.get(RELAY_PATH, answers.relay.answer),
             web.get(POST_PATH, answers.post.inbox.answer),

@@ -26,9 +26,10 @@ from soundfix.model.calibration import NO_ROW, Calibration, Refusal
 from soundfix.model.report import Roster
 from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.feed.withdrawals import before_awaited, without_withdrawn
-from soundfix.store.archive import CHUNK_REPORTS, Archive, extend_roster
+from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, Register, Row
+from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _NICENESS = 15
 _PROGRESS_FILE = "calibrator.progress"

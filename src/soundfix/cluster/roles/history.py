@@ -1,6 +1,5 @@
 """The past as a node's core sees it, and the process in which its backfill reads that past."""
 
-import bisect
 import logging
 import math
 import os
@@ -21,7 +20,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
 from soundfix.site.storage.history import Head, History, Revision, showing
-from soundfix.store.archive import CHUNK_REPORTS, Archive
+from soundfix.store.archive import Archive
 from soundfix.store.archive_events import as_revision, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.recent import RecentReports
@@ -48,7 +47,8 @@ class ArchiveHistory:
         """Their reports read as heartbeats without a time, which nothing is located from."""
 
     def head(self) -> Head:
-        return msgspec.structs.replace(self._archive.state().head(), next_report_id=self.reports.next_id)
+        head, kept_from_s = self._archive.state().head(), self._archive.horizon().time_s or -math.inf
+        return msgspec.structs.replace(head, next_report_id=self.reports.next_id, kept_from_s=kept_from_s)
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
         return self._without_withdrawn(self.reports.by_id(first_id, stop_id))
@@ -57,30 +57,17 @@ class ArchiveHistory:
         return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s)))
 
     def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
-        chunks = {chunk for span_s in spans_s.tolist() for chunk in self._archive.chunks_around(*span_s)}
-        chunks.update(
-            range(self.reports.first_id // CHUNK_REPORTS, self.reports.next_id // CHUNK_REPORTS + 1)
-        )
-        parts = []
-        for chunk in sorted(chunks):
-            if ids := range(max(chunk * CHUNK_REPORTS, first_id), min((chunk + 1) * CHUNK_REPORTS, stop_id)):
-                reports = self.reports_by_id(ids.start, ids.stop)
-                parts.append(reports.compress(showing(reports, spans_s)))
-        return join(parts, REPORT)
+        archived_id = self.reports.first_id
+        older = self._archive.reports_showing(spans_s, first_id, min(stop_id, archived_id))
+        reports = join([older, self.reports.by_id(max(first_id, archived_id), stop_id)], REPORT)
+        return reports.compress(showing(self._without_withdrawn(reports), spans_s))
 
     def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
         sql = "SELECT epoch FROM epochs WHERE epoch >= ? AND epoch < ? ORDER BY epoch"
         return ((epoch, self._calibration(epoch)) for (epoch,) in self._archive.select(sql, first, stop))
 
     def calibration_at(self, time_s: float) -> Calibration:
-        def stored(number: int) -> tuple[int, float]:
-            """Return the newest epoch up to a number, and when it came into force."""
-            sql = "SELECT epoch, published_s FROM epochs WHERE epoch <= ? ORDER BY epoch DESC LIMIT 1"
-            epoch, published_s = next(iter(self._archive.select(sql, number)), (0, -math.inf))
-            return epoch, math.inf if published_s is None else published_s
-
-        numbers = range(1, self.head().epoch + 1)
-        return self._calibration(stored(bisect.bisect_right(numbers, time_s, key=lambda n: stored(n)[1]))[0])
+        return self._calibration(self._archive.epoch_at(time_s))
 
     def events_between(self, since_s: float, until_s: float) -> list[Revision]:
         return revisions_between(self._archive, since_s, until_s)

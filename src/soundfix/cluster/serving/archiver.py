@@ -16,14 +16,16 @@ from pathlib import Path
 from typing import Any, Generic, NoReturn, TypeVar
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.serving.historian import Historian, in_snapshot
+from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S, Historian, in_snapshot
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.tasks import running
-from soundfix.store.archive import Archive, may_pass
-from soundfix.store.archive_files import check_archive
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.database import may_pass
 from soundfix.store.ledger import Ledger
+from soundfix.store.segments.files import SegmentAwaited, SegmentMissing
 from soundfix.store.state import Changes
 
 WRITE_EVERY_S = 0.5
@@ -85,7 +87,8 @@ class Archiver:
             self._writer.resource.sync()
             # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
             self._historian = opened(Historian(path))
-            self._readers = {slow: opened(Archive(path)) for slow in (False, True)}
+            self._readers = {slow: opened(Archive(path, CLIENT_PATIENCE_S)) for slow in (False, True)}
+            self._chores = opened(Archive(path, CLIENT_PATIENCE_S))
             self._files = files.pop_all()
         self._refusal: str | None = None
         self._writing_since_s = math.inf
@@ -156,17 +159,27 @@ class Archiver:
         """Like `read`, for work that may be long. Its arguments and result may have to be pickled."""
         return await self._read(lambda: self._historian.call(Historian.answer, work, arguments))
 
+    async def chore(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Return `work(archive, *arguments)`, run on a thread that no client waits for."""
+        return await self._chores.call(work, *arguments)
+
+    async def change(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Return `work(writer, *arguments)`, run between two writes. It must change no answer."""
+        return await self._writer.call(work, *arguments)
+
     async def _read(self, begin: Callable[[], Awaitable[_Result]]) -> _Result:
         if self._num_reading >= _MAX_WAITING_READS:
             raise Unavailable("too many reads of history are waiting")
         self._num_reading += 1
         try:
             return await self._checking_if_odd(begin)
+        except (SegmentAwaited, SegmentMissing) as error:
+            raise Unavailable(str(error)) from error
         except ArchiveDamaged as damage:
             self._damage = damage
             self.hurry()
             raise Unavailable("this node's archive is damaged") from damage
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise Unavailable(f"cannot read the archive: {error}") from error
         finally:
             self._num_reading -= 1

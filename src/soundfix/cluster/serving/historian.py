@@ -16,6 +16,9 @@ from typing import Any, TypeVar
 from soundfix.cluster.helpers import Helper
 from soundfix.store.archive import Archive
 
+CLIENT_PATIENCE_S = 3.0
+"""How long a client's read waits for one segment to be fetched. It then gets 503."""
+
 # The CPU time in searches that is worth a process.
 _WORTH_S = 0.25
 _NICENESS = 5  # after live reports, and before the backfill
@@ -34,7 +37,7 @@ class Historian:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._archive = Archive(path)
+        self._archive = Archive(path, CLIENT_PATIENCE_S)
         self._spent_s = 0.0
         self._helper: Helper | None = None
         self._helper_is_up = False
@@ -77,7 +80,10 @@ class Historian:
 
 def _serve(pipe: Connection, path: Path) -> None:
     os.nice(_NICENESS)
-    with contextlib.suppress(EOFError, ConnectionError), contextlib.closing(Archive(path)) as archive:
+    with (
+        contextlib.suppress(EOFError, ConnectionError),
+        contextlib.closing(Archive(path, CLIENT_PATIENCE_S)) as archive,
+    ):
         pipe.send(True)
         while True:
             work, arguments = pipe.recv()

@@ -36,6 +36,7 @@ from soundfix.store.blocks import join
 from soundfix.store.copies import not_in_reserve, originals_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import Copy, draft_reports, pack_reports, pack_rows
+from soundfix.store.retention import EXPIRED, horizon_of
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender, over_quota
 
 MAX_REQUEST_REPORTS = 10_000
@@ -203,8 +204,13 @@ class Intake:
         self._metrics.ack.observe(time.monotonic() - started_s)
         if not refused:
             return {}
+        are_old = horizon_of(self._replica.ledger.settings).may_have_held(
+            np.array([each.time for each in reports])
+        )
         return {
-            index: refused[report.array] for index, report in enumerate(reports) if report.array in refused
+            index: cause
+            for index, report in enumerate(reports)
+            if (cause := refused.get(report.array)) and (cause != EXPIRED or are_old[index])
         }
 
     async def _offer(
@@ -336,6 +342,15 @@ class Intake:
             slow = lane is self._backlog
             older = await replica.archiver.read(Archive.repeated_by, numbered[unsure], slow=slow)
             new[unsure], stored = ~among(numbered[unsure], older), join([stored, older], REPORT)
+            expired = (
+                new
+                & (verdicts == UNSURE)
+                & horizon_of(replica.ledger.settings).may_have_held(draft["array_time_s"])
+            )
+            owners = [(piece, report) for piece in group for report in piece.reports]
+            for piece, report in itertools.compress(owners, expired):
+                piece.refused[report.array] = EXPIRED
+            new &= ~expired
         elif len(unsure):
             owners = [(piece, report) for piece in group for report in piece.reports]
             for piece, report in (owners[row] for row in unsure):

@@ -1,6 +1,7 @@
 """What an admin may do about those who bring reports: limit a token, withdraw reports, retire arrays."""
 
 import itertools
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -9,10 +10,12 @@ import numpy as np
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.settings_desk import NotFound, SettingsDesk
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
+from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.site.feed.withdrawals import DONE
 from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
+from soundfix.store.retention import horizon_of
 from soundfix.store.senders import (
     HELD_PREFIX,
     NOTICE_KEY,
@@ -81,6 +84,11 @@ class SendersDesk(SettingsDesk):
             raise InputError("no stored report was brought by a token with that id")
         if since_s > (now_s := self._presence.now_s()):
             raise InputError("`since` is in the future, so nothing would be withdrawn")
+        if since_s < (kept_from_s := horizon_of(self._replica.ledger.settings).time_s or -math.inf):
+            raise InputError(
+                f"the reports from before {format_time(kept_from_s)} have been deleted, so what rested "
+                "on them can no longer be corrected: give that time, or a later one, as `since`"
+            )
         await archiver.flush()
         first_report = await archiver.search(Archive.first_id_since, since_s, archiver.stored.next_report_id)
 

@@ -13,7 +13,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter, Refit, sort_of
 from soundfix.site.feed.published import Published
 from soundfix.site.jobs import Jobs, Steps
-from soundfix.site.storage.history import Revision
+from soundfix.site.storage.history import Revision, is_deleted
 
 Found = tuple[Proposal, Epoch]
 
@@ -41,13 +41,17 @@ class Corrections:
         )
 
     def standing(self, line: Revision) -> Steps[Revision | None]:
-        """Return a line's event as it stands, if that is live and still near the line's time."""
+        """Return a line's event as it stands, if that is live, near the line's time, and not expired."""
         assert line.location.time is not None
         for _ in self._published.prepare(line.location.time):
             yield True
         self._published.recall(line.location.time)
         event = self._published.events.get(line.location.event)
-        return event if event and event.report_ids else None
+        if not (event and event.report_ids):
+            return None
+        # Without its reports it could only be retracted, however right it is.
+        first = self._jobs.history.reports_by_id(first_id := min(event.report_ids), first_id + 1)
+        return None if is_deleted(first).any() else event
 
     def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
         """Revise or retract a standing event, unless something else revises it meanwhile."""

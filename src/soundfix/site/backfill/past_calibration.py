@@ -18,7 +18,7 @@ from soundfix.site.storage.history import History
 
 # The epochs in force this long after a sound are consulted, newest first. A clock that was lost may take a
 # quiet site a day to find.
-_LATER_S = (86_400.0, 900.0, 120.0)
+LATER_S = (86_400.0, 900.0, 120.0)
 _BLURRED_S = 0.01  # a clock this unsure widens an ellipse
 STALE_S = 0.25
 """A clock that has run on until it is this unsure is set again by its array's next receipts."""
@@ -35,7 +35,7 @@ _AIR = ("speed_mps", "wind_mps", "air_time_s", "speed_sigma_mps", "wind_sigma_mp
 def as_of(history: History, calibration: Calibration, time_s: float) -> Calibration:
     """Return today's calibration with the best clocks and air that any epoch has for this site time."""
     now_s = history.head().published_s
-    for later_s in _LATER_S:
+    for later_s in LATER_S:
         if time_s + later_s < now_s:
             older = history.calibration_at(time_s + later_s)
             clocks = joined(calibration.clocks, _forgotten(calibration, older, now_s))
@@ -61,9 +61,9 @@ def read_past(reports: Table, history: History, calibration: Calibration) -> Flo
     rows, time_s = ClockIndex(calibration.clocks).read(reports)
     now_s = history.head().published_s
     about_s = np.where(rows == NO_ROW, reports["received_s"], time_s)
-    old = about_s < now_s - np.where(rows == NO_ROW, _FORGOTTEN_S, _LATER_S[-1])
+    old = about_s < now_s - np.where(rows == NO_ROW, _FORGOTTEN_S, LATER_S[-1])
     chosen = np.flatnonzero(old & _blurred(reports, calibration.clocks, rows))
-    stretches = about_s[chosen] // _LATER_S[1]
+    stretches = about_s[chosen] // LATER_S[1]
     for stretch in np.unique(stretches):
         own = chosen[stretches == stretch]
         clocks = as_of(history, calibration, float(np.median(about_s[own]))).clocks
@@ -81,7 +81,7 @@ def postdated(reports: Table, clocks: Table, rows: Ints, time_s: Floats, history
     ahead_s = time_s - reports["received_s"]
     found = np.asarray(ahead_s > _STEERED_S + reading_error_s(reports, clocks, rows))
     chosen = np.flatnonzero(found)
-    stretches = reports["received_s"][chosen] // _LATER_S[-1]
+    stretches = reports["received_s"][chosen] // LATER_S[-1]
     for stretch in np.unique(stretches):
         own = reports.take(chosen[stretches == stretch])
         then = history.calibration_at(float(own["received_s"].max())).clocks

@@ -62,6 +62,8 @@ class Head(msgspec.Struct, frozen=True):
     next_report_id: int = 0
     regions: list[RegionState] = []
     checkpoint: bytes | None = None
+    kept_from_s: float = -np.inf
+    """Retention has deleted the reports from before this time, so no earlier sound may be located again."""
 
 
 class History(Protocol):
@@ -98,13 +100,26 @@ class History(Protocol):
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
 
 
+def is_deleted(reports: Table) -> Mask:
+    """Return which rows only keep the id of a report that retention has deleted. They have no receipt."""
+    return np.asarray((reports["seq"] < 0) & (reports["received_s"] == 0))
+
+
 def showing(reports: Table, spans_s: Floats) -> Mask:
     """Return which reports' `array_time_s` is in any of some (n, 2) spans, which rise and do not overlap."""
     return np.asarray(spans_s.ravel().searchsorted(reports["array_time_s"], "right") % 2 == 1)
 
 
 def first_id_since(history: History, received_s: float, stop_id: int) -> int:
-    """Return the id of the first report received at or after this time; `stop_id` if none before it."""
-    return bisect.bisect_left(
-        range(stop_id), received_s, key=lambda each: history.reports_by_id(each, each + 1)["received_s"][0]
-    )
+    """Return the id of the first report received at or after this time; `stop_id` if none before it.
+
+    It looks back in growing steps, so that a recent time costs no read of old history.
+    """
+
+    def receipt_s(report_id: int) -> float:
+        return float(history.reports_by_id(report_id, report_id + 1)["received_s"][0])
+
+    step = 1
+    while step <= stop_id and receipt_s(stop_id - step) >= received_s:
+        stop_id, step = stop_id - step, 2 * step
+    return bisect.bisect_left(range(stop_id), received_s, max(stop_id - step, 0), key=receipt_s)

@@ -1,0 +1,180 @@
+"""Gets from other nodes the segments that this one lacks, or has a damaged file of.
+
+Those that a reader is waiting for come first. A replica then fetches all the rest, the newest first.
+Any other node does not. When its disk runs short, it evicts segments that a majority of the replicas have.
+
+The work is on a thread of its own, so that even the event loop's thread may wait for a segment.
+"""
+
+import contextlib
+import fcntl
+import http.client
+import itertools
+import logging
+import shutil
+import sqlite3
+import ssl
+import threading
+import time
+from collections.abc import Iterator
+from http import HTTPStatus
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.keys import identity_of, tls_context
+from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.quorum.channel import SEGMENTS_PATH
+from soundfix.cluster.quorum.rejoin import majority
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.disk import holding_lock
+from soundfix.store.segments.files import (
+    folder_of,
+    make_folder,
+    names_in,
+    span_of,
+    store_copy,
+    verify_segment,
+    wanted_folder,
+)
+
+_LOOK_EVERY_S = 0.05  # For readers' requests, while any segment is lacking.
+_IDLE_LOOK_EVERY_S = 1.0  # Otherwise only damage leads to a request.
+_SURVEY_EVERY_S = 60.0  # Retention, or a hand, may have changed what there is to have.
+_RETRY_S = 2.0  # For a segment that no node has sent.
+_SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the queue.
+_LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
+_NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
+
+_FAILURES = (OSError, http.client.HTTPException, ArchiveDamaged)
+
+_logger = logging.getLogger(__name__)
+
+
+class Fetcher:
+    """It keeps the folder's `lacking` up to date."""
+
+    def __init__(self, settings: Settings, node: NodeSettings, folder: NodeFolder) -> None:
+        self._settings, self._node, self._folder = settings, node, folder
+        self._files, self._wanted = folder_of(folder.archive), wanted_folder(folder.archive)
+        self._tls = tls_context(identity_of(settings.keys, node.name), ssl.Purpose.SERVER_AUTH)
+        others = [each for each in settings.nodes if each.name != node.name]
+        self._peers = sorted(others, key=lambda each: not each.replica)
+        self._retry_s: dict[str, float] = {}
+        self._stopping = threading.Event()
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        """Work until the block ends."""
+        thread = threading.Thread(target=self._keep_working, name="fetcher")
+        thread.start()
+        try:
+            yield
+        finally:
+            self._stopping.set()
+            thread.join()
+
+    def _keep_working(self) -> None:
+        while not self._stopping.is_set():
+            try:
+                with holding_lock(make_folder(self._wanted), fcntl.LOCK_EX):
+                    self._work()
+            except OSError as error:
+                _logger.debug("cannot fetch segments just now: %s", error)
+                self._stopping.wait(_RETRY_S)
+
+    def _work(self) -> None:
+        folder, surveyed_s = self._folder, time.monotonic()
+        while not self._stopping.is_set():
+            if time.monotonic() > surveyed_s + _SURVEY_EVERY_S:
+                surveyed_s = time.monotonic()
+                with contextlib.suppress(sqlite3.Error, ArchiveDamaged, BlockingIOError):
+                    self._evict()
+                    folder.survey_segments()
+            if name := self._next():
+                self._get(name)
+            else:
+                self._stopping.wait(
+                    _LOOK_EVERY_S if folder.lacking or folder.is_refilling else _IDLE_LOOK_EVERY_S
+                )
+
+    def _next(self) -> str | None:
+        now_s = time.monotonic()
+        for names in (names_in(self._wanted), list(self._folder.lacking) if self._node.replica else ()):
+            for name in names:
+                if self._retry_s.get(name, now_s) <= now_s:
+                    return name
+        return None
+
+    def _get(self, name: str) -> None:
+        folder = self._folder
+        if self._is_sound(name) or any(self._fetch(peer, name) for peer in list(self._peers)):
+            folder.note_segment(name)
+            self._retry_s.pop(name, None)
+        else:
+            self._retry_s[name] = time.monotonic() + _RETRY_S
+        if name not in folder.lacking:
+            (self._wanted / name).unlink(missing_ok=True)
+
+    def _is_sound(self, name: str) -> bool:
+        """Return whether a segment needs no fetching after all. If it does, the folder is told."""
+        if name in self._folder.lacking:
+            return False
+        try:
+            with (self._files / name).open("rb") as file:
+                verify_segment(file, name)
+            return True
+        except (OSError, ArchiveDamaged):
+            with contextlib.suppress(sqlite3.Error, ArchiveDamaged):
+                self._folder.survey_segments(damaged=[name])
+            return False
+
+    def _fetch(self, peer: NodeSettings, name: str) -> bool:
+        try:
+            with self._asking(peer, "GET", name) as answer:
+                if answer.status == HTTPStatus.OK:
+                    store_copy(answer, self._files / name)
+                return answer.status == HTTPStatus.OK
+        except _FAILURES as error:
+            _logger.debug("could not fetch %s from %s: %r", name, peer.name, error)
+            self._peers.sort(key=lambda each: each is peer)
+            return False
+
+    @contextlib.contextmanager
+    def _asking(self, peer: NodeSettings, method: str, name: str) -> Iterator[http.client.HTTPResponse]:
+        link = http.client.HTTPSConnection(
+            peer.address(peer.peer_port), timeout=_SILENCE_S, context=self._tls
+        )
+        with contextlib.closing(link):
+            link.request(method, f"{SEGMENTS_PATH}/{name}")
+            with link.getresponse() as answer:
+                yield answer
+
+    def _evict(self) -> None:
+        """A node that is no replica deletes the files that it has had longest, until it has room."""
+        if self._node.replica or self._has_room():
+            return
+        replicas = list(self._settings.replicas)
+        by_series = itertools.groupby(
+            sorted(names_in(self._files), key=span_of), lambda name: span_of(name)[0]
+        )
+        older = [name for _, names in by_series for name in list(names)[:-_NEEDED_TO_START]]
+        for name in sorted(older, key=lambda each: (self._files / each).stat().st_mtime):
+            if self._has_room() or self._stopping.is_set():
+                return
+            if self._num_copies(replicas, name) >= majority(len(self._settings.replicas)):
+                with holding_lock(self._files, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                    (self._files / name).unlink()
+
+    def _has_room(self) -> bool:
+        disk = shutil.disk_usage(self._folder.path)
+        return disk.free >= _LEAST_FREE_SHARE * disk.total
+
+    def _num_copies(self, replicas: list[NodeSettings], name: str) -> int:
+        """Count the replicas that have a segment. One that does not answer is taken off the list."""
+        count = 0
+        for replica in list(replicas):
+            try:
+                with self._asking(replica, "HEAD", name) as answer:
+                    count += answer.status == HTTPStatus.OK
+            except _FAILURES:
+                replicas.remove(replica)
+        return count

@@ -1,0 +1,123 @@
+"""Works out from an archive what retention deletes next, and what it must spare. Nothing is changed here."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.model.ids import make_id, number_of
+from soundfix.model.report import REPORT
+from soundfix.site.backfill.past_calibration import LATER_S
+from soundfix.site.epochs.restating import EpochPlacements, Passage
+from soundfix.store.archive import Archive
+from soundfix.store.archive_events import as_revision
+from soundfix.store.atlas import atlas_of
+from soundfix.store.blocks import join
+from soundfix.store.event_index import incidents_near, newest, rows_of_incidents
+from soundfix.store.retention import Horizon
+from soundfix.store.segments.directory import DAY_S, Column, Series
+from soundfix.store.segments.epochs import key_frame_of
+from soundfix.store.segments.reports import CHUNK_REPORTS
+from soundfix.store.succession import holders
+
+# A longer silence cannot be told from a clock that has jumped ahead, so it counts as one day.
+_MOST_SILENT_DAYS = 7
+# An incident whose last line is this much older than the last deletion needs nothing that is left. Its
+# sounds go by the epochs of a day later, and may have passed to an incident that was made later still.
+_SETTLED_S = 7 * DAY_S
+_MOST_RUNS = 128  # Of epochs, each from a key frame, in one deletion. That is more than a busy day has.
+_COMPARED_PLACEMENTS = 64_000  # In one run. A site of over 2,000 arrays has only some of its epochs compared.
+
+
+class Deletion(NamedTuple):
+    """One step of retention."""
+
+    horizon: Horizon
+    epochs: list[tuple[int, int]]
+    """The first and the stop of each span that goes."""
+    kept: Table
+    """The reports of marked incidents, among those that go."""
+
+
+def plan_deletion(archive: Archive, days: int, marked: Sequence[str]) -> Deletion | None:
+    """Return the next deletion under a limit of so many days, if one is due."""
+    with archive.snapshot():
+        old, state = archive.horizon(), archive.state()
+        time_s = max(old.time_s, _due_s(archive, days, state.received_s))
+        report_id = archive.first_id_since(time_s, state.next_report_id)
+        sql = "SELECT epoch FROM epochs WHERE key_frame AND epoch BETWEEN ? AND ? ORDER BY epoch LIMIT ?"
+        rows = archive.select(sql, old.epoch, archive.epoch_at(time_s), _MOST_RUNS + 1)
+        key_frames = [epoch for (epoch,) in rows]
+        if report_id == old.report_id and len(key_frames) < 2:
+            return None
+        (since_s,) = archive.select("SELECT min(published_s) FROM epochs WHERE epoch = ?", old.epoch)[0]
+        ids, epochs = _evidence(archive, marked, min(old.time_s, since_s or 0.0) - _SETTLED_S)
+        kept = _reports_at(archive, sorted(filter(range(old.report_id, report_id).__contains__, ids)))
+        spans = list(_needless(archive, key_frames, {key_frame_of(archive, epoch) for epoch in epochs}))
+        began_s = old.began_s or float(archive.reports_by_id(0, 1)["received_s"][0])
+    return Deletion(Horizon(time_s, report_id, max([old.epoch, *key_frames]), began_s), spans, kept)
+
+
+def _due_s(archive: Archive, days: int, last_receipt_s: float) -> float:
+    """Return the midnight that is so many whole days before the day of the last report."""
+    directories = (archive.blocks.directory(Series.REPORTS, sealed=sealed) for sealed in (False, True))
+    active = np.unique(np.concatenate([each.ranges(Column.STORED_S)[1] for each in directories]) // DAY_S)
+    day = last_receipt_s // DAY_S
+    for earlier in active[active < day][::-1].tolist():
+        if (step := 1 if day - earlier > _MOST_SILENT_DAYS else day - earlier) > days:
+            break
+        day, days = earlier, days - step
+    return (day - days) * DAY_S
+
+
+def _evidence(archive: Archive, marked: Sequence[str], since_s: float) -> tuple[set[int], set[int]]:
+    """Return the reports and the epochs that marked incidents rest on, by their lines from a time on."""
+    incidents = set(incidents_near(archive, map(number_of, marked), Column.STORED_S, since_s, np.inf))
+    # A mark follows its incident's sounds to wherever they have gone.
+    for event, incident, is_retracted in newest(rows_of_incidents(archive, incidents))[
+        ["event", "incident", "retracted"]
+    ].tolist():
+        incidents.update(
+            map(number_of, holders(archive, make_id("e", event))) if is_retracted else [incident]
+        )
+    rows, ids, epochs, times_s = rows_of_incidents(archive, incidents - {0}), set(), set(), set()
+    for entry in archive.entries(rows["cursor"][rows["published_s"] >= since_s].tolist()).values():
+        line = (revision := as_revision(entry)).location
+        ids.update(revision.report_ids)
+        epochs.add(line.solved_epoch or line.epoch)
+        times_s.add(line.time or 0.0)
+    return ids, epochs | {archive.epoch_at(time_s + later_s) for time_s in times_s for later_s in LATER_S}
+
+
+def _reports_at(archive: Archive, ids: list[int]) -> Table:
+    runs = np.split(np.array(ids, np.int64), np.flatnonzero(np.diff(np.array(ids) // CHUNK_REPORTS)) + 1)
+    return join(
+        [archive.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs if len(run)],
+        REPORT,
+    )
+
+
+def _needless(archive: Archive, key_frames: list[int], needed: set[int]) -> Iterator[tuple[int, int]]:
+    """Yield the runs of epochs throughout which the map was as in the last epoch that is kept.
+
+    An event that was solved in one of them is then restated from that epoch, and comes out the same.
+    """
+    atlas = atlas_of(archive)
+    kept = atlas.survey(max([1, *key_frames[:1]]) - 1)
+    for first, stop in itertools.pairwise(key_frames):
+        sql = "SELECT epoch FROM epochs WHERE epoch >= ? AND epoch < ? ORDER BY epoch DESC"
+        epochs = [epoch for (epoch,) in archive.select(sql, first, stop)]
+        compared = reversed(epochs[:: 1 + len(epochs) * len(kept) // _COMPARED_PLACEMENTS])
+        if first in needed or any(_differ(kept, atlas.survey(epoch)) for epoch in compared):
+            kept = atlas.survey(epochs[0])
+        else:
+            yield first, stop
+
+
+def _differ(old: EpochPlacements, new: EpochPlacements) -> bool:
+    frames = [[(frame.name, frame.origin_lat_lon) for frame in each.frames] for each in (old, new)]
+    if set(frames[0]) != set(frames[1]) or len(np.setdiff1d(new.keys, old.keys)):
+        return True
+    return any(Passage(old, name, new).moves_sounds() for name, _ in frames[0])

@@ -1,0 +1,68 @@
+"""What retention has deleted, and what it has spared. No I/O.
+
+A deletion is one record of the log, so every node deletes the same. It is made of these settings:
+
+| Key | Holds |
+|---|---|
+| `retention/days` | The limit. |
+| `retention/horizon` | The newest `Horizon`. An archive that stores it deletes the reports behind it. |
+| `retention/epochs/VERSION` | The spans of epochs that this version of the horizon deletes. |
+| `retention/kept/ID-CHECKSUM` | A block of marked incidents' reports, stored before their deletion. |
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from soundfix.model.arrays import Floats, Mask
+from soundfix.store.state import Setting
+
+DAYS_KEY = "retention/days"
+HORIZON_KEY = "retention/horizon"
+DELETED_EPOCHS_PREFIX = "retention/epochs/"
+KEPT_PREFIX = "retention/kept/"
+
+EXPIRED = "it is older than the reports that this site keeps, and may repeat one that has been deleted"
+"""Why a report is refused."""
+
+_CLOCK_ERROR_S = 3600.0  # An array's clock that is further out than this says nothing of when it reported.
+
+
+class Horizon(msgspec.Struct, frozen=True):
+    """How far deletion has got."""
+
+    time_s: float = 0.0
+    """A midnight, UTC. The reports that were received before it are deleted."""
+    report_id: int = 0
+    """The first report that is left."""
+    epoch: int = 0
+    """An earlier epoch is deleted, unless the map moved in it or a marked incident rests on it."""
+    began_s: float = 0.0
+    """When the first of the deleted reports was received."""
+
+    def may_have_held(self, times_s: Floats) -> Mask:
+        """Return which of these times, by arrays' clocks, a deleted report may have had."""
+        since_s, until_s = self.began_s - _CLOCK_ERROR_S, self.time_s + _CLOCK_ERROR_S
+        return np.asarray((since_s <= times_s) & (times_s < until_s) & (self.report_id > 0))
+
+
+def decode_horizon(value: bytes | None) -> Horizon:
+    """Return what the setting `HORIZON_KEY` holds."""
+    return msgspec.msgpack.decode(value, type=Horizon) if value else Horizon()
+
+
+def horizon_of(settings: Mapping[str, Setting]) -> Horizon:
+    """Return the horizon in force."""
+    return decode_horizon(settings[HORIZON_KEY].value if HORIZON_KEY in settings else None)
+
+
+def deleted_epochs(settings: Mapping[str, Setting]) -> list[tuple[int, int]]:
+    """Return the first epoch and the stop of each span that these settings delete."""
+    values = (setting.value for key, setting in settings.items() if key.startswith(DELETED_EPOCHS_PREFIX))
+    return [
+        span
+        for value in values
+        if value
+        for span in msgspec.msgpack.decode(value, type=list[tuple[int, int]])
+    ]
