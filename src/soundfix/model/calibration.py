@@ -191,7 +191,7 @@ REGION = np.dtype(
 # Something that happened to an array. Rows are in any order, and only its newest few of each kind are kept.
 CHANGE = np.dtype(
     [
-        ("number", "i8"),  # rises from 1 in the order in which they were recorded
+        ("number", "i8"),  # unique in the site; a calibrator's own rise as it records them
         ("array", "i4"),
         ("what", "i4"),  # a Reason: REBOOTED, CLOCK_STEPPED, MOVED, TURNED or SHARED_NAME
         ("time_s", "f8"),  # site time
@@ -300,6 +300,8 @@ class Frame:
     """Its clocks rest on receipts. Their stated errors outweigh a report's own, and need no margin."""
     reflected_origin_lat_lon: tuple[float, float] | None = None
     """Of an untied map that was laid out from the reflection of mirrored ties. It is no real place."""
+    num_joins: int = 0
+    """Of a stitched frame: how often it has taken in another published frame, and kept its own axes."""
 
     @property
     def is_surveyed(self) -> bool:

@@ -55,20 +55,22 @@ class Numbering:
         """Return a calibration in these numbers, which must include those of `arrays_named` in it."""
         if self._is_roster and len(calibration.arrays) <= len(self.arrays):
             return calibration
-        rows = np.concatenate([calibration.arrays, _unknown(1)], dtype=ARRAY).take(self.arrays, mode="clip")
+        rows = np.concatenate([calibration.arrays, unknown_arrays(1)], dtype=ARRAY).take(
+            self.arrays, mode="clip"
+        )
         return _renumbered(calibration, self._numbers, rows)
 
     def widen(self, calibration: Calibration) -> Calibration:
         """Undo `narrow`. A row that only fills a gap has NO_ROW for its boot."""
         arrays = self.arrays[: len(calibration.arrays)]
-        rows = _unknown(int(arrays.max(initial=-1)) + 1)
+        rows = unknown_arrays(int(arrays.max(initial=-1)) + 1)
         rows[arrays] = calibration.arrays
         return _renumbered(calibration, self.arrays, rows)
 
 
 def arrays_named(calibration: Calibration) -> Ints:
     """Return, rising, the arrays that a calibration has a place, a clock or any other record of."""
-    named = [table["array"] for table in _tables_naming_arrays(calibration).values()]
+    named = [table["array"] for table in tables_naming_arrays(calibration).values()]
     return np.unique(
         np.concatenate([*named, np.array([array for array, _ in calibration.rejected_ties], int)])
     )
@@ -81,23 +83,23 @@ def arrays_known(calibration: Calibration) -> Ints:
     return known if len(known) - len(named) <= _MOST_WAITING else named
 
 
-def _unknown(count: int) -> Table:
+def unknown_arrays(count: int) -> Table:
+    """Return `ARRAY` rows for arrays that no calibrator has heard of."""
     rows = np.zeros(count, ARRAY)
     rows["boot"] = rows["clock"] = rows["placement"] = NO_ROW
     rows["reason"] = Reason.UNLINKED
     return rows
 
 
-def _tables_naming_arrays(calibration: Calibration) -> dict[str, Table]:
+def tables_naming_arrays(calibration: Calibration) -> dict[str, Table]:
+    """Return, by field, those of a calibration's tables that have an `array` column."""
     values = {field.name: getattr(calibration, field.name) for field in dataclasses.fields(calibration)}
     tables = {name: value for name, value in values.items() if isinstance(value, np.ndarray)}
     return {name: table for name, table in tables.items() if "array" in (table.dtype.names or ())}
 
 
 def _renumbered(calibration: Calibration, numbers: Ints, arrays: Table) -> Calibration:
-    tables: dict[str, Any] = {
-        name: table.copy() for name, table in _tables_naming_arrays(calibration).items()
-    }
+    tables: dict[str, Any] = {name: table.copy() for name, table in tables_naming_arrays(calibration).items()}
     for table in tables.values():
         table["array"] = numbers[table["array"]]
     rejected = tuple((int(numbers[array]), cause) for array, cause in calibration.rejected_ties)

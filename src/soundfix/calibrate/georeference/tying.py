@@ -30,10 +30,10 @@ from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
 from soundfix.model.tie import MIRRORED, SWAPPED, Tie, judged
 
-_SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
+SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
 # Ties are judged by the scale that shaded thermometers in a box give, since a looser one would hide wrong
 # ties. Ties that agree overrule it.
-_USUAL_THERMOMETER_ERROR_C = 6.0
+USUAL_THERMOMETER_ERROR_C = 6.0
 _RESTATED_TILT, _RESTATED_SCALE = 1e-3, 1e-4
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
 _RESTATED, _RESTATED_M = 0.15, 5.0
@@ -75,7 +75,7 @@ class Tying:
         left_handed: bool = False,
     ) -> None:
         self._working_map, self._roster, self._thermometer_error_c = working_map, roster, thermometer_error_c
-        self._usual_error_c = min(thermometer_error_c, _USUAL_THERMOMETER_ERROR_C)
+        self._usual_error_c = min(thermometer_error_c, USUAL_THERMOMETER_ERROR_C)
         self._ties: list[Tie] = []
         self._left_handed = left_handed
         self._fitters: dict[int, dict[tuple[int, ...], TieFitter]] = {}
@@ -237,11 +237,11 @@ class Tying:
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = frame_state.published, motion
         stated = replace(stated, scale_sigma=frame_state.scale_sigma, founded_s=frame_state.founded_s)
-        if not (old and old.name) or old.origin_lat_lon != stated.origin_lat_lon or moved_m > _SAME_AXES_M:
+        if not (old and old.name) or old.origin_lat_lon != stated.origin_lat_lon or moved_m > SAME_AXES_M:
             self.last_number += 1
             frame_state.published = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
         else:
-            frame_state.published = replace(stated, name=old.name) if _differ(old, stated) else old
+            frame_state.published = replace(stated, name=old.name) if frames_differ(old, stated) else old
         return frame_state.published
 
 
@@ -271,7 +271,7 @@ def _middle_m(placements: Table) -> tuple[float, float]:
     return x_m, y_m
 
 
-def _differ(old: Frame, new: Frame) -> bool:
+def frames_differ(old: Frame, new: Frame) -> bool:
     """Return whether a frame is worth stating again."""
     scale = max(abs(new.scale_sigma - old.scale_sigma), abs(new.tie_scale - old.tie_scale))
     return (

@@ -24,6 +24,10 @@ class Sim3(Similarity):
     def inverse(self) -> "Sim3":
         return Sim3(1 / self.scale, self.rotation.T, -self.shift_m @ self.rotation / self.scale)
 
+    def after(self, first: "Sim3") -> "Sim3":
+        """Return the change that makes `first`, and then this one."""
+        return Sim3(self.scale * first.scale, self.rotation @ first.rotation, self.apply(first.shift_m))
+
     def placements(self, placements: Table) -> Table:
         moved, flat = placements.copy(), self.scale * self.rotation[:2, :2]
         moved["position_m"] = self.apply(placements["position_m"])

@@ -36,7 +36,9 @@ class Invalidated(NamedTuple):
 def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: History) -> list[Invalidated]:
     """Return what is owed a second look. The changes up to `last_change` have had theirs."""
     head, changes = history.head(), epoch.calibration.changes
-    stop_id, new = head.next_report_id, changes[changes["number"] > last_change]
+    # Each district numbers its own changes, so a new one need not have the highest number.
+    is_new = ~np.isin(changes["number"], earlier.calibration.changes["number"])
+    stop_id, new = head.next_report_id, changes[is_new | (changes["number"] > last_change)]
     new = new[(new["first_id"] != NO_ROW) & (new["what"] != Reason.REBOOTED)]
     # Until a step, a move or a turn was noticed, its array's reports were read wrongly.
     spoiled = [

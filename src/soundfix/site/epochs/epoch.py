@@ -67,11 +67,12 @@ class Epoch:
         return earlier.region_frames[region].name in self.frame_names
 
     def absorbed_since(self, earlier: "Epoch") -> Ints:
-        """Return the arrays that a frame has taken in with its new name, from other frames or from hiding."""
+        """Return the arrays that a frame has taken in since then, from other frames or from hiding."""
         absorbed, now = [np.zeros(0, np.int64)], self._frames_of(self.placed)
+        unchanged = {(frame.name, frame.num_joins) for frame in earlier.calibration.frames}
         for row, frame in enumerate(self.calibration.frames):
             members = self.placed[now == row]
-            if frame.name not in earlier.frame_names and len(
+            if (frame.name, frame.num_joins) not in unchanged and len(
                 known := np.intersect1d(earlier.placed, members)
             ):
                 then = earlier._frames_of(known)
