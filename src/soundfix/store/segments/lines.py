@@ -50,13 +50,17 @@ LINE = np.dtype(
         ("incident", "i8"),  # likewise, or 0
         ("time_us", "i8"),  # by `to_microseconds`, or NO_TIME
         ("published_s", "i8"),  # rounded down
-        ("x", "f4"),  # These four are only good enough to sift by, and are NaN when absent.
+        ("solved_epoch", "i8"),  # or 0
+        ("x", "f4"),  # These five are only good enough to sift by, and are NaN when absent.
         ("y", "f4"),
         ("lat", "f4"),
         ("lon", "f4"),
+        ("semi_major_m", "f4"),
         ("kind", "u4"),  # by `kind_code`
+        ("spelling", "u4"),  # the `code_of` the kind
         ("frame", "u4"),  # by `code_of`
         ("retracted", "?"),
+        ("is_run", "?"),  # whether it has a `sort`
     ],
     align=True,
 )
@@ -94,10 +98,13 @@ def index_rows(first: int, lines: Sequence[Location]) -> Table:
             number_of(at.incident) if at.incident else 0,
             NO_TIME if at.time is None else to_microseconds(at.time),
             int(at.published),
-            *(at.x, at.y, at.lat, at.lon),
+            at.solved_epoch or 0,
+            *(at.x, at.y, at.lat, at.lon, at.ellipse and at.ellipse.semi_major_m),
             kind_code(at.kind),
+            code_of(at.kind),
             code_of(at.frame),
             at.status == "retracted",
+            at.sort is not None,
         )
         for cursor, at in enumerate(lines, first)
     ]
@@ -138,7 +145,8 @@ def _toggle_ids(rows: Table) -> Table:
 
 def _index_data(rows: Table) -> bytes:
     rows = _toggle_ids(join([rows], LINE))
-    rows["x"], rows["y"] = rows["x"].round(), rows["y"].round()
+    for field in ("x", "y", "semi_major_m"):
+        rows[field] = rows[field].round()
     return pack_table(rows, rising=("cursor",))
 
 
