@@ -235,8 +235,7 @@ class Archive(Database):
                 is_wanted = np.append(np.bincount(arrays) > 0, False)
                 sifted = map(sift, itertools.chain(old, new))
                 parts = [rows.compress(is_wanted.take(rows["array"], mode="clip")) for rows in sifted]
-        ids = (rows := join(parts, REPORT))["id"]
-        return rows if (ids[1:] > ids[:-1]).all() else rows.take(np.argsort(ids))
+        return report_blocks.in_order_of_id(parts)
 
     def first_id_since(self, received_s: float, stop_id: int) -> int:
         """Return the id of the first report that is kept of those received from a time on, or `stop_id`."""

@@ -6,6 +6,7 @@ that constant bytes cost nothing. It names its own fields, so fields can be adde
 """
 
 import functools
+import threading
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -19,6 +20,7 @@ _VERSION = b"\x01"
 _LEVEL = 3  # Zstandard's default
 # With fewer rows than this, a plane is too short to pay for an entropy table of its own.
 _MIN_PLANE_ROWS = 256
+_MIN_VIEWED_BYTES = 2**15  # A smaller table is copied sooner than NumPy makes a view of it.
 _LENGTH_BYTES = 4
 _LAYOUTS_KEPT = 64
 
@@ -33,6 +35,19 @@ class OldBlockDamaged(ArchiveDamaged):
     """Only old history is lost: a read of it fails, and every other answer is right."""
 
 
+class _Compressors(threading.local):
+    """Making one takes as long as compressing a small block, so each thread keeps its own."""
+
+    def __init__(self) -> None:
+        self.usual = zstandard.ZstdCompressor(_LEVEL, write_checksum=True)
+        # A plane of measurements repeats nothing but long runs. Seeking short matches costs both time and space.
+        runs_only = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=10, write_checksum=True)
+        self.of_planes = zstandard.ZstdCompressor(compression_params=runs_only)
+
+
+_compressors = _Compressors()
+
+
 class _Layout(msgspec.Struct, array_like=True):
     fields: list[tuple[str, str, tuple[int, ...]]]
     rising: list[str]
@@ -41,7 +56,7 @@ class _Layout(msgspec.Struct, array_like=True):
 
 def seal(value: object) -> bytes:
     """Return a block that holds anything MessagePack can."""
-    return _compress([msgspec.msgpack.encode(value)])
+    return _compress([msgspec.msgpack.encode(value)], _compressors.usual)
 
 
 def unseal(block: bytes, kind: type[_Value]) -> _Value:
@@ -58,15 +73,17 @@ def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = No
     """Return a table as a block. With a `base` of the same fields, only differences from it cost space."""
     types = [(name, table.dtype[name]) for name in table.dtype.names or ()]
     layout = _Layout([(name, kind.base.str, kind.shape) for name, kind in types], list(rising))
-    rows = table.astype(layout.fields)
+    packed = np.dtype(layout.fields)
+    rows = join([table], packed) if table.dtype == packed else table.astype(packed)
     for name in rising:
         bits = rows[name].view(np.uint64)
         bits[1:] = np.diff(bits)
     _toggle(rows, base)
     planes = np.ascontiguousarray(_bytes_of(rows).T)
     header = msgspec.msgpack.encode(layout)
-    body = [plane.tobytes() for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
-    return _compress([len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body])
+    body = [plane.data for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
+    parts: list[bytes | memoryview] = [len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body]
+    return _compress(parts, _compressors.of_planes if rising and len(body) > 1 else _compressors.usual)
 
 
 def unpack_table(block: bytes, base: Table | None = None) -> Table:
@@ -113,7 +130,12 @@ def _rows_of(layout: _Layout, planes: Table, base: Table | None) -> Table:
 
 def join(tables: Sequence[Table], dtype: np.dtype[np.void]) -> Table:
     """Return tables of one type end to end. NumPy's own way compares their fields, which is slower."""
-    return np.frombuffer(bytearray().join(table.tobytes() for table in tables), dtype)
+    return np.frombuffer(bytearray().join(map(_buffer_of, tables)), dtype)
+
+
+def _buffer_of(table: Table) -> bytes | memoryview:
+    is_worth_a_view = table.nbytes >= _MIN_VIEWED_BYTES and table.flags.c_contiguous
+    return table.view(np.uint8).data if is_worth_a_view else table.tobytes()
 
 
 def _bytes_of(rows: Table) -> Table:
@@ -126,8 +148,7 @@ def _toggle(rows: Table, base: Table | None) -> None:
         _bytes_of(rows)[:shared] ^= _bytes_of(base[:shared].astype(rows.dtype))
 
 
-def _compress(parts: Sequence[bytes]) -> bytes:
-    compressor = zstandard.ZstdCompressor(_LEVEL, write_checksum=True)
+def _compress(parts: Sequence[bytes | memoryview], compressor: zstandard.ZstdCompressor) -> bytes:
     stream = compressor.compressobj(size=sum(map(len, parts)))
     pieces = [_VERSION]
     for part in parts:

@@ -163,6 +163,22 @@ def read_blocks(
                 yield reader.table(segment, unit, unpack_reports)
 
 
+def in_order_of_id(parts: list[Table]) -> Table:
+    """Join tables in each of which the ids rise. Only the tiles of one write overlap, and need sorting."""
+    groups, last_id = list[list[Table]](), -1
+    for rows in sorted(filter(len, parts), key=lambda rows: rows["id"][0]):
+        if rows["id"][0] > last_id:
+            groups.append([])
+        groups[-1].append(rows)
+        last_id = max(last_id, rows["id"][-1])
+    joined, start = join([rows for group in groups for rows in group], REPORT), 0
+    for group in groups:
+        rows = joined[start : (start := start + sum(map(len, group)))]
+        if len(group) > 1:
+            rows.view(np.uint8)[:] = rows.take(np.argsort(rows["id"])).view(np.uint8)
+    return joined
+
+
 def with_arrays(reader: BlockReader, arrays: Ints) -> Callable[[Segment, Mask], Mask]:
     """Return what narrows blocks to those that can have a report of these arrays."""
 
