@@ -2,8 +2,8 @@
 
     python -m bench.archive_load --arrays 260000 --seconds 30
 
-Reports are those of a simulated forest, dealt out over more arrays. Lines are made up, with 14 reports each and
-two or three for each event. Only the archive's own work is timed: writing twice a second, and sealing.
+Reports are those of a simulated forest, dealt out over more arrays. Lines are made up, with 14 reports
+each and two or three for each event. Only the archive's own work is timed: two writes a second, and sealing.
 """
 
 import argparse
@@ -61,15 +61,31 @@ class Load:
     def lines(self, now_s):
         state, draw, revisions = self.ledger.state, self.draw, []
         while len(revisions) < self._count(LINES_HZ):
-            first, place_m = state.cursor + len(revisions) + 1, self.places_m[draw.integers(len(self.places_m))]
-            labels = [(f"a{array:06}", 3, seq) for array, seq in draw.integers(0, len(self.places_m), (20, 2)).tolist()]
+            first, place_m = (
+                state.cursor + len(revisions) + 1,
+                self.places_m[draw.integers(len(self.places_m))],
+            )
+            labels = [
+                (f"a{array:06}", 3, seq)
+                for array, seq in draw.integers(0, len(self.places_m), (20, 2)).tolist()
+            ]
             ids, time_s = np.sort(draw.integers(0, 2**18, 20)).tolist(), round(now_s - draw.random(), 4)
             for revision, count in enumerate((9, 18, 20)[: 2 + (draw.random() < 0.2)], 1):
                 x_m, y_m = (place_m + draw.normal(0, 3, 2)).round(2).tolist()
                 line = Location(
-                    **{"event": make_id("e", first), "incident": make_id("i", first), "revision": revision},
-                    **{"epoch": 0, "status": "located", "kind": "gunshot", "frame": "f1", "region": "r1"},
-                    **{"x": x_m, "y": y_m, "z": 1.5, "lat": round(y_m / 111e3, 7), "lon": round(x_m / 111e3, 7)},
+                    event=make_id("e", first),
+                    incident=make_id("i", first),
+                    revision=revision,
+                    epoch=0,
+                    status="located",
+                    kind="gunshot",
+                    frame="f1",
+                    region="r1",
+                    x=x_m,
+                    y=y_m,
+                    z=1.5,
+                    lat=round(y_m / 111e3, 7),
+                    lon=round(x_m / 111e3, 7),
                     ellipse=Ellipse(*draw.uniform((9, 4, 0), (20, 9, 180)).round(1).tolist()),
                     time=time_s,
                     published=now_s,

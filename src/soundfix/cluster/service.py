@@ -47,7 +47,7 @@ from soundfix.site.feed.incidents import Incident
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.leader import Checkpoint
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import read_incident, read_incidents_of_kinds, restate
+from soundfix.store.archive_events import read_incident, read_incidents, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
@@ -56,6 +56,8 @@ from soundfix.store.export import export_reports
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
+from soundfix.store.marks import marked_incidents
+from soundfix.store.outlines import Outlines, find_outlines
 from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.senders import Sender
@@ -329,6 +331,18 @@ class Service(SendersDesk):
         """Return the incidents that have a matching event."""
         await self.until_archived()
         return await self._archiver.search(find_incidents, query, self.regions)
+
+    async def outlines(self, query: Query) -> Outlines:
+        """Return many of the same in outline. The query must have no box."""
+        await self.until_archived()
+        return await self._archiver.search(
+            find_outlines, query, marked_incidents(self._replica.ledger.settings)
+        )
+
+    async def incidents_numbered(self, numbers: list[int]) -> list[StoredIncident]:
+        """Return those of these incidents that are not retracted."""
+        found = await self._archiver.search(read_incidents, numbers)
+        return [each for each in found.values() if each.status != "retracted"]
 
     async def incident_ids(self, query: Query, after_cursor: int) -> list[str]:
         """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""

@@ -18,6 +18,7 @@ from soundfix.model.location import RegionState
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import lines_at, read_incidents
 from soundfix.store.atlas import atlas_of
+from soundfix.store.blocks import join
 from soundfix.store.event_index import (
     TimeWalk,
     in_order_of_time,
@@ -27,11 +28,12 @@ from soundfix.store.event_index import (
     standing,
 )
 from soundfix.store.queries import Line, Page, Query, StoredIncident
-from soundfix.store.segments.lines import FAR_S, code_of, kind_code, to_microseconds
+from soundfix.store.segments.lines import FAR_S, LINE, code_of, kind_code, to_microseconds
 from soundfix.store.sieve import Sieve
 
 _PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18})(?:_([0-9]{1,18}))?")
 _LINES_AN_ITEM = 8  # A page's events, or its incidents, seldom have more lines than this each.
+_LINES_A_LARGE_PAGE = 50_000  # So many take a tenth of a second, for which other searches wait.
 
 _Item = TypeVar("_Item")
 
@@ -59,6 +61,12 @@ def find_incidents(archive: Archive, query: Query, regions: Sequence[RegionState
     return Page([each for each in incidents if each.status != "retracted"], page.next)
 
 
+def find_members(archive: Archive, query: Query) -> tuple[Table, str | None]:
+    """Return the newest lines of the events of a large page of incidents, and the next page."""
+    with archive.snapshot():
+        return _Search(archive, query, ()).members()
+
+
 def list_incidents(archive: Archive, query: Query, after_cursor: int) -> list[str]:
     """Return, oldest first, the ids of all incidents with an event of the query's times and kinds."""
     found = set()
@@ -83,7 +91,7 @@ class _Search:
         """Return the first of what is found."""
         limit = self._query.limit
         taken = list(itertools.islice(found, limit + 1))
-        following = "{}_{}_{}".format(*taken[-2][0][:2], self._cursor) if len(taken) > limit else None
+        following = self._page_after(taken[-2][0]) if len(taken) > limit else None
         return Page([item for _, item in taken[:limit]], following)
 
     def walk(self) -> Iterator[Table]:
@@ -124,6 +132,31 @@ class _Search:
                     inside = (row for row in members[incident] if not self._sieve or self._matching(row))
                     firsts[incident] = next(inside, None)
             yield from ((row, row.incident) for row in _listed(rows) if row == firsts[row.incident])
+
+    def members(self) -> tuple[Table, str | None]:
+        """As `incidents`, for many at once."""
+        batches, count, following = [], 0, None
+        for rows in self.walk():
+            batches.append(rows)
+            if (count := count + len(rows)) > _LINES_A_LARGE_PAGE:
+                # An event's lines often share a time, and must then be on one page.
+                times_us = rows["time_us"]
+                batches[-1] = rows[
+                    : np.flatnonzero(times_us == times_us[_LINES_A_LARGE_PAGE - count])[-1] + 1
+                ]
+                following = self._page_after(*_listed(batches[-1][-1:]))
+                break
+        rows = join(batches, LINE)
+        lines = rows_of_incidents(self._archive, rows["incident"][rows["incident"] > 0])
+        then = in_order_of_time(
+            self._sifted(newest(lines.compress(lines["cursor"] <= self._cursor))), self._query.newest_first
+        )
+        firsts = then.take(np.unique(then["incident"], return_index=True)[1])
+        own = firsts["incident"][np.isin(firsts["cursor"], rows["cursor"]) & (firsts["incident"] > 0)]
+        return (now := newest(lines)).compress(np.isin(now["incident"], own)), following
+
+    def _page_after(self, row: _Row) -> str:
+        return f"{row.time_us}_{row.event}_{self._cursor}"
 
     def _slices(self) -> Iterator[Table]:
         size = _LINES_AN_ITEM * (self._query.limit + 1)

@@ -79,14 +79,14 @@ class Atlas:
             return line
         assert at.solved_epoch is not None and at.frame is not None
         passage = self.passage(at.solved_epoch, at.frame)
-        if passage is None or self._is_lost(at.solved_epoch):
+        if passage is None or self.is_lost(at.solved_epoch):
             return line
         whole = decode_location(line.json)
         if (restated := passage.restate(whole, self._heard_by(whole))) is whole:
             return line
         return Line.of(line.cursor, msgspec.json.encode(restated))
 
-    def _is_lost(self, epoch: int) -> bool:
+    def is_lost(self, epoch: int) -> bool:
         """If an epoch was lost to damage, the one before it may have had other ties.
 
         Retention deletes an epoch only if the last one that it keeps has the same map.

@@ -40,8 +40,10 @@ class _Compressors(threading.local):
 
     def __init__(self) -> None:
         self.usual = zstandard.ZstdCompressor(_LEVEL, write_checksum=True)
-        # A plane of measurements repeats nothing but long runs. Seeking short matches costs both time and space.
-        runs_only = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=10, write_checksum=True)
+        # A plane of measurements repeats nothing but long runs. Seeking short matches costs time and space.
+        runs_only = zstandard.ZstdCompressionParameters.from_level(
+            1, min_match=7, hash_log=10, write_checksum=True
+        )
         self.of_planes = zstandard.ZstdCompressor(compression_params=runs_only)
 
 

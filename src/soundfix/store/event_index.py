@@ -66,13 +66,6 @@ def newest(rows: Table) -> Table:
     return rows.compress(np.diff(rows["event"], append=-1) != 0)
 
 
-def departures(rows: Table) -> tuple[Ints, Table]:
-    """Return the incidents that events left, and the lines by which they did, among `rows_of_events`."""
-    before, after = rows[:-1], rows[1:]
-    left = (before["event"] == after["event"]) & (before["incident"] != after["incident"])
-    return before["incident"][left], after.compress(left)
-
-
 def standing(archive: Archive, rows: Table, cursor: int = END) -> Table:
     """Return those of these lines that were their events' newest at a cursor."""
     last = newest(rows_of_events(archive, rows["event"], cursor))

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from soundfix.model.arrays import Ints
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident, agree
@@ -29,17 +30,22 @@ def heirs_of(archive: Archive, marked: Sequence[str], shown: Sequence[Incident])
 
     Only what can lead to the incidents that are `shown` is followed.
     """
-    numbers, heirs = set(map(number_of, marked)), defaultdict[str, set[str]](set)
-    # An event that has itself come to a shown incident is found from there, however far its time has moved.
-    rows = rows_of_incidents(archive, [number_of(each.incident) for each in shown])
-    present = dict(newest(rows)[["event", "incident"]].tolist())
-    moves = {
-        (former, present[event])
-        for event, former in rows[["event", "incident"]].tolist()
-        if former in numbers
-    }
     times_s = [time_s or 0.0 for each in shown for time_s in (each.first_time, each.last_time)]
-    low_us, high_us = 1e6 * (min(times_s) - _MISDATED_S), 1e6 * (max(times_s) + _MISDATED_S)
+    incidents = np.array([number_of(each.incident) for each in shown])
+    return heirs_among(archive, marked, incidents, min(times_s), max(times_s))
+
+
+def heirs_among(
+    archive: Archive, marked: Sequence[str], shown: Ints, since_s: float, until_s: float
+) -> dict[str, set[str]]:
+    """The same, given the numbers of the shown incidents and the span of their times."""
+    numbers, heirs = list(map(number_of, marked)), defaultdict[str, set[str]](set)
+    # An event that has itself come to a shown incident is found from there, however far its time has moved.
+    last = newest(rows := rows_of_incidents(archive, shown))
+    rows = rows.compress(np.isin(rows["incident"], numbers))
+    present = last["incident"][last["event"].searchsorted(rows["event"])]
+    moves = set(zip(rows["incident"].tolist(), present.tolist(), strict=True))
+    low_us, high_us = 1e6 * (since_s - _MISDATED_S), 1e6 * (until_s + _MISDATED_S)
     near = {
         *incidents_near(archive, numbers, Column.TIME_US, low_us, high_us),
         *(former for former, _ in moves),

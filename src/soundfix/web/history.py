@@ -216,10 +216,17 @@ async def marked_incidents(
     verdicts: Collection[str], request: web.Request, query: Query
 ) -> Page[MarkedIncident]:
     """Return a page of the incidents that have these verdicts, and that the request may be shown."""
-    service, sections = request.app[SERVICE], wanted_sections(request)
-    page = await service.incidents(query)
-    marked = await _marked(service, [each for each in page.items if is_in_any(sections, each)])
-    return Page([each for each in marked if (each.verdict or "none") in verdicts], page.next)
+    page = await request.app[SERVICE].incidents(query)
+    return Page(await shown_incidents(verdicts, request, page.items), page.next)
+
+
+async def shown_incidents(
+    verdicts: Collection[str], request: web.Request, incidents: Sequence[StoredIncident]
+) -> list[MarkedIncident]:
+    """Return the same of some incidents."""
+    sections = wanted_sections(request)
+    marked = await _marked(request.app[SERVICE], [each for each in incidents if is_in_any(sections, each)])
+    return [each for each in marked if (each.verdict or "none") in verdicts]
 
 
 _Rows = Callable[[Query], Awaitable[Page[Row]]]

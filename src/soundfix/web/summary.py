@@ -1,13 +1,16 @@
 """`GET /v1/summary`: the incidents of a span, counted."""
 
+import asyncio
 import dataclasses
+from collections.abc import Collection
 
 from aiohttp import web
 
 from soundfix.model.errors import InputError
+from soundfix.store.queries import Query
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
-from soundfix.web.history import BY_VERDICT, marked_incidents
+from soundfix.web.history import BY_VERDICT, marked_incidents, shown_incidents
 from soundfix.web.sections import LOCALE, wanted_sections
 from soundfix.web.tally import VERDICTS, Summary, Tally
 
@@ -35,10 +38,32 @@ async def get_summary(request: web.Request) -> web.Response:
     if query.until_s is None:
         # Otherwise the count would go on for as long as a busy site keeps adding incidents.
         query = dataclasses.replace(query, until_s=request.app[SERVICE].now_s())
-    while True:
-        page = await marked_incidents(verdicts, request, query)
-        for incident in page.items:
-            tally.add(incident, incident.verdict or "none")
-        if page.next is None:
-            return reply(tally.summary())
-        query = dataclasses.replace(query, page=page.next)
+    count_page = _count_outlines if query.bbox is None else _count_incidents
+    while page := await count_page(request, query, verdicts, tally):
+        query = dataclasses.replace(query, page=page)
+    return reply(tally.summary())
+
+
+async def _count_incidents(
+    request: web.Request, query: Query, verdicts: Collection[str], tally: Tally
+) -> str | None:
+    page = await marked_incidents(verdicts, request, query)
+    tally.add(page.items, [each.verdict or "none" for each in page.items])
+    return page.next
+
+
+async def _count_outlines(
+    request: web.Request, query: Query, verdicts: Collection[str], tally: Tally
+) -> str | None:
+    """Only the incidents whose outlines leave a doubt are read."""
+    service = request.app[SERVICE]
+    outlines = await service.outlines(query)
+    doubtful = outlines.others
+    if "none" in verdicts:
+        doubtful += await asyncio.to_thread(tally.add_outlines, outlines, bool(wanted_sections(request)))
+    doubtful.sort()
+    for start in range(0, len(doubtful), _PAGE):
+        incidents = await service.incidents_numbered(doubtful[start : start + _PAGE])
+        shown = await shown_incidents(verdicts, request, incidents)
+        tally.add(shown, [each.verdict or "none" for each in shown])
+    return outlines.next

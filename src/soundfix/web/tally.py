@@ -1,19 +1,23 @@
 """Counts incidents by section, hour of the day and verdict, and finds where they gather."""
 
-import math
+import heapq
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 import shapely
 
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.sections import Section
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.outlines import Outlines, exact_outlines
 
 VERDICTS = ("confirmed", "false", "seen", "none")
 _MOST_HOT_SPOTS = 1000  # more than a map can show apart
+_MINUTE_S = 60  # Every time zone's hours begin on a whole minute.
 
 Counts = dict[str, int]
 """Incidents by verdict."""
@@ -52,7 +56,7 @@ class Summary(msgspec.Struct, kw_only=True):
 
 
 class Tally:
-    """Takes incidents one at a time, so that a year of them needs no memory."""
+    """Takes incidents a page at a time, so that a year of them needs no memory."""
 
     def __init__(
         self,
@@ -76,47 +80,96 @@ class Tally:
             cell_m=cell_m,
             hot_spots=[],
         )
-        shapely.prepare([section.outline for section in sections])
+        self._edges = shapely.boundary([section.outline for section in sections])
+        shapely.prepare(self._edges)
 
-    def add(self, incident: Incident, verdict: str) -> None:
-        """Count one. An incident that began before the span counts in the span's first hour."""
-        summary = self._summary
-        hour = self._locale.time_of(max(incident.first_time or 0.0, summary.since or 0.0)).hour
-        groups = summary.verdicts, summary.kinds[incident.kind or "other"], summary.hours[hour]
-        for counts in (*groups, *self._areas(incident)):
-            counts[verdict] += 1
-        if verdict != "false" and incident.ellipse and incident.ellipse.semi_major_m <= summary.cell_m:
-            self._cells[self._cell(incident)] += 1
+    def add(self, incidents: Sequence[Incident], verdicts: Sequence[str]) -> None:
+        """Count some incidents, each under its verdict."""
+        rows, names, *_ = exact_outlines(incidents)
+        for verdict in dict.fromkeys(verdicts):
+            self._count(rows.compress([each == verdict for each in verdicts]), names, verdict)
+
+    def add_outlines(self, outlines: Outlines, only_sections: bool) -> list[int]:
+        """Count unmarked incidents, and return those whose bounds leave a doubt where they count.
+
+        With `only_sections`, one whose ellipse reaches no section is not counted.
+        """
+        rows, cell_m = outlines.rows, self._summary.cell_m
+        least_m, most_m = rows["semi_major_m"].T
+        spans_cells = np.ptp(self._cells_of(rows), axis=2).any(axis=0)
+        doubtful = (least_m <= cell_m) & ((most_m > cell_m) | spans_cells)
+        radius_deg = np.hypot(np.ptp(rows["lon"], axis=1), np.ptp(rows["lat"], axis=1)) / 2
+        doubtful |= self._near_an_edge(rows, radius_deg)
+        counted = ~doubtful
+        if only_sections:
+            outside = self._areas(rows)[-1][1]
+            reach_deg = most_m / METRES_A_DEGREE / np.cos(np.radians(rows["lat"][:, 0]))
+            doubtful |= outside & self._near_an_edge(rows, radius_deg + 2 * reach_deg)
+            counted &= ~outside
+        self._count(rows.compress(counted), outlines.names, "none")
+        return list(map(int, rows["incident"][doubtful]))
 
     def summary(self) -> Summary:
         """Return the counts so far."""
+        busiest = heapq.nsmallest(_MOST_HOT_SPOTS, self._cells.items(), lambda each: (-each[1], each[0][1:]))
         spots = [
             HotSpot(incidents=count, frame=frame, x=east, y=north)
             if frame
             else HotSpot(incidents=count, lat=round(north, 6), lon=round(east, 6))
-            for (frame, east, north), count in self._cells.most_common(_MOST_HOT_SPOTS)
+            for (frame, east, north), count in busiest
         ]
         return msgspec.structs.replace(self._summary, hot_spots=spots)
 
-    def _areas(self, incident: Incident) -> list[Counts]:
-        if incident.lat is None or incident.lon is None:
-            return [self._summary.unplaced]
-        own = [
-            each for each in self._sections if shapely.intersects_xy(each.outline, incident.lon, incident.lat)
-        ]
-        return [self._summary.sections[section.name] for section in own] or [self._summary.outside]
+    def _count(self, rows: Table, names: dict[int, str | None], verdict: str) -> None:
+        """An incident that began before the span counts in the span's first hour."""
+        summary = self._summary
+        summary.verdicts[verdict] += len(rows)
+        for kind, count in _counted(rows["kind"]):
+            summary.kinds[names[kind] or "other"][verdict] += count
+        for minute, count in _counted(rows["first_time_s"].clip(summary.since or 0.0) // _MINUTE_S):
+            summary.hours[self._locale.time_of(minute * _MINUTE_S).hour][verdict] += count
+        for counts, inside in self._areas(rows):
+            counts[verdict] += int(inside.sum())
+        if verdict != "false":
+            rows = rows.compress(rows["semi_major_m"][:, 0] <= summary.cell_m)
+            frames = map(names.get, np.where(np.isnan(rows["lat"][:, 0]), rows["frame"], 0).tolist())
+            self._cells.update(zip(frames, *self._cells_of(rows)[:, :, 0].tolist(), strict=True))
 
-    def _cell(self, incident: Incident) -> tuple[str | None, float, float]:
+    def _areas(self, rows: Table) -> list[tuple[Counts, Mask]]:
+        """Return each area's counts, and which incidents lie in it. The last is outside all sections."""
+        lon, lat = rows["lon"].mean(axis=1), rows["lat"].mean(axis=1)
+        areas = [
+            (self._summary.sections[each.name], shapely.intersects_xy(each.outline, lon, lat))
+            for each in self._sections
+        ]
+        areas.append((self._summary.unplaced, np.isnan(lat)))
+        return [*areas, (self._summary.outside, ~np.logical_or.reduce([inside for _, inside in areas]))]
+
+    def _near_an_edge(self, rows: Table, distances_deg: Floats) -> Mask:
+        near, placed = (
+            np.zeros(len(rows), np.bool_),
+            np.flatnonzero(~np.isnan(distances_deg) & bool(self._sections)),
+        )
+        points = shapely.points(rows["lon"][placed].mean(axis=1), rows["lat"][placed].mean(axis=1))
+        for edge in self._edges:
+            near[placed] |= shapely.dwithin(edge, points, distances_deg[placed])
+        return near
+
+    def _cells_of(self, rows: Table) -> Floats:
+        """Return (2, n, 2): east and north of the centres of the squares that have each outline's corners."""
         cell_m = self._summary.cell_m
-        if incident.lat is None or incident.lon is None:
-            return incident.frame, _centre(incident.x or 0.0, cell_m), _centre(incident.y or 0.0, cell_m)
-        lat = _centre(incident.lat, cell_deg := cell_m / METRES_A_DEGREE)
-        return None, _centre(incident.lon, cell_deg / math.cos(math.radians(lat))), lat
+        lat = _centre(rows["lat"], cell_deg := cell_m / METRES_A_DEGREE)
+        in_degrees = _centre(rows["lon"], cell_deg / np.cos(np.radians(lat))), lat
+        return np.where(np.isnan(lat), (_centre(rows["x"], cell_m), _centre(rows["y"], cell_m)), in_degrees)
+
+
+def _counted(values: Ints) -> list[tuple[int, int]]:
+    return list(zip(*(each.tolist() for each in np.unique(values, return_counts=True)), strict=True))
 
 
 def _none() -> Counts:
     return dict.fromkeys(VERDICTS, 0)
 
 
-def _centre(value: float, step: float) -> float:
+def _centre(value: Floats, step: Floats | float) -> Floats:
     return (value // step + 0.5) * step
