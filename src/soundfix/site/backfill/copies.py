@@ -11,6 +11,7 @@ import math
 from collections import deque
 from collections.abc import Iterator
 from functools import cache
+from itertools import compress
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -96,6 +97,8 @@ def find_copies(
 
     step_s = _largest_step_s(calibration, since_s, until_s)
     events = _bangs_between(history, since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
+    if not (events := _near_holders(events, report_ids)):
+        return []
     points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
     near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
     near |= _pairs_across_steps(events, points, step_s)
@@ -131,6 +134,14 @@ def find_copies(
 def _bangs_between(history: History, since_s: float, until_s: float) -> list[Revision]:
     events = history.events_between(since_s, until_s)
     return [each.outline() for each in events if each.location.status == "located" and not each.location.sort]
+
+
+def _near_holders(events: list[Revision], report_ids: set[int]) -> list[Revision]:
+    """Return the events that hold any of some reports, those that may be copies, and their neighbours."""
+    holds = [not report_ids.isdisjoint(each.report_ids) for each in events]
+    places_m = np.reshape([(each.location.x, each.location.y) for each in events], (-1, 2))
+    apart_m, _ = KDTree(places_m[holds]).query(places_m, p=np.inf, distance_upper_bound=2 * _NEAR_M)
+    return list(compress(events, np.isfinite(apart_m)))
 
 
 def _pairs_by_receipt(history: History, events: list[Revision]) -> Iterator[tuple[Revision, Revision]]:

@@ -79,7 +79,8 @@ def postdated(reports: Table, clocks: Table, rows: Ints, time_s: Floats, history
     is given the benefit of that doubt, and one from just after a reboot is not.
     """
     ahead_s = time_s - reports["received_s"]
-    found = np.asarray(ahead_s > _STEERED_S + reading_error_s(reports, clocks, rows))
+    found = np.asarray(ahead_s > _STEERED_S)
+    found[found] = ahead_s[found] > _STEERED_S + reading_error_s(reports[found], clocks, rows[found])
     chosen = np.flatnonzero(found)
     stretches = reports["received_s"][chosen] // LATER_S[-1]
     for stretch in np.unique(stretches):

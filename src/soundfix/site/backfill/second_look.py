@@ -27,7 +27,8 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.listeners import silent_listeners
-from soundfix.site.backfill.past_calibration import as_of, postdated, read_past, shown_at
+from soundfix.site.backfill.past_calibration import as_of, postdated, read_past, reading_error_s, shown_at
+from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from soundfix.site.backfill.unread_reports import Doubt, find_doubts
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
@@ -46,6 +47,8 @@ _WHOLE_WINDOW_SHARE = 0.6  # with more missed, finding the few reports far from 
 # An event with this many reports gains little from more. A report is one more if it is this near in
 # time, which allows for a saw's late onset, and its direction's cosine is this high.
 _AMPLE_REPORTS, _FIT_S, _FIT_COSINE = 6, 0.12, 0.93
+_LEAST_LEVEL_COSINE = 0.7  # of an elevation; the bearing of a steeper direction says little
+_SURE_HEADING_RAD = 0.1  # nor does that of an array whose heading has a larger sigma
 # A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
 VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
@@ -143,7 +146,7 @@ def look_again(
         misread = wanted & past.held_since_a_change()
         wanted[wanted] = ~past.fit_located(wanted)
         new = np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
-        wanted = misread | wanted & (new | past.held())
+        wanted = misread | wanted & (new | past.held)
     return _parcels(past.sounds_among_all(wanted), past.reports)
 
 
@@ -158,7 +161,7 @@ def look_round(
     window = Window(own_ids[:0], known_ids, line.time - BEFORE_S, line.time + BEFORE_S + AFTER_S)
     past = _Past(history, calibration, window, np.zeros(1, bool), workers)
     ids, arrays = past.reports["id"], read_reports(event.report_ids, history)["array"]
-    chosen = np.where(np.isin(ids, own_ids), np.isin(ids, good_ids), ~past.held()) & past.near_arrays(arrays)
+    chosen = np.where(np.isin(ids, own_ids), np.isin(ids, good_ids), ~past.held) & past.near_arrays(arrays)
     for _, then in history.calibrations(line.solved_epoch or 0, (line.solved_epoch or 0) + 1):
         if (
             len(passage := Passage(EpochPlacements(then), line.frame or "", EpochPlacements(calibration)))
@@ -227,21 +230,19 @@ class _Past:
         """Return which of some reports fit an event that is well located already."""
         (sources, events), calibration = self._sources(), self._epoch.calibration
         points, fits = self._points[chosen], np.zeros(chosen.sum(), bool)
-        pairs = KDTree(points / _WHOLE_BOX).sparse_distance_matrix(
-            KDTree(sources / _WHOLE_BOX), 1.0, p=np.inf, output_type="ndarray"
-        )
-        paths, placements = sources[pairs["j"]] - points[pairs["i"]], self._placements[chosen][pairs["i"]]
+        report, source = _pairs(points, sources, _WHOLE_BOX)
+        paths, placements = sources[source] - points[report], self._placements[chosen][report]
         half_ranges = np.hypot(paths[:, 0], paths[:, 1])
         speed_mps = calibration.regions["speed_mps"][calibration.placements["region"][placements]]
         timely = np.abs(paths[:, 2] + half_ranges * self._half_range_m / speed_mps) < _FIT_S
-        toward = self._toward(chosen)[pairs["i"], :2]
+        toward = self._toward(chosen)[report, :2]
         aligned = np.vecdot(toward, paths[:, :2]) >= _FIT_COSINE * half_ranges * np.hypot(*toward.T)
         # A report that fits one event while another holds it shows a sound that came out double.
         holders = np.array(
             [self._holders.get(each, NO_ROW) for each in self.reports["id"][chosen].tolist()], np.int64
         )
-        rightful = (holders[pairs["i"]] == NO_ROW) | (holders[pairs["i"]] == events[pairs["j"]])
-        fits[pairs["i"][timely & aligned & rightful]] = True
+        rightful = (holders[report] == NO_ROW) | (holders[report] == events[source])
+        fits[report[timely & aligned & rightful]] = True
         return fits
 
     def held_since_a_change(self) -> Mask:
@@ -252,10 +253,11 @@ class _Past:
         first_ids = np.full(len(self._epoch.calibration.arrays), np.inf)
         np.minimum.at(first_ids, changes["array"], changes["first_id"])
         changed: Mask = reports["id"] >= first_ids[reports["array"]]
-        return changed & np.isin(reports["id"], list(self._holders)) if changed.any() else changed
+        return changed & self.held if changed.any() else changed
 
+    @cached_property
     def held(self) -> Mask:
-        """Return the reports that a located event holds."""
+        """The reports that a located event holds."""
         return np.isin(self.reports["id"], list(self._holders))
 
     def near_arrays(self, arrays: Ints) -> Mask:
@@ -266,20 +268,43 @@ class _Past:
 
     def sounds_among_free(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that wanted reports make with near ones that no event holds."""
-        free = ~self.held()
-        sources = self._points[wanted] + self._toward(wanted) * (
-            _SOURCE_HALF_RANGES,
-            _SOURCE_HALF_RANGES,
-            0.0,
-        )
+        free, own = ~self.held, np.flatnonzero(wanted)
+        sources = self._points[own] + self._toward(wanted) * (_SOURCE_HALF_RANGES, _SOURCE_HALF_RANGES, 0.0)
         free[free] = _near(self._points[free], sources, _SOURCE_BOX)
-        return self.sounds_with(free, wanted)
+        return self.sounds_with(free & self._of_use(wanted, sources, free | wanted), wanted)
+
+    def _of_use(self, wanted: Mask, sources: Floats, near: Mask) -> Mask:
+        """Return the near reports that may bear on wanted ones. Round a backlog, that is all of them."""
+        rows = np.flatnonzero(near)
+        source, other = _pairs(sources, self._points[rows], _SOURCE_BOX)
+        is_wanted, own = wanted[rows], np.flatnonzero(wanted[rows])
+        in_backlog = np.bincount(source, is_wanted[other] - _STRAGGLER_SHARE, len(own))[source] >= 0
+        of_use = wanted.copy()
+        of_use[rows[other[in_backlog]]] = True
+        source, other = source[~in_backlog], other[~in_backlog]
+        of_use[rows[other[could_share_sound(self._arrivals(near), own[source], other)]]] = True
+        return of_use
+
+    def _arrivals(self, chosen: Mask) -> Arrivals:
+        calibration, reports = self._epoch.calibration, self.reports.compress(chosen)
+        level, placements = self._toward(chosen)[:, :2], self._placements[chosen]
+        length = np.hypot(*level.T)
+        aimed = (reports["reliability"] > 0) & (length > _LEAST_LEVEL_COSINE)
+        aimed &= calibration.placements["heading_sigma_rad"][placements] < _SURE_HEADING_RAD
+        return Arrivals(
+            self._epoch.ground_m[placements],
+            self._points[chosen, 2],
+            reading_error_s(reports, calibration.clocks, self._clocks[chosen]),
+            level / np.where(aimed, length, np.nan)[:, None],
+        )
 
     def sounds_among_all(self, wanted: Mask) -> list[Proposal]:
         """Return the sounds that hold a wanted report.
 
         An event is not broken up on the word of vague clocks, unless those of its own time were vaguer.
         """
+        if not wanted.any():
+            return []
         near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
         whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
         near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
@@ -375,7 +400,7 @@ def _heard_around(history: History, window: Window, epoch: Epoch) -> Table:
         stop_id = int(window.known_ids.max()) + 1
         late = history.reports_showing(spans_s, first_id_since(history, window.since_s, stop_id), stop_id)
         reports = joined(reports, late.compress(~np.isin(late["id"], reports["id"])))
-    if len(unfiled := np.setdiff1d(window.known_ids, reports["id"])):
+    if len(unfiled := np.sort(window.known_ids[~np.isin(window.known_ids, reports["id"])])):
         reports = joined(reports, read_reports(unfiled.tolist(), history))
     return reports
 
@@ -393,6 +418,12 @@ def _shown_by_absent(reports: Table, window: Window, epoch: Epoch) -> Floats:
     since_s, until_s = since_s[order], np.maximum.accumulate(until_s[order])
     apart = np.append(True, since_s[1:] > until_s[:-1])[: len(order)]
     return np.column_stack([since_s[apart], until_s[np.roll(apart, -1)]])
+
+
+def _pairs(ones: Floats, others: Floats, box: tuple[float, float, float]) -> tuple[Ints, Ints]:
+    """Return the rows of all pairs of points (n, 3) of which each lies in the box round the other."""
+    pairs = KDTree(ones / box).sparse_distance_matrix(KDTree(others / box), 1.0, np.inf, "ndarray")
+    return pairs["i"], pairs["j"]
 
 
 def _near(points: Floats, centres: Floats, box: tuple[float, float, float]) -> Mask:

@@ -1,0 +1,57 @@
+"""A late report among prompt ones costs little, and still completes its sound."""
+
+import numpy as np
+
+from soundfix.site.backfill import second_look
+from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
+from tests.locate.forest import START_S, hear
+from tests.site.stage import GROVE, Stage, shots
+
+PAIRS = 20_000
+ONES, OTHERS = np.arange(PAIRS), np.arange(PAIRS, 2 * PAIRS)
+
+
+def arrivals_from_the_origin(rng):
+    ground_m = rng.uniform(-900, 900, (2 * PAIRS, 2))
+    bearing_rad = np.arctan2(-ground_m[:, 1], -ground_m[:, 0]) + rng.normal(0, 0.08, 2 * PAIRS)
+    time_s = np.hypot(*ground_m.T) / 350 + rng.exponential(0.02, 2 * PAIRS)
+    bearing = np.column_stack([np.cos(bearing_rad), np.sin(bearing_rad)])
+    return Arrivals(ground_m, time_s, np.zeros(2 * PAIRS), bearing)
+
+
+def test_reports_of_one_sound_pass_with_or_without_bearings():
+    arrivals = arrivals_from_the_origin(np.random.default_rng(1))
+    assert could_share_sound(arrivals, ONES, OTHERS).mean() > 0.999
+    arrivals.bearing[ONES] = np.nan
+    assert could_share_sound(arrivals, ONES, OTHERS).all()
+
+
+def test_most_unrelated_reports_fail_unless_their_clocks_are_vague():
+    rng = np.random.default_rng(2)
+    arrivals = arrivals_from_the_origin(rng)._replace(time_s=rng.uniform(0, 6, 2 * PAIRS))
+    unrelated = arrivals._replace(bearing=rng.permutation(arrivals.bearing))
+    assert could_share_sound(unrelated, ONES, OTHERS).mean() < 0.25
+    assert could_share_sound(arrivals._replace(error_s=np.full(2 * PAIRS, 6.0)), ONES, OTHERS).mean() > 0.999
+
+
+def test_a_straggler_completes_its_sound_and_few_strays_are_associated_with_it(monkeypatch):
+    rng, sizes, associate = np.random.default_rng(3), [], second_look.associate_in_slices
+    sound = hear(GROVE, 120.0, -350.0, 20.0, 3)
+    sound["received_s"][-1] += 15.0
+    strays = np.repeat(shots(0.0, count=1), 400)
+    strays["array"], bearing_rad = rng.integers(0, 49, 400), rng.uniform(0, 2 * np.pi, 400)
+    strays["doa"] = np.column_stack([np.cos(bearing_rad), np.sin(bearing_rad), np.zeros(400)])
+    strays["array_time_s"] = START_S + rng.uniform(0, 40, 400)
+    strays["received_s"] = strays["array_time_s"] + 0.1
+
+    def counted(reports, *arguments, **options):
+        sizes.append(len(reports))
+        return associate(reports, *arguments, **options)
+
+    monkeypatch.setattr(second_look, "associate_in_slices", counted)
+    stage = Stage(sound, strays)
+    stage.until(34)
+    assert 20.0 not in stage.times_s()
+    stage.until(80)
+    assert 20.0 in stage.times_s()
+    assert sizes[0] - len(sound) < np.sum(np.abs(strays["array_time_s"] - START_S - 21) < 3) / 4
