@@ -1,7 +1,8 @@
 """The core of one site: reports and calibrations go in, and batches of the feed come out.
 
 Every node runs one, which locates the parts that it holds and answers the leader's calls. Only the
-leader's makes batches. It has no sockets, disks or clocks: a node and a replay drive it alike.
+leader's makes batches, and one that is not needed as a standby may rest.
+ It has no sockets, disks or clocks: a node and a replay drive it alike.
 """
 
 import math
@@ -33,6 +34,7 @@ from soundfix.site.health.deafness import Deafness
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.health.regions import Regions
 from soundfix.site.leader import Guidance, Leader
+from soundfix.site.parts.duty import Duty
 from soundfix.site.parts.parts import CUT_SHORT_S, Parts, part_of
 from soundfix.site.speaker import MEMORY_S, Answer, Call, Progress, Speaker
 from soundfix.site.storage.history import Batch, History
@@ -41,6 +43,11 @@ from soundfix.site.storage.labels import Labels
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.
 _REREAD_S = 10.0
+# A core that has rested and must lead at once reads this much. One that is to stand by reads as far back
+# as a locator remembers saws and known spots, but within the next bounds only about half a second's work.
+_REPLAY_S = 6.0
+_STANDBY_REPLAY_S = (4.0, 30.0)
+_STANDBY_REPLAY_REPORTS = 20_000
 _CHORES_S = 1.0
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_REPORTS = np.zeros(0, REPORT)
@@ -100,7 +107,10 @@ class Site:
         self._speaker = Speaker(self._parts.name)
         self.outbox: list[tuple[str, Call | Answer]] = []
         """For other nodes' cores, each with its node. The caller empties it."""
-        recent = _recent_past(history, head.next_report_id)
+        self.is_spare = False
+        """Whether enough other cores stand by to take over from the leader. The caller sets it."""
+        self._duty = Duty()
+        recent = _recent_past(history, head.next_report_id, _REREAD_S)
         self._unread = [recent]
         self._whole_from_s = float(recent["received_s"][0]) + CUT_SHORT_S if len(recent) else -math.inf
         self._heard_s = -math.inf
@@ -177,6 +187,7 @@ class Site:
         """Continue the feed from where history says it ends."""
         self._follow_leader()
         self._speaker.call = None
+        self._resume(_REPLAY_S)
         for proposals in self._parts.step(self._take_unread(), self._heard_s):
             self._speak(proposals, self._heard_s)
         self._leader = Leader(
@@ -207,6 +218,7 @@ class Site:
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s
             self._follow_leader()
+        self._rest_or_resume(now_s)
         read_s, reports = self._heard_s, self._take_unread()
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
@@ -225,6 +237,27 @@ class Site:
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s) if leader else None
+
+    def _rest_or_resume(self, now_s: float) -> None:
+        # The leader chooses the standbys of a site in several parts.
+        needed = bool(self._leader or self.call or len(self._parts) > 1 or not self.is_spare)
+        may_rest = self._duty.may_rest(now_s, self.next_report_id, needed=needed)
+        if may_rest and not self._parts.resting:
+            self._parts.rest()
+            self._speaker = Speaker(self._parts.name)
+        elif self._parts.resting and not may_rest:
+            self._resume(
+                float(np.clip(_STANDBY_REPLAY_REPORTS / (self._duty.load_hz + 1), *_STANDBY_REPLAY_S))
+            )
+
+    def _resume(self, span_s: float) -> None:
+        """If it is resting, find the open tracks again from the last reports that it has taken note of."""
+        if not self._parts.resting:
+            return
+        recent = _recent_past(self._history, self.next_report_id - sum(map(len, self._unread)), span_s)
+        self._parts.resume(float(recent["received_s"].min(initial=self._heard_s)))
+        for proposals in self._parts.step(recent, self._heard_s):
+            self._speak(proposals, self._heard_s)
 
     def _follow_leader(self) -> None:
         self._published.follow()
@@ -324,7 +357,7 @@ class Site:
             )
         else:
             self._published.age()
-            if self._speaker.has_tracks or self._parts.crews:
+            if self._speaker.has_tracks or self._parts.crews or self._parts.resting:
                 self._published.recall(self._heard_s)
 
 
@@ -332,11 +365,11 @@ def _guidance(checkpoint: bytes | None) -> Guidance:
     return msgspec.msgpack.decode(checkpoint, type=Guidance) if checkpoint else Guidance()
 
 
-def _recent_past(history: History, stop_id: int) -> Table:
-    """Return the reports received in the _REREAD_S up to the newest."""
+def _recent_past(history: History, stop_id: int, span_s: float) -> Table:
+    """Return the reports received in this span up to the newest."""
     newest = history.reports_by_id(max(0, stop_id - 1), stop_id)
     if not len(newest):
         return newest
-    since_s = float(newest["received_s"][0]) - _REREAD_S
-    around = history.reports_around(since_s, since_s + 2 * _REREAD_S)
+    since_s = float(newest["received_s"][0]) - span_s
+    around = history.reports_around(since_s, since_s + 2 * span_s)
     return around[(around["received_s"] >= since_s) & (around["id"] < stop_id)]

@@ -34,7 +34,7 @@ from soundfix.cluster.tasks import running
 from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
+from soundfix.store.records import LEADER, PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
 
 # A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
@@ -50,6 +50,8 @@ _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 _LOOK_EVERY_S = 0.05
 # Nobody waits for a standby, and waking it costs more than a few reports do.
 _STANDBY_GAP_S = 0.05
+# A node whose core rests claims the leader's seat this much later, by when a standby's claim has landed.
+_RESTING_WAIT_S = 0.25
 # The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
 _COPY_WAIT_S = 1.0
 
@@ -200,6 +202,7 @@ class CoreRole:
         self.has_run = True
         if isinstance(message, Pulse):
             self._read_id, self._pulse = message.next_report_id, message
+            self._presence.unready_s[LEADER] = _RESTING_WAIT_S if message.resting else 0.0
             for cause, count in message.ignored.items():
                 self._metrics.ignored.labels(cause).inc(count)
         elif isinstance(message, Letter) and self._post:
@@ -278,7 +281,8 @@ class CoreRole:
         health = self._presence.peers.health(time.monotonic())
         peers = [node.name for node in health if node.alive and node.name != self._presence.name]
         offset_s, unreached = self._presence.peers.offset_s, self._post.unreached() if self._post else []
-        return Status(offset_s, stored.next_report_id, stored.stored_epoch, peers, unreached)
+        is_spare = self._presence.peers.is_spare(self._presence.holds, time.monotonic())
+        return Status(offset_s, stored.next_report_id, stored.stored_epoch, peers, unreached, is_spare)
 
     def _send_status(self) -> None:
         if self._worker:

@@ -1,4 +1,4 @@
-"""The child process that runs the site's core, as leader or as hot standby."""
+"""The child process that runs the site's core, which leads, stands by or rests."""
 
 import contextlib
 import gc
@@ -109,9 +109,9 @@ class CoreHost:
             replies.append(Decided(self._term, list(encode_steps(batch)), time.monotonic() - started_s))
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
-            parts, next_id = self._parts, self._site.next_report_id
+            parts, next_id, num_held = self._parts, self._site.next_report_id, len(self._parts.whole_from_s)
             replies.append(
-                Pulse(next_id, len(parts), parts.take_ignored(), len(parts.whole_from_s), self.speaking)
+                Pulse(next_id, len(parts), parts.take_ignored(), num_held, self.speaking, parts.resting)
             )
         return replies
 
@@ -129,6 +129,7 @@ class CoreHost:
                 self._history.reports.forget(message.archived_id)
                 self._status, self._parts.peers = message, message.peers
                 self._parts.unreached = message.unreached
+                self._site.is_spare = message.is_spare
             case Spare():
                 self._take(Exclude(message.applied_to(self._history.withdrawals), self._absent))
             case Exclude():

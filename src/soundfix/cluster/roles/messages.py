@@ -36,6 +36,8 @@ class Status(_Message):
     """The other nodes that are alive."""
     unreached: list[str] = []
     """Those of them that this node's letters do not get to."""
+    is_spare: bool = False
+    """Whether enough other cores stand by to take over from the leader."""
 
 
 class Exclude(_Message):
@@ -131,6 +133,8 @@ class Pulse(_Message):
     num_held: int = 0
     speaking: bool = False
     """Whether the leader is waiting for its proposals."""
+    resting: bool = False
+    """Whether it would have to read the last seconds again before it could lead."""
 
 
 class Letter(_Message):

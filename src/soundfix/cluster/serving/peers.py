@@ -10,9 +10,11 @@ from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from soundfix.store.records import Beat, SeatName
+from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName
 
 ALIVE_S = 3.0
+# A silent standby is replaced after this long, so that the new one is ready before a killed node is back.
+_RELIED_ON_S = ALIVE_S / 2
 _FORGET_S = 24 * 3600.0
 # Longer than a pause or a restart.
 _GONE_S = 20.0
@@ -90,6 +92,16 @@ class Peers:
         """Return whether another node could take the seat."""
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
+    def is_spare(self, holds: Collection[SeatName], now_s: float) -> bool:
+        """Return whether enough other nodes come before this one, which has these seats, to lead or stand by.
+
+        Enough is a majority, so one of them outlasts any loss that the log does. The calibrator's comes last.
+        """
+        own = _rank(self._name, holds)
+        beats = [peer.beat for peer in self._others(now_s) if now_s - peer.heard_s < _RELIED_ON_S]
+        ranks = [_rank(beat.node, beat.holds) for beat in beats if LEADER in beat.able]
+        return sum(rank < own for rank in ranks) > max(self._num_replicas // 2, 1)
+
     def most_lag(self, by_s: float) -> bool:
         """Return whether most running nodes' beats trail this one's by so long, as they do when far behind.
 
@@ -166,3 +178,7 @@ class Peers:
             for name, peer in self._peers.items()
             if name != self._name and now_s - peer.heard_s < ALIVE_S
         ]
+
+
+def _rank(name: str, holds: Collection[SeatName]) -> tuple[bool, bool, str]:
+    return LEADER not in holds, CALIBRATOR in holds, name

@@ -151,7 +151,8 @@ class SeatKeeper:
             if not (vacant and presence.current and presence.able[self._name]()):
                 due_since_s = now_s
                 continue
-            if not self._is_better_elsewhere() or now_s - due_since_s > manners.deference_s:
+            deference_s = manners.deference_s if self._is_better_elsewhere() else 0.0
+            if now_s - due_since_s >= max(deference_s, presence.unready_s.get(self._name, 0.0)):
                 return
 
     def _patience_left_s(self) -> float:

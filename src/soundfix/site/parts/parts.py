@@ -72,6 +72,8 @@ class Parts:
         self.room_cores = 1.0
         """Of this machine, those that its parts could use."""
         self.crews: Crews = []
+        self.resting = False
+        """Whether it holds no part, although the plan would give it the whole site."""
         self.layouts = Layouts(part_load_hz)
         self.whole_from_s = {0: -math.inf}
         """By part held: its locator has heard the whole of every sound since this time."""
@@ -102,7 +104,7 @@ class Parts:
         """Go on with the calibration that was last prepared."""
         self._epoch, self._setting = epoch, setting
         list(self._run(lambda locator: locator.enter(setting), {self._preparer, *self._locators.values()}))
-        lone_from_s = self.whole_from_s[0] if len(self) == 1 else None
+        lone_from_s = self.whole_from_s.get(0) if len(self) == 1 else None
         self.layouts.complete(epoch, 1 if self._followed else self._allowed_parts())
         self._find_readers()
         if lone_from_s is not None:
@@ -127,7 +129,7 @@ class Parts:
         """
         self._now_s = now_s
         if len(self) == 1:
-            yield self._preparer.step(reports, now_s)
+            yield [] if self.resting else self._preparer.step(reports, now_s)
             return
         held = sorted(self._locators)
         self._homes[reports["id"] % _HOMES_KEPT] = self.layouts.present.take(reports["array"], mode="clip")
@@ -157,6 +159,16 @@ class Parts:
         if crews != self.crews:
             self.crews = crews
             self._hold()
+
+    def rest(self) -> None:
+        """Give up all locators."""
+        self.resting = True
+        self._hold()
+
+    def resume(self, from_s: float) -> None:
+        """Start new locators, which must then be given the reports received since this time."""
+        self.resting, self._now_s = False, from_s
+        self._hold()
 
     def plan(self) -> Plan:
         """Return what the other cores must follow, from a core that follows nobody."""
@@ -211,7 +223,7 @@ class Parts:
 
     def _hold(self) -> None:
         """Start and stop locators, to be those of the parts that this node is to hold."""
-        held = set(range(len(self)))
+        held = set(range(0 if self.resting else len(self)))
         if self.crews and len(self) > 1:
             held &= {part for part, crew in enumerate(self.crews) if self.name in crew}
         for part in self._locators.keys() - held:

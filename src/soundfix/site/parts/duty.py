@@ -1,0 +1,31 @@
+"""Decides whether a core must locate, or may rest while others stand by to take over from the leader.
+
+Resting saves something only on a busy site. It also loses what the locator has learned of each array, which
+a busy site teaches again within seconds and a quiet one only in days. So a quiet site's cores never rest.
+"""
+
+import math
+
+BUSY_HZ = 200.0
+"""Fewer reports a second cost a locator under a hundredth of a core."""
+HANDOVER_S = 20.0
+"""A core that is no longer needed goes on for this long, while the one that replaces it learns the site."""
+
+
+class Duty:
+    """One core's. Times are on the service's clock."""
+
+    def __init__(self) -> None:
+        self._needed_s = self._counted_s = -math.inf
+        self._counted_id = 0
+        self.load_hz = 0.0
+        """Reports a second, lately."""
+
+    def may_rest(self, now_s: float, next_report_id: int, *, needed: bool) -> bool:
+        """Return whether the core may rest now. Call it at every step."""
+        if needed:
+            self._needed_s = now_s
+        if (span_s := abs(now_s - self._counted_s)) >= HANDOVER_S / 2:
+            self.load_hz = (next_report_id - self._counted_id) / span_s
+            self._counted_s, self._counted_id = now_s, next_report_id
+        return self.load_hz > BUSY_HZ and now_s - self._needed_s >= HANDOVER_S
