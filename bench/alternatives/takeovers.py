@@ -9,7 +9,7 @@ replay-W-C  It has rested until now. It replays W seconds, and leaves out the so
 habits-W-C  The same, but it is given what the leader had learned of each array, as a checkpoint could.
 
 The leader is lost every 8 s, and another leads 0.4 s later. There is no backfill. Recall and twins are of the
-sounds whose third report came from 1 s before a loss to 3 s after, and the rest are of the lines of that time.
+sounds whose third report came from 1 s before a loss to 3 s after. The rest are of the lines of that time.
 The takeover's CPU time is not added to the waits.
 """
 
