@@ -141,7 +141,7 @@ class Service(SendersDesk):
             options.calibrator_processes,
         )
         self._seats = [
-            SeatKeeper(LEADER, replica, presence, metrics, self._lead),
+            SeatKeeper(LEADER, replica, presence, metrics, self._lead, self._core.unready_s),
             SeatKeeper(CALIBRATOR, replica, presence, metrics, calibrator.calibrate),
         ]
         presence.able = {LEADER: self._core.able, CALIBRATOR: calibrator.able}

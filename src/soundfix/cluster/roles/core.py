@@ -34,7 +34,7 @@ from soundfix.cluster.tasks import running
 from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
+from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
 
 # A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
@@ -101,6 +101,10 @@ class CoreRole:
         """Return whether this node could lead now."""
         works = time.monotonic() - self._pulsed_s < _SLOW_S and not (self._worker and self._worker.is_still)
         return works and not self._replica.archiver.failure
+
+    def unready_s(self) -> float:
+        """Return how long this node should leave the leader's seat to a standby."""
+        return _RESTING_WAIT_S if self._pulse.resting else 0.0
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
@@ -202,7 +206,6 @@ class CoreRole:
         self.has_run = True
         if isinstance(message, Pulse):
             self._read_id, self._pulse = message.next_report_id, message
-            self._presence.unready_s[LEADER] = _RESTING_WAIT_S if message.resting else 0.0
             for cause, count in message.ignored.items():
                 self._metrics.ignored.labels(cause).inc(count)
         elif isinstance(message, Letter) and self._post:

@@ -55,8 +55,6 @@ class Presence:
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
         self.able: dict[SeatName, Callable[[], bool]] = {}
         """For each seat, whether this node could work in it now."""
-        self.unready_s: dict[SeatName, float] = {}
-        """The head start that it gives other nodes for a seat, since it would be slow to begin work there."""
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
         self.core_lag: Callable[[], int] = int

@@ -99,7 +99,10 @@ class SeatKeeper:
         presence: Presence,
         metrics: Metrics,
         work: Callable[[Tenure], Awaitable[None]],
+        unready_s: Callable[[], float] = float,
     ) -> None:
+        """`unready_s` is the head start that other nodes get while this one would be slow to begin work."""
+        self._unready_s = unready_s
         self._name: SeatName = name
         self._replica = replica
         self._presence = presence
@@ -152,7 +155,7 @@ class SeatKeeper:
                 due_since_s = now_s
                 continue
             deference_s = manners.deference_s if self._is_better_elsewhere() else 0.0
-            if now_s - due_since_s >= max(deference_s, presence.unready_s.get(self._name, 0.0)):
+            if now_s - due_since_s >= max(deference_s, self._unready_s()):
                 return
 
     def _patience_left_s(self) -> float:
