@@ -271,7 +271,7 @@ class Checker:
                     self._answer_severance(members, own & (group == sizes.argmax()), found, effort)
                 own &= ~members
             self._answer_deafness(own, found)
-        self._answer_warp(found)
+        self._answer_warp(found, effort)
 
     def _examine_conflicts(self, found: Findings, effort: Effort) -> dict[Verdict, list[Banks]]:
         working_map, entries = self._working_map, self._record.entries
@@ -301,11 +301,15 @@ class Checker:
 
     def _answer_group(self, group: Mask, fault: Reason, effort: Effort) -> None:
         rows = np.flatnonzero(group)
-        past = None if self._record.num_failures(self._arrays_of(rows)) else self._look(self._long, effort)
+        past = self._past(rows, effort)
         if past and (held_s := past.held_until_s(group)) is not None:
             self._withdraw(rows, held_s, fault)
         else:
             self._loosen(rows, fault)
+
+    def _past(self, rows: Ints, effort: Effort) -> Findings | None:
+        """Return the long window, unless these placements have lately failed and so have no good past."""
+        return None if self._record.num_failures(self._arrays_of(rows)) else self._look(self._long, effort)
 
     def _answer_deafness(self, own: Mask, found: Findings) -> None:
         """Only a district's rim can miss sounds. Inside it none is located, so all reports are strays."""
@@ -334,13 +338,18 @@ class Checker:
                 # A new clock can absorb much of a wrong place, so only a solve clears the old placements.
                 self._withhold_until_solved(rows, int(self._working_map.frame_of_placements()[rows[0]]))
 
-    def _answer_warp(self, found: Findings) -> None:
+    def _answer_warp(self, found: Findings, effort: Effort) -> None:
         """Those that this look has already taken out are passed over."""
         working_map, frames = self._working_map, self._working_map.frame_of_placements()
         warped = found.warped() & (working_map.arrays["clock"][working_map.placements["array"]] != NO_ROW)
         warped &= ~self.in_doubt() & np.isin(np.arange(len(warped)), found.row)
         for frame in np.unique(frames[warped]).tolist():
             if len(rows := np.flatnonzero(warped & (frames == frame))) >= MIN_GROUP_ARRAYS:
+                # A map does not change its shape by itself, so a sudden fault is first put down to the clocks.
+                past = self._past(rows, effort)
+                if past and (since_s := past.on_time_until_s(rows)) is not None:
+                    self._withdraw(rows, since_s, Reason.DOUBLED)
+                    continue
                 since_s = float(found.trials["time_s"][np.isin(found.row, rows)].min())
                 self._withdraw(rows, since_s, Reason.UNEXPLAINED)
                 self._withhold_until_solved(rows, frame)

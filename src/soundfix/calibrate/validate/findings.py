@@ -139,14 +139,26 @@ class Findings:
         chosen = np.zeros(count, bool)
         if not len(rows := np.flatnonzero(heard > fitted)):
             return chosen
-        usual, warped = _OFF_TIME_SHARES
-        nats = np.log(np.where(self.trials["fits"], (1 - warped) / (1 - usual), warped / usual))
         around, lack = _rings(self.places_m, rows, _WARP_ARRAYS), _WARPED_SHARE * tried - fitted
-        alarmed = self._district_nats(around, nats * near * self.trials["heard"]) > _WARP_NATS
+        alarmed = self._district_nats(around, self._warp_nats) > _WARP_NATS
         chosen[around[alarmed & (lack[around].sum(axis=1) > 0)]] = True
         # A fault that goes on beyond the district may be of the clocks, and is left to `slumps`.
         rest_is_well = (heard - fitted)[~chosen].sum() < _WELL_OFF_TIME_SHARE * heard[~chosen].sum()
         return chosen & bool(rest_is_well and tried[chosen].sum() < tried.sum() / 2)
+
+    def on_time_until_s(self, rows: Ints) -> float | None:
+        """Return until when some placements heard their sounds on time, if they clearly did so at first."""
+        own = np.flatnonzero(np.isin(self.row, rows))
+        own = own[np.argsort(self.trials["time_s"][own], kind="stable")]
+        lead = -np.cumsum((self._warp_nats * self._weights)[own])
+        return float(self.trials["time_s"][own[lead.argmax()]]) if lead.max(initial=0) > _WARP_NATS else None
+
+    @cached_property
+    def _warp_nats(self) -> Floats:
+        """By trial: the evidence that its array stands in a warped district."""
+        usual, warped = _OFF_TIME_SHARES
+        nats = np.log(np.where(self.trials["fits"], (1 - warped) / (1 - usual), warped / usual))
+        return np.asarray(nats * self.trials["near"] * self.trials["heard"])
 
     @cached_property
     def shortfall_nats(self) -> Floats:
