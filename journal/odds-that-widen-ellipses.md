@@ -25,7 +25,7 @@ Misses in a whole run of `bench.corrupted_feed`, in percent, on seeds 11 and 12.
 | Widened | 0.1, 1.0 | 0.7, 1.4 | 1.5, 1.1 | 2.6, 3.3 | 0.4, 0.4 | 4.6, 11.6 |
 
 Most harm comes in the first 15 s, before any look, or is twins, which no ellipse cures. Widening round a proved fault as well gained nothing, and was taken out.
-A bend is wrong most where it strains least, so it stays open. So does a fault in rain, where there are no odds to go by.
+A bend is wrong most where it strains least, so it needs [another measure](a-bend-from-residuals.md). A fault in rain stays open, since there are no odds to go by.
 
 ## Verdicts that rounding decided
 

@@ -51,7 +51,9 @@ miss over 5%, and the median semi-major of the ties' part.
 - **Replacing the older rule of odds by this** lost: three ties with one 150 m out failed 25 sites, against 5. Both stay.
 - **A sigma of 19 m** left 12 sites of 200 failing with two ties.
 - **Islands.** We first widened every frame that had under four ties. Six tied `islands` worlds went from 19-30 m to 26-82 m, and eight ties must give 50 m.
-  A frame of a site that has four ties in all is now `unconfirmed` instead, and those worlds have 22 to 35 m. A blunder on such an island is still not covered.
+  A frame of a site that has four ties in all was then `unconfirmed` instead, and those worlds had 22 to 35 m. But that left a blunder uncovered, and a wide ellipse is better than a wrong one.
+  So every such frame is widened again. Of six fresh worlds (seeds 61001 to 61003, both generators), three went from 20-31 m to 56-87 m and now break the target of 50 m. The others stay at 19 to 20 m.
+  Misses are 0.2 to 0.4% and recall at least 99.3% either way. `tests/calibrate/test_tying.py` tests a blunder of 60 m in 24 directions.
 
 ## Moves
 

@@ -17,6 +17,21 @@
   - *Ridge.* `_answer_severance` examines the best joint once, and parts the frame if the verdict is `UNKNOWN`. In the draw that
     failed, the pass was borne out 18 s later. With restarts at eight moments on six maps, one of 48 runs was parted.
   - *`offpeak`.* Its twins come from [a second frame that lasts 50 s](five-worlds-worse-than-0.4.0.md). It was not nudged.
-- **Fix.** The mirror, the ridge and `offpeak` no longer lie at a threshold: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md). The step's race was not changed.
+- **Fix.** The mirror, the ridge and `offpeak` no longer lie at a threshold: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md).
+- **The step.** With 40 central arrays stepping at 28 moments, with and without receipts, three runs left a third of the arrays out of use for a minute. There were two causes, and each change cured its own cases alone.
+  - In one run, a step that receipts had not mended yet passed for a warp, whose surroundings wait for a solve. A district that was on time until lately now loses only its clocks.
+  - In two, the first sounds showed part of the step's edge, and the cut through it took out 59 arrays that had not stepped. The share of hits across the cut could not tell (0.28, against 0.15 to 0.32 for right cuts).
+    A group of over 30% of its frame now waits for 16 reports an array. In one other run that wait let the tilt below happen.
+- **Still open.** Of 24 runs with 12 other districts, eight time under 95% of reports to 30 ms after the step; seven did before. In seven of the eight, the clocks were solved together first.
+  That finds about 0.14 s of the step, and tilts the site's clocks by the rest until the next solve. In the other, which had no receipts, the step was taken for a crack.
+  A ninth run, with no receipts, fell from 99% to 10% when it was repeated on later code. It withdrew 52 arrays that had not stepped, and was not traced.
+  Four whole replays with such a step, from before these changes, missed 0.2 to 0.4%, with recall of 99.9% and 0.9 to 1.9% twins. It is not known whether those had the tilt.
+
+  | Change to `resync.py` | Runs that fail | Why it was not kept |
+  |---|---|---|
+  | A first hearing with a sigma of 0.14 s | 5 of 24 | A test of a step of 0.6 s on a slow radio failed. |
+  | Six gatherings instead of two | all 7 that were tried | It gained nothing. |
+
+  `test_a_step_of_a_fifth_of_a_second_in_a_third_of_the_site_leaves_no_tilt_in_the_clocks` is expected to fail.
 - **Test.** `tests/calibrate/test_rounding.py` is expected to fail, and shows the magnification. The wrong verdicts are too rare for a
   test that fails on every processor. The step's case can still fail on another.

@@ -29,7 +29,11 @@
   | In it, with no miss excused | 15, 49 | 23, 74 | 15, 33 | 71 |
 
   Excusing none is quicker, but only two of six runs more meet 30 s, and a downpour leaves right arrays deaf half the time. It was not kept.
-- **Ellipses are now widened** where there are odds on a fault but no proof: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md). That helps little with a bend, and not at all in rain.
+- **Ellipses are now widened** where there are odds on a fault but no proof: [odds-that-widen-ellipses.md](../odds-that-widen-ellipses.md). A bend is [measured from the residuals](../a-bend-from-residuals.md), in rain too.
+- **A shifted district in rain stays open.** Two more things were tried in the test's downpour, which drops three reports in five.
+  - Keeping an even sample of the misses, 0.25 or 0.6 for each hit, withdrew none of three wrong districts in 100 s.
+  - A separate window kept every miss, and judged by the rain's own share of hits, which is 0.46. In 120 s, two districts that were 200 m out reached 3 nats of shortfall, and so did a right map.
+    Their conflicts reached 7 nats, where 12 are needed, and no alignment proved a crack. The misses hold too little evidence. A search of the unmatched reports was not tried.
 - **Also open:** Where receipts do not show it, a step of 0.2 s in a quarter of the clocks makes the checker withdraw the
   wrong arrays and then part the frame. A ridge that no sound crosses parts a frame too.
 - **Mended on the way:** A lag between two banks was believed without being scored against the map as it stands, as a crack is.
