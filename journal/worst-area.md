@@ -56,3 +56,32 @@ In a crowd more first lines wait: the wait of the slowest twentieth went from 0.
 ## Left
 
 Recall in a crowd is unchanged, and is a [limit of detection](bugs/r39-crowd.md). With a dead time of 0.6 s, an eighth of the arrays of one crowded site had no place after 400 s, in release 0.5.0.
+
+## Giving back what calm ground paid
+
+The first version made first ellipses 11% longer everywhere, which took two of five `churn` worlds past their 30 m. It also doubled the locator's p99 wait on an uneven park
+(9,000 arrays, seed 7301). All rows are on the true map, with shares in per cent.
+
+| Park | p99 wait, ms | Ghosts | Worst area |
+|---|---|---|---|
+| Release 0.5.0 | 207 | 0.10 | |
+| A district waits from 0.8 sounds a second a km² | 416 | 0.04 | |
+| From 1.5, with 7 log odds for each unit of crowding | 339 | 0.06 | 2.2 |
+| From 2, with 9 | 314 | 0.06 | 2.2 |
+| From 0.8, for only 0.12 s | 252 | 0.06 | 2.1 |
+| No district waits (the ghosts of `crowds` 3 go from 0.60 to 1.10) | 240 | 0.07 | 1.8 |
+| **The rate is scaled by the square of the strays** (`crowds` 3 has 0.66) | 240 | 0.07 | 2.1 |
+
+We first guessed that the park's districts were less busy than a crowd, so that a higher threshold would part them. They are not: the busiest tenth of each has about 2.8 sounds a second a km².
+What differs is the rate of strays, which is 0.1 a second from each array in the park and 0.25 to 0.4 in the crowds that have ghosts. The remaining 33 ms is not the district's wait, and was not traced.
+
+| `churn` 61001 | First semi-major, m | First lines' misses |
+|---|---|---|
+| Release 0.5.0 | 17.6 | 0.73 |
+| A doubt of 0.2 counts in full, and crowding starts at 0.8 | 20.1 | 0.42 |
+| Crowding starts at 1.25, alone | 19.9 | 0.42 |
+| In calm ground it takes a doubt of 0.4, alone | 19.0 | 0.53 |
+| **It takes 0.5, and crowding starts at 1.25** | 18.6 | 0.55 |
+| No allowance for strangers at all | 17.2 | 1.01 |
+
+With 8 ties, the first semi-majors of `churn` 61001 to 61005 went from 26.0, 30.4, 20.8, 19.7 and 31.4 m to 24.1, 28.7, 20.4, 19.1 and 29.1 m. At most 0.42% of their first lines miss.

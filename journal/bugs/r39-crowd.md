@@ -4,6 +4,11 @@
 - **Cause.** It is association, and not the map: given the true geometry and clocks, the locator loses as many. Every array then reports so often that three or four
   reports meet by chance. Of sounds that three arrays heard, 57% are located; of four, 85%; of five, 96%; of seven or more, all.
 - **Tried.** Odds of 0 or -1 to publish, in place of 2, left the recall at 94.6%, and raised the ghosts from 1.2% to 2.2%.
+- **Covering does not excuse it.** The scorer already counts covered sounds as recalled, and their blends as no ghosts.
+- **What is lost.** On the true map of the second generator's `crowds` 52002, 764 of the 832 lost sounds were heard by three or four arrays. Only 19% of those 764 gave a report to another line.
+  They are the sounds with poor evidence: 16% have a bearing over 20° out, 11% a report with no direction and 14% an onset over 80 ms out, against 4%, 3% and 6% of the like sounds that are found.
+- **Tried there**, from 95.5% recall and 0.72% ghosts. A search with no budget and no shortcuts for crowds changed neither. Keeping tracks down to log odds -3 gave 95.5% and 0.77%.
+  Publishing at 0 gave 96.0% and 1.25%, which is one ghost for each sound gained. A higher bar would trade the other way: first lines at log odds 2 to 4 are 66 ghosts and 489 true sounds.
 - **Test.** `test_sounds_are_located_when_they_come_eighteen_times_as_thick` in `tests/calibrate/test_limits.py` is expected to fail.
 
 Each world has 110 s at Fernmoor's rate, and then 30 s at eighteen times that. Cells give 0.4.0, and then now.

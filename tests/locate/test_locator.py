@@ -35,10 +35,13 @@ def grove():
     return world, learned_calibration(world)
 
 
-def seasoned(calibration=SITE):
-    """A locator that has heard enough to know the radio."""
+def seasoned(calibration=SITE, wild=False):
+    """A locator that has heard enough to know the radio, and whether some directions are `wild`."""
     locator = Locator(calibration)
-    locator.step(numbered(*(hear(SITE, 90 * n - 400, 50, 10 * n - 130) for n in range(10))), START_S - 1)
+    reports = numbered(*(hear(SITE, 90 * n - 400, 50, 10 * n - 130) for n in range(10)))
+    if wild:
+        reports["doa"][5::24] *= -1
+    locator.step(reports, START_S - 1)
     return locator
 
 
@@ -83,7 +86,7 @@ def test_a_third_report_too_little_off_to_be_known_for_an_outlier_is_allowed_for
     reports = hear(SITE, 100, -70, count=3)
     reports["array_time_s"][2] += late_s
     reports["doa"][2] *= -1
-    assert sigmas2(play(seasoned(), reports)[0], 100, -70) < SIGMAS_95**2
+    assert sigmas2(play(seasoned(wild=True), reports)[0], 100, -70) < SIGMAS_95**2
 
 
 def test_however_late_a_wrong_third_report_is_no_ellipse_misses():
@@ -170,7 +173,7 @@ def test_a_sound_does_not_wait_for_a_far_event_that_has_taken_one_of_its_reports
     second["array_time_s"] += first["array_time_s"][2] - second["array_time_s"][0]
     second["received_s"] += first["received_s"][2] - second["received_s"][0]
     reports = numbered(first[:2], second)
-    mixed, retraction, own = play(seasoned(), reports)[:3]
+    mixed, retraction, own = play(seasoned(wild=True), reports)[:3]
     assert (mixed.report_ids, retraction.report_ids, own.report_ids) == ([0, 1, 2], [], [2, 3, 4])
     assert own.decided_s == reports["received_s"][4]
 
@@ -363,7 +366,7 @@ def test_the_output_does_not_depend_on_how_the_stream_is_cut(grove):
 
 @pytest.mark.parametrize("scenario", ["grove", "camps"])
 def test_a_report_is_freed_before_another_track_takes_it(scenario):
-    world = make_world(scenario, 12, duration_s=200, num_arrays=100, false_share=0.4)
+    world = make_world(scenario, 12, duration_s=600, num_arrays=100, false_share=0.4)
     proposals, _ = stream(world, learned_calibration(world), LocatorOptions())
     holder, held, withdrawn = {}, {}, set()
     for proposal in proposals:

@@ -7,16 +7,11 @@ import msgspec
 import numpy as np
 
 from soundfix.locate.drive import drive
-from soundfix.locate.fit.beyond import allow_for_distance
-from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.measure import compare, leverage, robust_weights
-from soundfix.locate.fit.mirror import allow_for_mirror
-from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.locator import count_arrays
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Fix, Proposal
-from soundfix.locate.sources.onsets import allow_for_run
-from soundfix.locate.sources.readings import allow_for_cracks
+from soundfix.locate.publish import published_covariance
 from soundfix.locate.state.memory import NOBODY, RETENTION_S, Memory, at, empty_memory, with_room
 from soundfix.locate.state.scene import Scene, lay_out
 from soundfix.locate.sustained.handover import NO_RUNS, resume, sounding
@@ -63,6 +58,8 @@ MATCH = np.dtype(
 BATCH_OPTIONS = LocatorOptions(
     # On a wrong map, a hill would excuse the misfits that show the fault.
     hill_reach=0.0,
+    # The calibrator judges arrays by a batch's ellipses, and on a wrong map strangers are more common.
+    stranger_doubt=0.2,
     split_odds=np.inf,
     publish_odds=3.0,
     closing_odds=3.0,
@@ -183,10 +180,7 @@ def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matche
         for axis in range(3):
             sound["position_m"][axis] = track["source"][axis]
         covariance = sound["covariance_m2"]
-        as_bang = allow_for_cracks(track, honest_covariance(scene, memory, track))
-        whole = allow_for_distance(scene, memory, track, allow_for_run(scene, memory, track, as_bang))
-        whole = allow_for_misplacement(scene, memory, track, allow_for_mirror(scene, memory, track, whole))
-        covariance[0, 0], covariance[0, 1], covariance[1, 1] = whole
+        covariance[0, 0], covariance[0, 1], covariance[1, 1] = published_covariance(scene, memory, track)
         covariance[1, 0] = covariance[0, 1]
         for k in range(track["count"]):
             match = matches[at(memory.reports, track["members"][k])["id"]]

@@ -13,6 +13,7 @@ from soundfix.locate.drive import drive
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.locate.state.memory import (
+    DIRECTIONS,
     HABITS,
     HORIZON_S,
     RADIO_LAW,
@@ -114,7 +115,7 @@ class Locator:
         """Take what another has learned of the radio and of each array's habits, where it has heard more."""
         scratch, known = self._memory.scratch, elder._memory
         if known.scratch["num_delays"] > scratch["num_delays"]:
-            for name in (*RADIO_LAW, *RIFLES):
+            for name in (*RADIO_LAW, *RIFLES, *DIRECTIONS):
                 scratch[name] = known.scratch[name]
         ours, theirs = (
             self._memory.listeners[: len(known.listeners)],

@@ -75,6 +75,8 @@ class LocatorOptions:
     """Where the other arrays give one more than this, a young track waits for higher odds."""
     hill_reach: float = 1.5
     """Within this many half ranges of an array, a source at any height may be on a hill: see `hills.py`."""
+    stranger_doubt: float = 0.5
+    """With this chance that a member is a stranger, an ellipse in calm ground must hold without it."""
     crowd_excess: float = 0.3
     """What a fit's variance gains for each unit of crowding, since other sounds' reports may be in it."""
     handling_excess: float = 1.0

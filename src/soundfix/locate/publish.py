@@ -22,6 +22,7 @@ from soundfix.locate.associate.events import (
 from soundfix.locate.associate.evidence import count_aimed
 from soundfix.locate.associate.fringe import is_fringe
 from soundfix.locate.associate.receipt_clocks import may_be_displaced
+from soundfix.locate.associate.rivals import is_contested
 from soundfix.locate.associate.threshold import odds_to_publish
 from soundfix.locate.associate.volleys import is_on_quiet_site, may_mix_shots
 from soundfix.locate.fit.beyond import allow_for_distance
@@ -193,9 +194,10 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
         return bool(memory.scratch["now_s"] >= track["born_s"] + PAIR_WAIT_S)
     if not can_be_located(memory, track) or may_be_mixture(scene, memory, track):
         return False
-    if may_mix_shots(memory, track) and _major_sigma_m(_covariance(scene, memory, track)) > _VAGUE_SIGMA_M:
+    may_mix = may_mix_shots(memory, track)
+    if may_mix and _major_sigma_m(published_covariance(scene, memory, track)) > _VAGUE_SIGMA_M:
         return False
-    return not is_fringe(scene, memory, track)
+    return not (is_contested(scene, memory, track) or is_fringe(scene, memory, track))
 
 
 @kernel
@@ -279,13 +281,16 @@ def _refit(scene: Scene, memory: Memory, line: Record) -> None:
 @kernel
 def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
     """Two members get no fix."""
-    covariance = _covariance(scene, memory, line) if line["count"] > 2 else (math.nan, math.nan, math.nan)
-    revise(memory, number, line, covariance)
+    no_fix = (math.nan, math.nan, math.nan)
+    revise(memory, number, line, published_covariance(scene, memory, line) if line["count"] > 2 else no_fix)
 
 
 @kernel
-def _covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
-    """Return xx, xy and yy as they would be published."""
+def published_covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
+    """Return a fitted line's xx, xy and yy with every allowance, for the stream and for a batch alike.
+
+    The allowance for distance multiplies what it is given, so the spread of a bullet's cracks comes after it.
+    """
     covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
     covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
     return allow_for_misplacement(scene, memory, line, allow_for_mirror(scene, memory, line, covariance))

@@ -17,8 +17,12 @@ LONE_HZ = 0.4
 FIRST_CHECK_S = 0.12
 """Most true tracks have had a fourth report by now, and the silence around a false one begins to tell."""
 _LATELY_S = 10.0
-# Sounds that are spread over a district begin to mix at this rate. Fernmoor's peak is 0.5.
-_BUSY_HZ_PER_KM2 = 0.8
+# Sounds that are spread over a district begin to trade reports at this rate. Fernmoor's peak is 0.5.
+_BUSY_HZ_PER_KM2 = 1.25
+# Where arrays make many strays, whole tracks begin to be mixtures at this rate of sounds.
+_MIXING_HZ_PER_KM2 = 0.8
+# This many strays a second from each array are many. A mixture needs two, so it falls with their square.
+_MANY_STRAYS_HZ = 0.25
 # A fix from the reports of several sounds of a camp lies within this distance of it.
 _MIXED_M = 200.0
 # The log odds more that a first line needs for each unit of crowding. A mixture is seldom surer than that.
@@ -47,9 +51,21 @@ def crowd_hz(scene: Scene, memory: Memory, track: Record, radius_m: float) -> fl
 @kernel
 def crowding(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the log of how many times too busy a track's spot is, or its district if that is more."""
-    district_hz_per_km2 = nearest_listener(scene, memory, track)["activity"] * scene.laws["sounds_hz_per_km2"]
-    near = crowd_hz(scene, memory, track, _MIXED_M) / LONE_HZ
-    return math.log(max(near, district_hz_per_km2 / _BUSY_HZ_PER_KM2, 1.0))
+    busy = _district_hz_per_km2(scene, memory, track) / _BUSY_HZ_PER_KM2
+    return max(_mixing(scene, memory, track), math.log(max(busy, 1.0)))
+
+
+@kernel
+def _mixing(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return the part of the crowding that makes false tracks. A busy district with few strays has none."""
+    strays = min(nearest_listener(scene, memory, track)["district_hz"] / _MANY_STRAYS_HZ, 1.0)
+    district = strays**2 * _district_hz_per_km2(scene, memory, track) / _MIXING_HZ_PER_KM2
+    return math.log(max(crowd_hz(scene, memory, track, _MIXED_M) / LONE_HZ, district, 1.0))
+
+
+@kernel
+def _district_hz_per_km2(scene: Scene, memory: Memory, track: Record) -> float:
+    return float(nearest_listener(scene, memory, track)["activity"] * scene.laws["sounds_hz_per_km2"])
 
 
 @kernel
@@ -65,5 +81,5 @@ def may_be_mixture(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a young track may well be made of several sounds, and should wait for more reports."""
     if not memory.scratch["streaming"] or memory.scratch["now_s"] - track["born_s"] >= _LONGEST_WAIT_S:
         return False
-    more = (_HURRIED_ODDS if is_hurried(memory, track) else _FIRST_ODDS) * crowding(scene, memory, track)
+    more = (_HURRIED_ODDS if is_hurried(memory, track) else _FIRST_ODDS) * _mixing(scene, memory, track)
     return bool(more and track["odds"] < scene.options["publish_odds"] + more)

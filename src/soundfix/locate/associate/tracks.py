@@ -23,6 +23,7 @@ from soundfix.locate.associate.evidence import (
 )
 from soundfix.locate.associate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.associate.receipt_clocks import is_displaced
+from soundfix.locate.associate.rivals import note_directions
 from soundfix.locate.associate.spots import start_at_known_spots
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.clutter.clutter_rates import clear_strays
@@ -299,6 +300,7 @@ def _learn_from(scene: Scene, memory: Memory, track: Record) -> None:
     find_witnesses(scene, memory, track)
     weigh_silence(scene, memory, track)
     note_sound(scene, memory, track)
+    note_directions(memory, track)
 
 
 @kernel

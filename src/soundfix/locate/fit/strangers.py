@@ -16,8 +16,8 @@ from soundfix.locate.state.scene import Scene
 # members with the first gain are strangers, and the log odds on that fall by the second for each unit more.
 _EVEN_GAIN = 0.7
 _GAIN_WORTH = 0.65
-# A member that is this likely to be a stranger could alone use up the 5% of misses.
-_GRAVE_DOUBT = 0.2
+# In a crowd, members that are this likely to be strangers could alone use up the 5% of misses.
+_GRAVE_DOUBT_IN_CROWD = 0.2
 # In a crowd most lines have a member in some doubt, so slight doubts add up. They count this much more there.
 _CROWD_WEIGHT = 3.0
 # A smaller share of the widening is not worth working out.
@@ -33,8 +33,9 @@ def stranger_covariance(
     scene: Scene, memory: Memory, track: Record, seen: Comparison, gain: float, crowding: float
 ) -> tuple[float, float, float]:
     """Return what xx, xy and yy gain for one member of a fitted track, given its comparison and its gain."""
-    doubt = min(1 / (1 + math.exp(_GAIN_WORTH * (gain - _EVEN_GAIN))) / _GRAVE_DOUBT, 1.0)
-    share = doubt * (doubt + _CROWD_WEIGHT * min(crowding, 1.0))
+    doubt = 1 / (1 + math.exp(_GAIN_WORTH * (gain - _EVEN_GAIN)))
+    share = min(doubt / scene.options["stranger_doubt"], 1.0) ** 2
+    share += _CROWD_WEIGHT * min(crowding, 1.0) * min(doubt / _GRAVE_DOUBT_IN_CROWD, 1.0)
     if share < _LEAST_SHARE:
         return 0.0, 0.0, 0.0
     own, rest = track["covariance"], memory.drafts[WITHOUT]["covariance"]

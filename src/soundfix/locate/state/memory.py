@@ -314,6 +314,8 @@ SCRATCH = np.dtype(
         ("work", "i8"),  # of the search in hand, and of all before it
         ("total_work", "i8"),
         ("pooled", "f8", (4, 3)),
+        ("aimed_seen", "f8"),  # fading counts of closed tracks' directions, and of those that pointed astray
+        ("astray_seen", "f8"),
         ("carry_chances", "f8", len(CARRIES)),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
@@ -338,6 +340,8 @@ SCRATCH = np.dtype(
 
 RADIO_LAW = ("delay_counts", "delivered", "num_delays", "median_delay_s", "usual_delay_s")
 """What is learned of the radio."""
+DIRECTIONS = ("aimed_seen", "astray_seen")
+"""The fields that say how often a direction points astray."""
 RIFLES = ("shots_seen", "bullets_seen")
 """What is learned of the site's shots."""
 
