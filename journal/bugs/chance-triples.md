@@ -31,7 +31,7 @@ Recall did not change in any of them.
 
 ## What is left
 
-With the calibrator and troubles, fresh seeds 7400 to 7474 still have four (7421, 7424, 7433 and 7468), which were not traced.
+With the calibrator and troubles, fresh seeds 7400 to 7499 still have four (7421, 7424, 7433 and 7468), which were not traced.
 On the true map, about one first line in 100,000 is still a chance triple. In two of the three that we saw, each report was its shot's first and every bearing was within 8°, so nothing that had arrived told it from a true sound.
 All three had log odds of 3 to 4.1. One true sound in a hundred has under 5, so holding all such lines would set the p99 wait of every site. That was not built.
 

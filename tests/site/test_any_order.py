@@ -26,7 +26,7 @@ TIES = [
 LEAST_REPORTS, NEAR_M, NEAR_S = 5, 50.0, 1.0
 CHANCE = "invented from three shots at once"
 """One report of each of three shots may fit a fourth place by chance, however good the clocks are."""
-MOST_CHANCE_SHARE = 0.001  # of all lines; about one in 60,000 is
+MOST_CHANCE_SHARE = 0.001  # of all lines; about one in 85,000 is
 CLOSE_S = 6.0  # an unproven step back of all the clocks widens every later line, by 4 s in world 305
 LONGEST_UNSEEN_S = 45.0  # of a link's lag
 MOST_DRIFT = 45e-6  # of a crystal
