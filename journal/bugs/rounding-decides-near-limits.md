@@ -21,7 +21,7 @@
 - **The step.** With 40 central arrays stepping at 28 moments, with and without receipts, three runs left a third of the arrays out of use for a minute. There were two causes, and each change cured its own cases alone.
   - In one run, a step that receipts had not mended yet passed for a warp, whose surroundings wait for a solve. A district that was on time until lately now loses only its clocks.
   - In two, the first sounds showed part of the step's edge, and the cut through it took out 59 arrays that had not stepped. The share of hits across the cut could not tell (0.28, against 0.15 to 0.32 for right cuts).
-    A group of over 30% of its frame now waits for 16 reports an array. In one other run that wait let the tilt below happen.
+    Making a group of over 30% of its frame wait for 16 reports an array cured those, but on other districts failures rose from 7 to 9 of 24, so it was dropped.
 - **Still open.** Of 24 runs with 12 other districts, eight time under 95% of reports to 30 ms after the step; seven did before. In seven of the eight, the clocks were solved together first.
   That finds about 0.14 s of the step, and tilts the site's clocks by the rest until the next solve. In the other, which had no receipts, the step was taken for a crack.
   A ninth run, with no receipts, fell from 99% to 10% when it was repeated on later code. It withdrew 52 arrays that had not stepped, and was not traced.

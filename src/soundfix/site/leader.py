@@ -148,10 +148,10 @@ class Leader:
         arbiter, feed_writer = self._new_arbiter(), self._feed_writer
         corrections = Corrections(published, arbiter, self._refit, self._jobs, self._owe_reports)
         self.withdrawals = Withdrawals(history, feed_writer, corrections, self._refit, checkpoint.withdrawals)
-        self._misreadings = Misreadings(
-            history, feed_writer, self._jobs, corrections, self._refit, checkpoint.suspects
-        )
         copies = Copies(feed_writer, self._jobs, corrections)
+        self._misreadings = Misreadings(
+            history, feed_writer, self._jobs, corrections, copies, self._refit, checkpoint.suspects
+        )
         self.backfill = Backfill(
             self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
         )

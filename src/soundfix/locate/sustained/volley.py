@@ -16,8 +16,8 @@ from soundfix.model.report import GUNSHOT_KIND
 
 ONSET_S = 0.3
 """Sounds made within this span, as far as directions can place them, may be one bang."""
-# Unsure clocks spread a bang over this many of their sigmas. In a span beyond the longest, a run's reports
-# would pass for one bang's.
+# Unsure clocks spread a bang over this many of their sigmas. Beyond the longest span, times cannot tell
+# a run from bangs, and only how common each is remains.
 _CLOCK_SIGMAS, _LONGEST_ONSET_S = 4.0, 1.0
 # An array that hears a spot reports this share of its bangs, and they follow each other at this rate.
 _HEARD_SHARE, _BANGS_HZ = 0.7, 0.2
@@ -44,12 +44,15 @@ def volley_odds(scene: Scene, memory: Memory, work: Record, run: Record) -> floa
             max(last_s, made_s[k]),
         )
     num_bangs, bang_s, onset_s = 0, first_s, _onset_s(memory, run)
+    prior = math.log(_bangs_per_run(scene, memory.scratch, run))
+    if onset_s > _LONGEST_ONSET_S:
+        return prior
     while bang_s < math.inf:
         num_bangs, from_s, bang_s = num_bangs + 1, bang_s + onset_s, math.inf
         for k in range(count):
             if made_s[k] > from_s:
                 bang_s = min(bang_s, made_s[k])
-    as_bangs = math.log(_bangs_per_run(scene, memory.scratch, run)) + (num_bangs - 1) * math.log(_BANGS_HZ)
+    as_bangs = prior + (num_bangs - 1) * math.log(_BANGS_HZ)
     as_bangs += count * math.log(_HEARD_SHARE) - (count - num_bangs) * math.log(onset_s)
     as_bangs += max(num_bangs * num_arrays - count, 0) * math.log(1 - _HEARD_SHARE)
     as_run = count * math.log(USUAL_HZ)
@@ -78,7 +81,7 @@ def _onset_s(memory: Memory, run: Record) -> float:
     clock_var = 0.0
     for k in range(run["count"]):
         clock_var += at(memory.heard, run["members"][k])["clock_var"] / run["count"]
-    return min(math.hypot(ONSET_S, _CLOCK_SIGMAS * math.sqrt(clock_var)), _LONGEST_ONSET_S)
+    return math.hypot(ONSET_S, _CLOCK_SIGMAS * math.sqrt(clock_var))
 
 
 @kernel

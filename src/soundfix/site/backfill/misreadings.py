@@ -13,6 +13,7 @@ import numpy as np
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.site.backfill.backfill_queue import BackfillQueue, as_spans, in_spans
+from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.past_calibration import postdated, reading_error_s, suited_to
 from soundfix.site.backfill.second_look import Opener
@@ -41,11 +42,12 @@ class Misreadings:
         feed_writer: FeedWriter,
         jobs: Jobs,
         corrections: Corrections,
+        copies: Copies,
         refit: Refit,
         inherited: BackfillQueue,
     ) -> None:
         self._history, self._feed_writer, self._jobs = history, feed_writer, jobs
-        self._corrections, self._refit = corrections, refit
+        self._corrections, self._copies, self._refit = corrections, copies, refit
         self._waiting, self._checking = dict(inherited), BackfillQueue()
         self._reading: Iterator[bool] | None = None
         self._now_s, self._retry_s = -math.inf, -math.inf
@@ -100,6 +102,7 @@ class Misreadings:
             (lines, cursor), _ = done
             for line in lines:
                 yield from self._put_right(line, spans)
+        yield from self._copies.merge(waiting=True)
         self._checking, self._gross_checking = {}, False
 
     def _put_right(self, line: Revision, spans: Table) -> Steps[None]:
@@ -117,6 +120,9 @@ class Misreadings:
         if not found or set(found[0].report_ids).isdisjoint(wrong_ids):
             found = self._refit(wrong_ids, sort) or found
         yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
+        if found:
+            # At its right time it may be a copy of an event that the other arrays made.
+            self._copies.note(found[0].time_s, found[0].time_s, set(found[0].report_ids))
 
 
 def find_misread(
