@@ -170,8 +170,8 @@ class Refiner:
             np.zeros(len(pose), TIMEBASE),
             (self._working_map.frame_of_placements() == frame) & ~solved,
         )
-        moved_m, fixes["offset_s"][left_out] = warp.at(placements["position_m"][left_out])
-        placements["position_m"][left_out] += moved_m
+        _, fixes["offset_s"][left_out] = warp.at(placements["position_m"][left_out])
+        placements["position_m"][left_out] += warp.carry(placements["position_m"][left_out])
         for name in ("position_m", "frame_from_array"):
             placements[name][solved] = fitted.poses[name][pose[solved]]
         fixes[solved] = fitted.clocks[pose[solved]]

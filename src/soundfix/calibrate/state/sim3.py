@@ -7,9 +7,10 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.solve.gauge import Similarity
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import MIRROR, Frame
 
+_LEAST_ARM_M = 50.0  # neighbours that stand closer together show no turn or stretch
 _WARP_NEIGHBOURS = 5  # their median ignores two arrays that were simply wrong
 
 
@@ -71,6 +72,25 @@ class Warp:
 
     def at(self, positions_m: Floats) -> tuple[Floats, Floats]:
         """Return how far each of (n, 3) points moves, and how much earlier its site times become."""
-        count = min(_WARP_NEIGHBOURS, len(self.before_m))
-        nearest = KDTree(self.before_m).query(positions_m, range(1, count + 1))[1]
+        nearest = self._nearest(positions_m)
         return np.median(self.moved_m[nearest], axis=1), np.median(self.earlier_s[nearest], axis=1)
+
+    def carry(self, positions_m: Floats) -> Floats:
+        """Return how far each of (n, 3) points moves, if it also turns and stretches with its neighbours.
+
+        On the rim they all lie on one side of it, so their median move would leave it behind.
+        """
+        nearest = self._nearest(positions_m)
+        moved_m = self.moved_m[nearest]
+        from_m = (self.before_m[nearest] - positions_m[:, None]) @ [1, 1j, 0]
+        one, other = np.triu_indices(nearest.shape[1], 1)
+        arms_m, parted_m = from_m[:, one] - from_m[:, other], moved_m[:, one] - moved_m[:, other]
+        strains = (parted_m @ [1, 1j, 0]) * arms_m.conj() / (np.abs(arms_m) ** 2 + _LEAST_ARM_M**2)
+        strain = np.median(strains.real, axis=1) + 1j * np.median(strains.imag, axis=1)
+        more_m = -strain[:, None] * from_m
+        moved_m[..., :2] += np.stack([more_m.real, more_m.imag], axis=-1)
+        return np.asarray(np.median(moved_m, axis=1))
+
+    def _nearest(self, positions_m: Floats) -> Ints:
+        count = min(_WARP_NEIGHBOURS, len(self.before_m))
+        return np.asarray(KDTree(self.before_m).query(positions_m, range(1, count + 1))[1])

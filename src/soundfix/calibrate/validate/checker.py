@@ -345,7 +345,7 @@ class Checker:
         warped &= ~self.in_doubt() & np.isin(np.arange(len(warped)), found.row)
         for frame in np.unique(frames[warped]).tolist():
             if len(rows := np.flatnonzero(warped & (frames == frame))) >= MIN_GROUP_ARRAYS:
-                # A map does not change its shape by itself, so a sudden fault is first put down to the clocks.
+                # A map keeps its shape by itself, so a sudden fault is first put down to the clocks.
                 past = self._past(rows, effort)
                 if past and (since_s := past.on_time_until_s(rows)) is not None:
                     self._withdraw(rows, since_s, Reason.DOUBLED)
