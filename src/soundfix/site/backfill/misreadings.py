@@ -120,9 +120,9 @@ class Misreadings:
         if not found or set(found[0].report_ids).isdisjoint(wrong_ids):
             found = self._refit(wrong_ids, sort) or found
         yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
-        if found:
+        if (now := (yield from self._corrections.standing(event))) and (time_s := now.location.time):
             # At its right time it may be a copy of an event that the other arrays made.
-            self._copies.note(found[0].time_s, found[0].time_s, set(found[0].report_ids))
+            self._copies.note(time_s, time_s, set(now.report_ids))
 
 
 def find_misread(
