@@ -16,6 +16,7 @@ from itertools import compress
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.locate.clutter.detectors import SAME_PULSE_S
 from soundfix.locate.sources.onsets import FEWEST_AIMED
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
@@ -203,11 +204,19 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
         widths_s = [_width_s(line) for line, _, _ in parts]
         if 2 * min(widths_s) < max(widths_s):
             return int(widths_s[0] < widths_s[1])
-    elif were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
+    elif _could_be_heard_apart(parts, apart_s) and (
+        were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch)
+    ):
         return None
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
+
+
+def _could_be_heard_apart(parts: list[_Part], apart_s: float) -> bool:
+    """Return whether two events' sounds would have reached any array as two pulses."""
+    apart_m = math.dist(*((line.x or 0.0, line.y or 0.0) for line, _, _ in parts))
+    return bool(apart_s + apart_m / parts[0][2].calibration.regions["speed_mps"].mean() > SAME_PULSE_S)
 
 
 def _largest_step_s(calibration: Calibration, since_s: float, until_s: float) -> float:
