@@ -5,7 +5,7 @@ The causes are read from the feeds. Those of 7423, 7446 and 7449 are fixed, as t
 
 | Seed | How it shows | Cause |
 |---|---|---|
-| 7423, 7446 | After days of silence, shots come at the peak rate. One event takes reports of several shots, and is 3 s late within its bounds. In 7446 a second shot is lost. | The clocks are unsure by tens of seconds. The event has several reports an array, so it was taken for a lasting source. Fixed: the test against a volley had capped the clocks' spread at 1 s. Past that, times say nothing, and the odds are now the prior's, by which a run of shots is rare. |
+| 7423, 7446 | After days of silence, shots come at the peak rate. One event takes reports of several shots, and is 3 s late within its bounds. In 7446 a second shot is lost. | The clocks are unsure by tens of seconds. The event has several reports an array, so it was taken for a lasting source. Fixed: the test against a volley had capped the clocks' spread at 1 s. Past that, the odds are now the prior's, by which a run of shots is rare, until each array has reported it several times. Without that last clause a true running source was never found. |
 | 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. |
 | 7449 | One shot stands twice, at one place and time. | Three stepped clocks made a copy. Its correction located it again from the shot's free reports, and nothing merged the two. Fixed: each corrected event is now compared with its neighbours. |
 | 7402 | One shot is lost. | It is 12 m and 0.04 s from another. |

@@ -5,3 +5,4 @@ so when a bend of 60 m was straightened, two rim arrays stayed wrong for minutes
 after a change to the locator that had nothing to do with it. Two guesses that the batch's ellipses were to blame were wrong.
 
 Such an array now also turns and stretches with its neighbours, by the median over their pairs.
+That is left out where it comes to under 5 m. Without that bound, the clocks of one slow site ended 31 ms out, past its test's 30.

@@ -10,6 +10,7 @@ from soundfix.calibrate.solve.gauge import Similarity
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import MIRROR, Frame
 
+_LEAST_LAG_M = 5.0  # a smaller lag behind the neighbours' turn and stretch is within their own errors
 _LEAST_ARM_M = 50.0  # neighbours that stand closer together show no turn or stretch
 _WARP_NEIGHBOURS = 5  # their median ignores two arrays that were simply wrong
 
@@ -88,6 +89,7 @@ class Warp:
         strains = (parted_m @ [1, 1j, 0]) * arms_m.conj() / (np.abs(arms_m) ** 2 + _LEAST_ARM_M**2)
         strain = np.median(strains.real, axis=1) + 1j * np.median(strains.imag, axis=1)
         more_m = -strain[:, None] * from_m
+        more_m[np.abs(more_m.mean(axis=1)) < _LEAST_LAG_M] = 0.0
         moved_m[..., :2] += np.stack([more_m.real, more_m.imag], axis=-1)
         return np.asarray(np.median(moved_m, axis=1))
 

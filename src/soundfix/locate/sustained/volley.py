@@ -16,9 +16,11 @@ from soundfix.model.report import GUNSHOT_KIND
 
 ONSET_S = 0.3
 """Sounds made within this span, as far as directions can place them, may be one bang."""
-# Unsure clocks spread a bang over this many of their sigmas. Beyond the longest span, times cannot tell
-# a run from bangs, and only how common each is remains.
+# Unsure clocks spread a bang over this many of their sigmas. In a span beyond the longest, a run's reports
+# would pass for one bang's.
 _CLOCK_SIGMAS, _LONGEST_ONSET_S = 4.0, 1.0
+# With clocks that are vaguer still, only a run that each array reports this often can be told from shots.
+_LEAST_REPEATS = 2.5
 # An array that hears a spot reports this share of its bangs, and they follow each other at this rate.
 _HEARD_SHARE, _BANGS_HZ = 0.7, 0.2
 # The sounds of a camp are made within this distance of the place to which their leftovers point.
@@ -45,8 +47,9 @@ def volley_odds(scene: Scene, memory: Memory, work: Record, run: Record) -> floa
         )
     num_bangs, bang_s, onset_s = 0, first_s, _onset_s(memory, run)
     prior = math.log(_bangs_per_run(scene, memory.scratch, run))
-    if onset_s > _LONGEST_ONSET_S:
+    if onset_s > _LONGEST_ONSET_S and count < _LEAST_REPEATS * num_arrays:
         return prior
+    onset_s = min(onset_s, _LONGEST_ONSET_S)
     while bang_s < math.inf:
         num_bangs, from_s, bang_s = num_bangs + 1, bang_s + onset_s, math.inf
         for k in range(count):
