@@ -24,6 +24,14 @@ def projection(origin_lat_lon: tuple[float, float]) -> pyproj.Proj:
     return pyproj.Proj(proj="tmerc", lat_0=lat, lon_0=lon, k_0=1, ellps="WGS84")
 
 
+def scale_at(origin_lat_lon: tuple[float, float], xy_m: Floats) -> Floats:
+    """Return, at each of (n, 2) points of a tied frame, how many of its metres one on the ground makes."""
+    if not len(xy_m):
+        return np.zeros(0)
+    to_frame = projection(origin_lat_lon)
+    return np.asarray(to_frame.get_factors(*to_frame(xy_m[:, 0], xy_m[:, 1], inverse=True)).meridional_scale)
+
+
 def points_m(lats: Sequence[float], lons: Sequence[float]) -> Floats:
     """Return (n, 3): points at sea level, from the Earth's centre. They know no date line and no pole."""
     return np.column_stack(_GEOCENTRIC.transform(np.array(lons), np.array(lats), np.zeros(len(lats))))

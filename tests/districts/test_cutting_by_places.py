@@ -1,0 +1,117 @@
+"""Districts cut from ties and from the map."""
+
+import numpy as np
+import pytest
+from scipy.spatial import KDTree
+
+from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
+from soundfix.model import earth
+from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame
+from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
+
+OWN, MARGIN_M = 200, 700.0
+ORIGIN = (-24.0, 31.5)
+
+
+def scattered_m(count, seed=0):
+    """Return points at Fernmoor's density, from west to east, on ground twice as wide as it is high."""
+    xy_m = np.random.default_rng(seed).uniform(0, 1, (count, 2)) * [2, 1] * np.sqrt(count / 13.3e-6 / 2)
+    return xy_m[np.argsort(xy_m[:, 0])]
+
+
+def ties_at(xy_m, origin=ORIGIN):
+    lons, lats = earth.projection(origin)(*xy_m.T, inverse=True)
+    return [Tie(f"a{array}", lats[array], lons[array], 7.0) for array in range(len(xy_m))]
+
+
+def map_of(xy_m, origin=None):
+    arrays, placements = np.zeros(len(xy_m), ARRAY), np.zeros(len(xy_m), PLACEMENT)
+    placements["array"] = np.arange(len(xy_m))
+    placements["position_m"][:, :2] = xy_m
+    arrays["placement"] = np.where(np.isnan(xy_m[:, 0]), NO_ROW, placements["array"])
+    return Calibration((Frame("f1", origin),), np.zeros(1, REGION), arrays, placements)
+
+
+class Site:
+    def __init__(self, count, ties=()):
+        self.roster, self.plan, self.now_s = Roster(), WHOLE_SITE, 0.0
+        self.planner = SitePlanner(self.roster, OWN, MARGIN_M)
+        self.planner.set_ties(ties)
+        self.grow_to(count)
+
+    def grow_to(self, count):
+        for array in range(count):
+            self.roster.arrays.add(f"a{array}")
+
+    def run(self, calibration=None):
+        """Let a minute pass, and return how many plans it brought."""
+        count = 0
+        for _ in range(30):
+            self.now_s += 2.0
+            if plan := self.planner.replan(self.now_s, self.plan, calibration or Calibration()).plan:
+                self.plan, count = plan, count + 1
+        return count
+
+
+def assert_well_cut(plan, xy_m):
+    assert NO_DISTRICT not in plan.homes(len(xy_m))
+    for district, margin in plan.margins.items():
+        own = plan.own(district, len(xy_m))
+        away_m = KDTree(xy_m[own]).query(xy_m)[0]
+        assert len(own) <= 1.5 * OWN
+        assert np.isin(np.flatnonzero(away_m < 0.84 * MARGIN_M), plan.read(district, len(xy_m))).all()
+        assert ((away_m[margin] > 0) & (away_m[margin] < 1.16 * MARGIN_M)).all()
+    # Squares of this size, with neighbours on all sides, would have margins of 0.82 times their own arrays.
+    assert sum(map(len, plan.margins.values())) < 0.82 * len(xy_m)
+
+
+def test_a_small_site_stays_whole():
+    assert Site(2 * OWN, ties_at(scattered_m(2 * OWN))).run() == 0
+
+
+def test_a_large_site_of_which_nothing_is_known_has_no_district():
+    site = Site(2000, ties_at(scattered_m(2000))[::250])
+    assert site.run() == 1
+    assert site.plan.districts == []
+
+
+@pytest.mark.parametrize("origin", [ORIGIN, (-16.8, 179.95), (89.99, 0.0)])
+def test_ties_give_compact_districts_of_one_size(origin):
+    xy_m = scattered_m(2000)
+    site = Site(2000, ties_at(xy_m, origin))
+    site.run()
+    assert_well_cut(site.plan, xy_m)
+    assert np.unique(site.plan.home, return_counts=True)[1].tolist() == [OWN] * 10
+
+
+@pytest.mark.parametrize("origin", [None, ORIGIN])
+def test_a_map_that_agrees_with_the_ties_changes_nothing(origin):
+    xy_m = scattered_m(2000)
+    site = Site(2000, ties_at(xy_m))
+    site.run()
+    assert site.run(map_of(xy_m + np.random.default_rng(1).normal(0, 7, xy_m.shape), origin)) == 0
+
+
+def test_an_array_that_the_map_finds_elsewhere_changes_its_home_alone():
+    xy_m = scattered_m(2000)
+    site = Site(2000)
+    site.run(map_of(xy_m))
+    before = site.plan.home
+    xy_m[0] = xy_m[-1] - 20
+    assert site.run(map_of(xy_m)) == 1
+    assert site.plan.home.tolist() == [before[-1], *before[1:]]
+    assert_well_cut(site.plan, xy_m)
+
+
+def test_districts_split_as_a_site_is_laid_out_and_no_number_comes_back():
+    xy_m, site, ended = scattered_m(2000), Site(0), set()
+    for count in range(50, 2001, 50):
+        before = set(site.plan.districts)
+        site.grow_to(count)
+        assert site.run(map_of(xy_m[:count])) <= 2
+        assert not ended & set(site.plan.districts)
+        ended |= before - set(site.plan.districts)
+    assert_well_cut(site.plan, xy_m)
+    assert 7 <= len(site.plan.districts) <= 14
