@@ -18,7 +18,6 @@ import zstandard
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
-from soundfix.site.storage.repeats import Repeats
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_events import revisions_of
@@ -27,7 +26,9 @@ from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import pack_table
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
-from soundfix.store.records import Entry, draft_reports, pack_reports
+from soundfix.store.records import Entry
+from soundfix.store.reports.drafts import Draft
+from soundfix.store.reports.repeats import Repeats
 from soundfix.store.segments.reports import CHUNK_REPORTS
 from soundfix.store.state import Changes, Committed, State
 
@@ -56,10 +57,8 @@ def as_archive(reports, folder):
     writer, archive = ArchiveWriter(folder / "archive"), Archive(folder / "archive")
     ledger = Ledger(archive)
     for position, start in enumerate(range(0, len(reports), 10), 1):
-        draft, names = draft_reports(reports[start : start + 10])
-        ledger.apply(
-            position, pack_reports(draft, names, reports[start].received, ledger.state.next_report_id)
-        )
+        draft = Draft(some := reports[start : start + 10], [""] * len(some), ledger.roster)
+        ledger.apply(position, draft.record(draft.rows, reports[start].received, ledger.state.next_report_id))
         if position % 30 == 0 or start + 10 >= len(reports):
             writer.write(ledger.take_changes())
     archive.close()
@@ -162,7 +161,7 @@ def grow(days, folder):
         for _ in range(24):
             changes = an_hour(state, draw)
             repeats.note(changes.reports)
-            changes.marks = repeats.marks(800)
+            changes.marks = state.next_report_id, repeats.marks(800)
             writer.write(changes)
         if day in (1, 7, 30, 100, days):
             time_reads(path, day)

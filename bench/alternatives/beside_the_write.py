@@ -17,9 +17,10 @@ from soundfix.cluster.roles import core
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.messages import Heard
 from soundfix.cluster.serving.seats import Tenure
-from soundfix.site.storage.repeats import REPEAT
 from soundfix.store.ledger import Ledger, Outcome
-from soundfix.store.records import LEADER, Feed, Record, Reports, unpack_rows
+from soundfix.store.records import LEADER, Feed, PackedReports, Record
+from soundfix.store.reports.opening import open_record
+from soundfix.store.reports.repeats import COPIED, REPEAT
 
 CALM_S = 2.0
 decode_record = msgspec.msgpack.Decoder(Record).decode
@@ -40,17 +41,20 @@ class Guesser:
         self.wrong_s = time.monotonic()
 
     def leaving(self, data):
-        if isinstance(record := decode_record(data), Reports):
+        if isinstance(record := decode_record(data), PackedReports):
             self.guess(record)
             if self.role._term and time.monotonic() > self.wrong_s + CALM_S:
                 self.tell_core()
 
     def guess(self, record):
-        roster, state, rows = self.ledger.roster, self.ledger.state, unpack_rows(record.rows)
-        rows["array"] = np.array([roster.arrays.index.get(name, -1) for name in record.arrays])[rows["array"]]
-        rows["kind"] = np.array([roster.kinds.index.get(name, 1) for name in record.kinds])[rows["kind"]]
+        state, rows = self.ledger.state, open_record(record).rows
+        rows["array"][rows["array"] >= record.roster.counts[0]] = -1
+        rows["kind"][rows["kind"] >= record.roster.counts[1]] = 1
         ahead = [key for _, earlier in self.flying for key in keys_of(earlier)]
-        seen, new = {key[1:5] for key in ahead}, self.ledger._repeats.peek(rows) != REPEAT
+        seen, new = (
+            {key[1:5] for key in ahead},
+            ~np.isin(self.ledger.applier.repeats.peek(rows), (REPEAT, COPIED)),
+        )
         for row, key in enumerate(keys_of(rows)):
             new[row] &= key[1:5] not in seen and key[1] >= 0
             seen.add(key[1:5])
@@ -66,7 +70,7 @@ class Guesser:
                 self.role._sent_id += len(rows)
 
     def applied(self, record, outcome):
-        if not isinstance(record, Reports):
+        if not isinstance(record, PackedReports):
             return
         if (
             self.flying

@@ -34,20 +34,20 @@ from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.core import CoreRole
 from soundfix.cluster.roles.worker import start_process
-from soundfix.cluster.serving import bundler, historian, intake
+from soundfix.cluster.serving import bundler, historian, intake, lanes
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.records import Feed
 
 
 def batch_on_a_timer(period_s):
-    take = intake._Lane.take
+    take = lanes.Lane.take
 
-    async def take_at_the_tick(lane):
-        group = await take(lane)
+    async def take_at_the_tick(lane, is_late):
+        group = await take(lane, is_late)
         await asyncio.sleep(period_s - time.monotonic() % period_s)
-        return group + lane.take_now(intake._RECORD_REPORTS - sum(len(piece.reports) for piece in group))
+        return group + lane.take_now(lanes.RECORD_REPORTS - sum(len(piece.reports) for piece in group))
 
-    intake._Lane.take = take_at_the_tick
+    lanes.Lane.take = take_at_the_tick
     append_alone(0.0)
 
 

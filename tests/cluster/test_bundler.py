@@ -6,11 +6,19 @@ import time
 import pytest
 
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
-from soundfix.store.records import LEADER, Feed, GuardedReports, Resign, decode_entry, encode_record
+from soundfix.store.records import (
+    LEADER,
+    Feed,
+    PackedReports,
+    Resign,
+    RosterSize,
+    decode_entry,
+    encode_record,
+)
 from tests.cluster.simulation import Loop
 
 REPORTS, LINES, RARE = map(
-    encode_record, (GuardedReports(0.0, 0, [], [], b""), Feed(1, 0, []), Resign(LEADER, 1))
+    encode_record, (PackedReports(0.0, 0, RosterSize(), {}, 0, b""), Feed(1, 0, []), Resign(LEADER, 1))
 )
 STEP_S = 0.0005
 
@@ -41,7 +49,7 @@ class Rig:
 def test_the_gap_follows_the_logs_speed_within_its_bounds(monkeypatch, append_s, gap_s):
     rig = Rig(monkeypatch, append_s)
     rig.play([REPORTS] * 600)
-    assert rig.entries[0] == (0.0, [GuardedReports])
+    assert rig.entries[0] == (0.0, [PackedReports])
     assert sum(len(kinds) for _, kinds in rig.entries) == 600
     assert rig.entries[-1][0] - rig.entries[-2][0] == pytest.approx(gap_s, abs=0.002)
 
@@ -50,4 +58,4 @@ def test_the_gap_follows_the_logs_speed_within_its_bounds(monkeypatch, append_s,
 def test_lines_and_rare_records_leave_sooner_and_take_the_reports_along(monkeypatch, record, kind, left_s):
     rig = Rig(monkeypatch, 0.001)
     rig.play([REPORTS, REPORTS, record])
-    assert rig.entries[1:] == [(pytest.approx(left_s, abs=0.0006), [GuardedReports, kind])]
+    assert rig.entries[1:] == [(pytest.approx(left_s, abs=0.0006), [PackedReports, kind])]

@@ -265,7 +265,7 @@ def test_a_retired_name_that_returns_to_every_node_at_once_takes_one_place_in_a_
     cluster.run(0.1)
     returns = [(node, node.service.submit([report(array="oak", seq=99)], sender)) for node in cluster.nodes]
     assert together(cluster, *returns) == [{}] * 3
-    assert one.service._replica.ledger.regained("gateway").num_before == 1
+    assert one.service._replica.ledger.applier.regained("gateway").num_before == 1
 
 
 def test_retired_names_that_return_to_every_node_at_once_do_not_pass_a_quota(cluster):

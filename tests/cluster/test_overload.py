@@ -9,7 +9,7 @@ import pytest
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.serving.throttle import OVERLOADED
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import Reports, decode_entry
+from soundfix.store.records import PackedReports, decode_entry
 from soundfix.store.senders import Sender
 from tests.cluster.simulation import STEP_S, Cluster
 from tests.store.ledgers import START_S, report
@@ -33,7 +33,7 @@ def slow_down(cluster, node, reports_hz):
         nonlocal free_s
         while log._visible < len(cluster.records) and free_s <= cluster.now_s:
             records = decode_entry(cluster.records[log._visible])
-            num_reports = sum(len(record.arrays) for record in records if isinstance(record, Reports))
+            num_reports = sum(record.num_rows for record in records if isinstance(record, PackedReports))
             free_s = max(free_s, cluster.now_s - STEP_S) + num_reports / reports_hz
             log._visible += 1
             log._grown.set()

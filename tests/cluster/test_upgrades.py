@@ -14,13 +14,12 @@ from soundfix.store.records import (
     LEADER,
     Claim,
     GuardedPut,
+    GuardedReports,
     PlainBeat,
     Put,
-    draft_reports,
     encode_entry,
     encode_record,
     format_of,
-    pack_reports,
 )
 from soundfix.store.senders import Sender
 from soundfix.store.state import Setting
@@ -50,7 +49,7 @@ def test_a_node_of_an_earlier_release_changes_nothing(cluster):
     leader, (node, _) = cluster.leader(), bystander(cluster)
     ties = cluster.call(node, node.service.ties.replace(TIES, "Ada"))
     land(cluster, GuardedPut("ties", ties.kept.version, msgspec.msgpack.encode([])), LAST_FORMAT_OF_050)
-    land(cluster, pack_reports(*draft_reports([report()]), START_S, 0), LAST_FORMAT_OF_050)
+    land(cluster, GuardedReports(START_S, 0, ["a1"], ["heartbeat"], bytes(57)), LAST_FORMAT_OF_050)
     leader.paused = True
     cluster.run(0.05)
     seat = node.service._state.seats[LEADER]

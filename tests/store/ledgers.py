@@ -5,7 +5,6 @@ import numpy as np
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Report
 from soundfix.site.storage.history import Batch, Revision
-from soundfix.site.storage.repeats import NEW, UNSURE
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration
@@ -18,12 +17,12 @@ from soundfix.store.records import (
     Claim,
     Feed,
     decode_entry,
-    draft_reports,
     encode_entry,
     encode_record,
     encode_steps,
-    pack_reports,
 )
+from soundfix.store.reports.drafts import Draft
+from soundfix.store.reports.repeats import NEW, UNSURE
 
 BASE = 2**48
 START_S = 1.8e9
@@ -79,15 +78,15 @@ class Store:
             self.state.position + 1, *decode_entry(encode_entry([encode_record(record)]))
         )
 
-    def record_of(self, reports, received_s=START_S):
+    def record_of(self, reports, received_s=START_S, sender=""):
         """What a node that takes these reports in would append."""
-        draft, names = draft_reports(reports)
-        numbered, verdicts = self.ledger.recognise(draft, names)
+        draft = Draft(reports, [sender] * len(reports), self.ledger.roster)
+        verdicts = self.ledger.applier.repeats.peek(draft.rows)
         new, unsure = verdicts == NEW, verdicts == UNSURE
         if unsure.any():
             self.flush()
-            new[unsure] = ~self.archive.holds(numbered[unsure])
-        return pack_reports(draft[new], names, received_s, self.state.next_report_id)
+            new[unsure] = ~self.archive.holds(draft.rows[unsure])
+        return draft.record(draft.rows[new], received_s, self.state.next_report_id)
 
     def submit(self, reports, received_s=START_S):
         return self.apply(self.record_of(reports, received_s))

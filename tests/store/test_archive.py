@@ -300,7 +300,7 @@ def change_unseen(path, change):
     ],
 )
 def test_damage_outside_the_blocks_is_found(tmp_path, monkeypatch, change, read):
-    monkeypatch.setattr("soundfix.store.ledger._MARKS_EVERY", 1)
+    monkeypatch.setattr("soundfix.store.reports.marks._MARKS_EVERY", 1)
     path = write_small_site(tmp_path / "archive.sqlite")
     change_unseen(path, change)
     with pytest.raises(ArchiveDamaged):

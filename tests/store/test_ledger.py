@@ -11,8 +11,6 @@ from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import Ellipse
 from soundfix.model.report import REPORT
 from soundfix.site.storage.history import Batch, Revision
-from soundfix.site.storage.repeats import NEW, Repeats
-from soundfix.store import ledger
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import MAX_RECORD_BYTES
 from soundfix.store.records import (
@@ -27,6 +25,8 @@ from soundfix.store.records import (
     decode_entry,
     encode_steps,
 )
+from soundfix.store.reports import marks
+from soundfix.store.reports.repeats import NEW, Repeats
 from soundfix.store.state import NOBODY
 from soundfix.store.versions import FORMAT, NewerFormat
 from tests.store.ledgers import BASE, START_S, Store, location, report
@@ -49,7 +49,7 @@ def stored_keys(store):
 @pytest.mark.parametrize("seed", range(4))
 def test_each_report_counts_once_as_with_a_set_of_all_of_them(store, seed, monkeypatch):
     """Counters wrap and reset, clocks fall to 1970, records land twice and late, and the node restarts."""
-    monkeypatch.setattr(ledger, "_MARKS_EVERY", 700)
+    monkeypatch.setattr(marks, "_MARKS_EVERY", 700)
     draw = random.Random(seed)
     arrays = {f"a{number}": [1, 0, START_S] for number in range(4)}
     sent, on_their_way, expected = [], [], {}

@@ -15,9 +15,9 @@ from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.replay import _Cursor
-from soundfix.store import last_heard
 from soundfix.store.archive import Archive
 from soundfix.store.records import DeviceHints
+from soundfix.store.reports import last_heard
 from soundfix.store.salvage import salvage_archive
 from tests.connectors.test_uplinks import EUI, chirpstack, frame, post, things_stack
 from tests.web import scripted

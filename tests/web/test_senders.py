@@ -14,8 +14,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from soundfix.cli.main import main
 from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.cluster.serving import census
+from soundfix.model.report import MAX_ARRAYS
 from soundfix.simulator.scenario import SCENARIOS
-from soundfix.store import ledger
 from tests.connectors.tools import KEY, Receiver
 from tests.web.locating import NAMES, LocatingNode, calibration, heartbeats, spot
 from tests.web.scripted import Node, wait_for
@@ -112,7 +112,7 @@ def test_by_default_a_token_brings_a_whole_park_at_once_but_cannot_fill_the_site
 
 
 def test_a_quota_holds_over_a_restart_and_is_freed_by_placing_retiring_or_raising(tmp_path, monkeypatch):
-    monkeypatch.setattr(ledger, "_MARKS_EVERY", 1)
+    monkeypatch.setattr("soundfix.store.reports.marks._MARKS_EVERY", 1)
     with Node(tmp_path) as node:
         issued = issue(node, max_unplaced=len(NAMES))
         assert bring(node, issued, [*NAMES, "x"]).keys() == {"x"}
@@ -140,7 +140,7 @@ def test_two_tokens_cannot_free_a_quota_by_handing_names_to_one_another(node):
 def test_names_that_came_to_nothing_leave_the_sites_limit_and_counts_but_keep_their_reports(
     node, monkeypatch, ending
 ):
-    monkeypatch.setattr(census, "MAX_ARRAYS", 3)
+    monkeypatch.setattr("soundfix.cluster.serving.quotas.MAX_ARRAYS", 3)
     monkeypatch.setattr(node.service._replica.ledger, "_max_arrays", 3)
     rogue, owner = issue(node), issue(node)
     bring(node, rogue, "abc")
@@ -286,4 +286,4 @@ def test_a_withdrawal_that_places_rest_on_waits_for_the_admin_to_keep_or_forget_
 
 def test_a_new_sites_first_device_token_has_room_for_the_reserve_to_start_cold(node):
     (first,) = (each for each in node.ask("GET", "/v1/tokens").json["tokens"] if each["role"] == "device")
-    assert SCENARIOS["reserve"].num_arrays < first["max_unplaced"] < census.MAX_ARRAYS
+    assert SCENARIOS["reserve"].num_arrays < first["max_unplaced"] < MAX_ARRAYS

@@ -1,4 +1,4 @@
-"""Compiles the locator ahead of its use, with each of its entry points on a core of its own.
+"""Compiles the locator, and a node's own kernels, ahead of their use. Each entry point gets a core.
 
 An entry point's argument types are known only from a call. Each helper therefore calls `warm_up`,
 and runs all entry points but its own as plain Python.
@@ -14,16 +14,19 @@ from typing import Any
 import numpy as np
 
 from soundfix.cluster.helpers import Helper
+from soundfix.cluster.serving.warm import KERNELS, compile_kernels
 from soundfix.compiler.cache import can_keep_code, is_cached
 from soundfix.site.warm import ENTRY_POINTS, warm_up
 
 _TELL_EVERY_S = 10.0
 _POLL_S = 0.5
+_NODE = "node"  # The name of the job that compiles all the kernels of the node's own process.
 
 
 def compile_locator(tell: Callable[[str], None]) -> bool:
     """Fill the cache with whatever it lacks, and tell of the progress. Return whether there was any work."""
     waiting = [name for name, entry in ENTRY_POINTS.items() if not is_cached(entry)]
+    waiting += [_NODE] * (not all(map(is_cached, KERNELS)))
     if not waiting:
         return False
     num_cores = len(os.sched_getaffinity(0))
@@ -53,6 +56,9 @@ def compile_locator(tell: Callable[[str], None]) -> bool:
 
 def _compile(_: Connection, name: str) -> None:
     gc.disable()  # The compiler makes millions of objects, and this process ends with it.
+    if name == _NODE:
+        compile_kernels()
+        os._exit(0)
     for other in ENTRY_POINTS.keys() - {name}:
         _run_as_python(ENTRY_POINTS[other])
     with np.errstate(all="ignore"):

@@ -27,7 +27,7 @@ from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
 from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.housekeeping import Housekeeping
-from soundfix.cluster.serving.intake import Admit, Intake
+from soundfix.cluster.serving.intake import Intake, Room
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.cluster.serving.post import Post
@@ -37,6 +37,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
 from soundfix.cluster.serving.seats import SeatKeeper, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
+from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.evidence.record import EpochNote, Sound
 from soundfix.model.arrays import Floats, Table
@@ -116,6 +117,7 @@ class Service(SendersDesk):
             ledger = Ledger(archive)
             self._archiver = files.enter_context(contextlib.closing(Archiver(archive_path, ledger, metrics)))
             self._files = files.pop_all()
+        warm_up(ledger)
         self.roster = ledger.roster
         self._state = ledger.state
         bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
@@ -248,7 +250,7 @@ class Service(SendersDesk):
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
-    def expecting(self, num_lines: int) -> contextlib.AbstractContextManager[Admit]:
+    def expecting(self, num_lines: int) -> Room:
         """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
         self._require_ready()
         return self._intake.expecting(num_lines)
@@ -258,8 +260,12 @@ class Service(SendersDesk):
 
         Raises `Overloaded`, and `InputError` past `intake.MAX_REQUEST_REPORTS`.
         """
+        return await self.submit_soon(reports, sender)
+
+    def submit_soon(self, reports: Sequence[Report], sender: Sender) -> asyncio.Future[dict[int, str]]:
+        """Like `submit`, for a caller that has no task."""
         self._require_ready()
-        return await self._intake.submit(reports, sender)
+        return self._intake.submit(reports, sender)
 
     def _require_ready(self) -> None:
         if not self.ready:

@@ -20,8 +20,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
-from soundfix.cluster.serving.flood_gate import Flooding
-from soundfix.cluster.serving.intake import LIVE_S
+from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
 from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink

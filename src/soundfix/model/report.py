@@ -7,9 +7,9 @@ number is finite and within its limits, and a direction is a unit vector or has 
 import codecs
 import math
 import re
+import struct
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain
 from typing import Annotated, Any
 
 import msgspec
@@ -177,6 +177,21 @@ REPORT = np.dtype(
     align=True,
 )
 
+NUM_MEASUREMENTS = 7
+REPORT_BITS = np.dtype(
+    [
+        *((name, REPORT[name]) for name in ("id", "array", "kind", "boot", "seq")),
+        ("array_time_s", "i8"),
+        ("received_s", "f8"),
+        ("age_s", "i8"),
+        ("measurements", "u4", NUM_MEASUREMENTS),
+        ("sender", "i4"),
+    ],
+    align=True,
+)
+"""A view of `REPORT` with the bits of its floats. `measurements` runs from `doa` through `duration_s`."""
+_pack_row = struct.Struct("16x2q3d7f4x").pack  # `REPORT` from `boot` through `duration_s`
+
 HEARTBEAT_KIND = 0
 OTHER_KIND = 1
 GUNSHOT_KIND = 2
@@ -230,26 +245,36 @@ def tabulate(reports: Sequence[Report], roster: Roster, first_id: int = 0) -> Ta
 
     `received_s` is NaN where a report has no `received`; the caller owns the clock and fills it in.
     """
-    table = np.zeros(len(reports), REPORT)
-    if not reports:
-        return table
+    table = unnumbered_rows(reports)
     table["id"] = np.arange(first_id, first_id + len(reports))
     table["array"] = [roster.arrays.add(report.array) for report in reports]
     table["kind"] = [roster.add_kind(kind_of(report.kind)) for report in reports]
-    table["boot"] = [report.boot for report in reports]
-    table["seq"] = [report.seq for report in reports]
-    table["array_time_s"] = [report.time for report in reports]
-    table["received_s"] = [report.received for report in reports]
-    table["age_s"] = [report.age_s or 0.0 for report in reports]
-    table["level_db"] = [report.level_db for report in reports]
-    table["temperature_c"] = [report.temperature_c for report in reports]
-    table["duration_s"] = [report.duration_s for report in reports]
-    aimed = [bool(report.reliability) and kind_of(report.kind) != HEARTBEAT for report in reports]
-    with_direction = [report for report, has in zip(reports, aimed, strict=True) if has]
-    doa = np.fromiter(chain.from_iterable(report.doa or () for report in with_direction), float).reshape(
-        -1, 3
-    )
-    mask = np.array(aimed)
-    table["doa"][mask] = doa / np.sqrt((doa * doa).sum(axis=1, keepdims=True))
-    table["reliability"][mask] = [report.reliability for report in with_direction]
     return table
+
+
+def unnumbered_rows(reports: Sequence[Report]) -> Table:
+    """Return the reports as `REPORT` rows whose `id`, `array`, `kind` and `sender` are still 0."""
+    rows, nan = [], math.nan
+    for report in reports:
+        x = y = z = reliability = 0.0
+        if report.reliability and report.doa and kind_of(report.kind) != HEARTBEAT:
+            (x, y, z), reliability = report.doa, report.reliability
+            length = math.sqrt(x * x + y * y + z * z)
+            x, y, z = x / length, y / length, z / length
+        rows.append(
+            _pack_row(
+                report.boot,
+                report.seq,
+                report.time,
+                nan if report.received is None else report.received,
+                report.age_s or 0.0,
+                x,
+                y,
+                z,
+                reliability,
+                nan if report.level_db is None else report.level_db,
+                nan if report.temperature_c is None else report.temperature_c,
+                nan if report.duration_s is None else report.duration_s,
+            )
+        )
+    return np.frombuffer(bytearray().join(rows), REPORT) if rows else np.zeros(0, REPORT)

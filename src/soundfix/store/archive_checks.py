@@ -77,8 +77,9 @@ def take_over(path: Path, *, whole: bool = False, partial: bool = False) -> int:
 def read_newest(archive: Archive) -> None:
     """Read from each segment that a node needs in order to start."""
     state, (marks_id, _) = archive.state(), archive.marks()
+    first_id = min(marks_id, state.least_checked_id)
     archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
-    list(archive.blocks.segments(Series.REPORTS, lambda each: each.between(marks_id, state.next_report_id)))
+    list(archive.blocks.segments(Series.REPORTS, lambda each: each.between(first_id, state.next_report_id)))
     archive.lines_before(state.cursor + 1)
     archive.calibration(state.stored_epoch)
 

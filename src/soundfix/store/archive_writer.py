@@ -196,11 +196,10 @@ class ArchiveWriter:
             self._add_copies(merged(changes.copies))
         if changes.marks is not None:
             execute("DELETE FROM marks")
-            execute(
-                "INSERT INTO marks VALUES (?, ?)", [changes.state.next_report_id, pack_table(changes.marks)]
-            )
-        if changes.hints_are_whole:
-            execute("DELETE FROM hints")
+            execute("INSERT INTO marks VALUES (?, ?)", [changes.marks[0], pack_table(changes.marks[1])])
+        if changes.hint_blocks_kept is not None:
+            newest = "SELECT rowid FROM hints ORDER BY rowid DESC LIMIT ?"
+            execute(f"DELETE FROM hints WHERE rowid NOT IN ({newest})", [changes.hint_blocks_kept])
         if changes.hints:
             execute("INSERT INTO hints VALUES (?)", [seal(changes.hints)])
         if changes.lines:

@@ -5,15 +5,13 @@ a report with an id of its own, which does not count. Once the first sender is w
 that is not withdrawn decides which one report counts.
 """
 
-from collections.abc import Iterator
-from typing import NamedTuple
-
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.report import REPORT
+from soundfix.model.jit import compiled
+from soundfix.model.report import NUM_MEASUREMENTS, REPORT_BITS
 from soundfix.site.feed.withdrawals import is_reserve
-from soundfix.site.storage.repeats import IDENTITY, among
+from soundfix.site.storage.repeats import IDENTITY, is_same_report
 from soundfix.store.blocks import join
 
 COPY = np.dtype(
@@ -27,33 +25,50 @@ COPY = np.dtype(
         ("differs", "?"),
     ]
 )
-_CONTENT = [name for name in REPORT.names or () if name not in ("id", "received_s", "age_s", "sender")]
-_PACKED = np.dtype([(name, REPORT[name]) for name in _CONTENT])
 
 
-class Original(NamedTuple):
-    """The stored report that a delivery repeats."""
-
-    id: int
-    owner: int
-    first_s: float
-    differs: bool
-
-
-def originals_of(deliveries: Table, stored: Table) -> Iterator[tuple[int, Original]]:
-    """Yield the row of each delivery that is a copy, and what it repeats.
+def copies_among(deliveries: Table, stored: Table) -> tuple[Ints, Table]:
+    """Return the places of the deliveries that are copies, and a `COPY` that names each one's original.
 
     Both are `REPORT` rows with the site's numbers. Sender 0, which is not known, has and brings no copies.
     """
-    stored = stored[among(stored, deliveries) & (stored["sender"] > 0)]
-    origins = stored[["id", "sender", "received_s"]].tolist()
-    known = dict(zip(_identities(stored), zip(origins, _contents(stored), strict=True), strict=True))
-    rows = zip(_identities(deliveries), _contents(deliveries), deliveries["sender"].tolist(), strict=True)
-    for row, (identity, content, sender) in enumerate(rows):
-        if identity in known:
-            (report_id, owner, first_s), first_content = known[identity]
-            if sender not in (0, owner):
-                yield row, Original(report_id, owner, first_s, content != first_content)
+    order = stored["array_time_s"].argsort(kind="stable")
+    starts = stored["array_time_s"][order].searchsorted(deliveries["array_time_s"])
+    places, copies = np.empty(len(deliveries), np.int64), np.zeros(len(deliveries), COPY)
+    bits = deliveries.view(REPORT_BITS), stored.view(REPORT_BITS)
+    count = _match(deliveries, stored, *bits, order, starts, places, copies)
+    return places[:count], copies[:count]
+
+
+@compiled
+def _match(
+    deliveries: Table,
+    stored: Table,
+    delivered_bits: Table,
+    stored_bits: Table,
+    order: Ints,
+    starts: Ints,
+    places: Ints,
+    copies: Table,
+) -> int:
+    count = 0
+    for place in range(len(deliveries)):
+        row, found = deliveries[place], -1
+        for other in order[starts[place] :]:
+            if stored[other]["array_time_s"] != row["array_time_s"]:
+                break
+            if stored[other]["sender"] > 0 and is_same_report(stored[other], row):
+                found = other
+        if found < 0 or row["sender"] == 0 or row["sender"] == stored[found]["sender"]:
+            continue
+        # Bits are compared, by which a missing measurement equals itself.
+        own, first, copy = delivered_bits[place], stored_bits[found], copies[count]
+        copy["id"], copy["owner"], copy["first_s"] = first["id"], first["sender"], first["received_s"]
+        differs = own["kind"] != first["kind"] or own["array_time_s"] != first["array_time_s"]
+        for column in range(NUM_MEASUREMENTS):
+            differs |= own["measurements"][column] != first["measurements"][column]
+        copy["differs"], places[count], count = differs, place, count + 1
+    return count
 
 
 def not_in_reserve(deliveries: Table, stored: Table) -> Mask:
@@ -96,8 +111,3 @@ def merged(tables: list[Table]) -> Table:
 
 def _identities(reports: Table) -> list[tuple[int, int, int, float]]:
     return list(reports[IDENTITY].tolist())
-
-
-def _contents(reports: Table) -> list[bytes]:
-    """As bytes, by which a missing measurement equals itself."""
-    return [row.tobytes() for row in reports[_CONTENT].astype(_PACKED)]

@@ -9,40 +9,24 @@ Whether a record counts is decided here and nowhere else. Invariants:
 """
 
 import copy
-import itertools
-import math
-from collections import defaultdict
-from collections.abc import Collection
 from dataclasses import dataclass, field
-
-import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
-from soundfix.model.report import MAX_ARRAYS, REPORT, Roster
-from soundfix.model.tables import recast
-from soundfix.site.feed.withdrawals import without_withdrawn
-from soundfix.site.storage.repeats import REPEAT, UNSURE, Repeats, among, first_copies
+from soundfix.model.report import MAX_ARRAYS
 from soundfix.store.archive import Archive
-from soundfix.store.blocks import join
-from soundfix.store.copies import COPY, Original, not_in_reserve, originals_of
-from soundfix.store.last_heard import LastHeard
-from soundfix.store.recent import RecentCopies, RecentReports
+from soundfix.store.recent import RecentCopies
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
     CalibrationPart,
     Claim,
-    Copy,
     Feed,
     GuardedPut,
-    GuardedReports,
+    PackedReports,
     PlainBeat,
     Put,
     Record,
-    Regained,
     Reports,
     Resign,
     SeatName,
@@ -52,24 +36,11 @@ from soundfix.store.records import (
     decode_step,
     format_of,
     needs_guard,
-    unpack_rows,
 )
-from soundfix.store.segments.directory import DAY_S
-from soundfix.store.senders import (
-    NOT_ITS_ARRAY,
-    REGAINED_PREFIX,
-    RETIREMENT_PREFIX,
-    RETURN_PREFIX,
-    REVOKED,
-    SENDER_PREFIX,
-    Retirement,
-    Sender,
-    read_all,
-)
-from soundfix.store.settings import TOKEN_PREFIX, counter_of, decode_token, token_id_of
+from soundfix.store.reports.applier import ReportsApplier, ReportsOutcome
+from soundfix.store.settings import counter_of
 from soundfix.store.state import (
     NOBODY,
-    STORED_MARK,
     Changes,
     Committed,
     Seat,
@@ -78,29 +49,13 @@ from soundfix.store.state import (
 )
 from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, GUARDED_KEY
 
-# Start-up reads at most twice this many reports to recognise repeats again: about 0.1 s.
-_MARKS_EVERY = 250_000
-_UNKNOWN = -1
-
 
 @dataclass(slots=True)
-class Outcome:
+class Outcome(ReportsOutcome):
     """What a record did."""
 
     taken: bool = True
     """False if it was void."""
-    reports: Table | None = None
-    """Those that were new, without any reserves."""
-    copies: Table | None = None
-    """A `COPY` for each that another sender had brought before."""
-    refused_arrays: frozenset[str] = frozenset()
-    """New arrays for which the roster has no room."""
-    barred: dict[tuple[str, str], str] = field(default_factory=dict)
-    """By sender and array: why its token did not let those reports in."""
-    over_quota: set[tuple[str, str]] = field(default_factory=set)
-    """The senders and new arrays for which a quota had no room."""
-    gateways: dict[int, str] = field(default_factory=dict)
-    """By array: those that it changed."""
     lines: list[Committed] = field(default_factory=list)
     regions: list[RegionState] | None = None
     replaced: Setting | None = None
@@ -113,27 +68,12 @@ class Ledger:
         self.state = archive.state()
         self.roster = archive.roster()
         self.settings = archive.settings()
-        self.reports = RecentReports(archive, self.state.next_report_id)
-        self.copies = RecentCopies(archive)
         self._max_arrays = max_arrays
         self._changes = Changes()
-        self._taken = self.state.next_report_id, len(self.roster.arrays), len(self.roster.kinds)
-        self._marks_id, marks = archive.marks()
-        self._marks_day = math.nan
-        self._repeats = Repeats(marks)
-        self._last_heard = LastHeard(self.roster, marks, archive.hints())
-        self.changed_hints = self._last_heard.news_in
-        since_marks = archive.reports_by_id(self._marks_id, self.state.next_report_id)
-        self._repeats.note(since_marks := without_withdrawn(since_marks, ()))
-        self._last_heard.note(since_marks)
-        for name in read_all(self.settings, SENDER_PREFIX, str):
-            self.roster.senders.add(name)
-        self._token_keys: dict[str, str] = {}
-        """By id."""
-        self._retired_s: dict[str, float] = {}
-        """When each array was last retired, if it has not reported since."""
-        for key in self.settings:
-            self._note_key(key)
+        self.applier = ReportsApplier(archive, self.state, self.roster, self.settings, self._store)
+        """What applies reports. Others may only ask it."""
+        self.reports = self.applier.recent
+        self.copies = RecentCopies(archive)
 
     @property
     def guarded(self) -> bool:
@@ -143,7 +83,7 @@ class Ledger:
     @property
     def last_heard(self) -> Table:
         """`LastHeard.rows`, one for each array of the roster."""
-        return self._last_heard.rows
+        return self.applier.heard.rows
 
     def begin_entry(self, position: int, entry: bytes) -> list[Record]:
         """Move on to the log's next entry, and return the records to `apply`."""
@@ -161,7 +101,7 @@ class Ledger:
         match record:
             case _ if self.state.format < ALWAYS_GUARDED_FORMAT and self.guarded and needs_guard(record):
                 outcome = Outcome(taken=False)
-            case Reports():
+            case PackedReports() | Reports():
                 outcome = self._add_reports(record)
             case Feed():
                 outcome = self._add_steps(record)
@@ -186,29 +126,8 @@ class Ledger:
         changes, self._changes = self._changes, Changes()
         changes.state = copy.copy(self.state)
         changes.state.seats = {name: copy.copy(seat) for name, seat in self.state.seats.items()}
-        first_id, num_arrays, num_kinds = self._taken
-        stop_id = self.state.next_report_id
-        changes.arrays = self.roster.arrays.names[num_arrays:]
-        changes.kinds = self.roster.kinds.names[num_kinds:]
-        changes.hints, changes.hints_are_whole = self._last_heard.take_unstored()
-        if stop_id > first_id:
-            changes.reports = self.reports.by_id(first_id, stop_id)
-        # With marks from each day, start-up needs no older segment, which retention may have deleted.
-        day = self.state.received_s // DAY_S
-        if stop_id >= self._marks_id + _MARKS_EVERY or (stop_id > first_id and day != self._marks_day):
-            self._marks_day = day
-            marks = recast(self._repeats.marks(len(self.roster.arrays)), STORED_MARK)
-            marks[["received_s", "sender"]] = self.last_heard[["received_s", "sender"]]
-            self._marks_id, changes.marks = stop_id, marks
-        self._taken = stop_id, len(self.roster.arrays), len(self.roster.kinds)
+        self.applier.take_changes(changes)
         return changes
-
-    def recognise(self, draft: Table, names: Roster) -> tuple[Table, NDArray[np.uint8]]:
-        """Return a draft with the site's array numbers, and `Repeats.peek` of it. Nothing changes."""
-        numbers = self._numbers_of(names.arrays.names)
-        table = draft.copy()
-        table["array"] = np.array(numbers, np.int32)[draft["array"]]
-        return table, self._repeats.peek(table)
 
     def setting(self, key: str) -> Setting:
         """Return a setting, which has version 0 if it was never written."""
@@ -218,177 +137,10 @@ class Ledger:
         """Return how many keys begin so. It goes through all of them."""
         return sum(key.startswith(prefix) for key in self.settings)
 
-    def regained(self, sender: str) -> Regained:
-        """Return a sender's count as it stands, with no names yet."""
-        value = self.setting(REGAINED_PREFIX + sender).value
-        count = 0 if value is None else msgspec.msgpack.decode(value, type=int)
-        return Regained(count, self.state.received_s, [])
-
-    def as_it_stands(self, sender: Sender) -> Sender:
-        """Return a sender with the present limits of its token, if it has one in force."""
-        token = decode_token(self.setting(self._token_keys.get(sender.name, "")).value)
-        return sender if token is None else token.sender
-
-    def barred(self, sender: str, arrays: Collection[str]) -> dict[str, str]:
-        """Return the cause for each of these arrays that a sender's token may not report for."""
-        if (key := self._token_keys.get(sender)) is None:
-            return {}  # A broker has no token.
-        if (token := decode_token(self.settings[key].value)) is None:
-            return dict.fromkeys(arrays, REVOKED)
-        return {} if token.arrays is None else dict.fromkeys(set(arrays) - token.arrays, NOT_ITS_ARRAY)
-
-    def _add_reports(self, record: Reports) -> Outcome:
-        table, outcome = unpack_rows(record.rows), Outcome()
-        senders, start = table["sender"], 0
-        for name, count in record.senders:
-            senders[start : (start := start + count)] = self._number_sender(name)
-        arrays, kinds = record.arrays, record.kinds
-        if isinstance(record, GuardedReports):
-            table["age_s"] = record.ages_s or 0.0
-            table["id"] = np.arange(len(table))  # Until a row is appended, this is its place in the record.
-            table = self._permitted(record, table, outcome)
-            # A name that only refused rows have must not enter the roster.
-            arrays, kinds = _in_use(arrays, table["array"]), _in_use(kinds, table["kind"])
-        numbers = self._numbers_of(arrays)
-        if _UNKNOWN in numbers:
-            numbers = [self._enrol(name, record.num_absent) for name in arrays]
-        table["array"] = np.array(numbers, np.int32)[table["array"]]
-        table["kind"] = np.array([self.roster.add_kind(kind) for kind in kinds], np.int32)[table["kind"]]
-        verdicts = self._repeats.note(table)
-        new = (verdicts != REPEAT) & (table["array"] != _UNKNOWN)
-        if (unsure := verdicts == UNSURE).any():
-            since_checked = self.reports.by_id(record.checked_id, self.state.next_report_id)
-            new[unsure] = first_copies(table)[unsure] & ~among(table[unsure], since_checked)
-        repeated = table[:0]
-        if not new.all():
-            table, repeated = table[new], table[~new]
-        self.state.received_s = max(self.state.received_s, record.received_s)
-        if isinstance(record, GuardedReports) and record.hints:
-            outcome.gateways = self._last_heard.note_hints(
-                record.hints, dict(table[["id", "array"]].tolist())
-            )
-        self._append(table)
-        self._last_heard.note(table)
-        self._note_returns(arrays)
-        outcome.reports = table
-        if isinstance(record, GuardedReports) and (len(repeated) or record.copies):
-            self._note_copies(record, repeated, outcome)
-        if _UNKNOWN in numbers:
-            outcome.refused_arrays = frozenset(arrays).difference(self.roster.arrays.index)
+    def _add_reports(self, record: PackedReports | Reports) -> Outcome:
+        outcome = Outcome()
+        outcome.taken = self.applier.apply(record, self._max_arrays, self.guarded, outcome)
         return outcome
-
-    def _append(self, table: Table) -> None:
-        state = self.state
-        table["received_s"] = state.received_s
-        table["id"] = np.arange(state.next_report_id, state.next_report_id + len(table))
-        state.next_report_id += len(table)
-        self.reports.add(table.tobytes())
-
-    def _note_copies(self, record: GuardedReports, repeated: Table, outcome: Outcome) -> None:
-        since_checked = self.reports.by_id(record.checked_id, self.state.next_report_id)
-        found = list(originals_of(repeated, since_checked))
-        earlier, originals = self._permitted_copies(record.copies, outcome)
-        deliveries = join([earlier, repeated[[row for row, _ in found]]], REPORT)
-        originals += [original for _, original in found]
-        copies = np.zeros(len(originals), COPY)
-        copies[list(Original._fields)] = originals
-        copies["sender"], copies["received_s"] = deliveries["sender"], self.state.received_s
-        copies["next_id"] = self.state.next_report_id
-        differing = np.flatnonzero(copies["differs"])
-        new = differing[not_in_reserve(deliveries[differing], since_checked)]
-        reserves = deliveries[new]
-        reserves["sender"] *= -1
-        self._append(reserves)
-        copies["next_id"][new] = reserves["id"]
-        copies = join([copies[~copies["differs"]], copies[new]], COPY)
-        outcome.copies = copies if len(copies) else None
-
-    def _permitted_copies(self, copies: list[Copy], outcome: Outcome) -> tuple[Table, list[Original]]:
-        """Return those that their senders may bring. The row of an exact one has only its sender."""
-        brought = defaultdict(set)
-        for each in copies:
-            brought[each.sender].add(each.array)
-        for sender, arrays in brought.items():
-            self._number_sender(sender)
-            outcome.barred |= {(sender, array): cause for array, cause in self.barred(sender, arrays).items()}
-        copies = [each for each in copies if (each.sender, each.array) not in outcome.barred]
-        rows, differing = np.zeros(len(copies), REPORT), [each for each in copies if each.row]
-        whole = unpack_rows(b"".join(each.row for each in differing))
-        whole["array"] = self._numbers_of([each.array for each in differing])
-        whole["kind"] = [self.roster.add_kind(each.kind) for each in differing]
-        rows[np.array([bool(each.row) for each in copies], np.bool_)] = whole
-        rows["sender"] = [self.roster.senders.index[each.sender] for each in copies]
-        return rows, [Original(each.id, each.owner, each.first_s, bool(each.row)) for each in copies]
-
-    def _permitted(self, record: GuardedReports, table: Table, outcome: Outcome) -> Table:
-        """Return the rows that their senders may bring, and note the others in the outcome."""
-        senders = self.roster.senders
-        rows = list(zip(table["sender"].tolist(), table["array"].tolist(), strict=True))
-        brought = defaultdict(list)
-        for number, array in dict.fromkeys(rows):
-            brought[senders.names[number]].append(record.arrays[array])
-        for sender, arrays in brought.items():
-            barred = self.barred(sender, arrays)
-            outcome.barred |= {(sender, array): cause for array, cause in barred.items()}
-            if sender in record.room:
-                over = self._past_quota(record, sender, [name for name in arrays if name not in barred])
-                outcome.over_quota.update((sender, array) for array in over)
-        if not (refused := outcome.over_quota.union(outcome.barred)):
-            return table
-        return table[[(senders.names[number], record.arrays[array]) not in refused for number, array in rows]]
-
-    def _past_quota(self, record: GuardedReports, sender: str, arrays: list[str]) -> list[str]:
-        """Return the names that a sender's quota has no room for, and count those that it regains."""
-        now, index, number = (
-            self.regained(sender),
-            self.roster.arrays.index,
-            self.roster.senders.index[sender],
-        )
-        count, then, heard = now.num_before, record.regained.get(sender, now), self.last_heard
-        num_since = (
-            int(np.count_nonzero(heard["sender"][record.num_known :] == number)) + count - then.num_before
-        )
-        room, rows = max(record.room[sender] - num_since, 0), heard[[index[name] for name in then.arrays]]
-        counted = (rows["sender"] == number) & (rows["received_s"] > then.received_s)
-        known = set(itertools.compress(then.arrays, ~counted))
-        entering = [name for name in arrays if name not in index or name in known]
-        if num_taken := len(known.intersection(entering[:room])):
-            key = REGAINED_PREFIX + sender
-            self._store(
-                Setting(key, self.setting(key).version + 1, msgspec.msgpack.encode(count + num_taken))
-            )
-        return entering[room:]
-
-    def _numbers_of(self, arrays: list[str]) -> list[int]:
-        return list(map(self.roster.arrays.index.get, arrays, itertools.repeat(_UNKNOWN)))
-
-    def _heard_s(self, array: str) -> float:
-        number = self.roster.arrays.index.get(array)
-        return -math.inf if number is None else float(self.last_heard["received_s"][number])
-
-    def _note_returns(self, arrays: list[str]) -> None:
-        for array in filter(self._retired_s.__contains__, arrays):
-            if (heard_s := self._heard_s(array)) > self._retired_s[array]:
-                del self._retired_s[array]
-                # A node that applied this entry under its own release did not store it.
-                if self.guarded:
-                    key = RETURN_PREFIX + array
-                    self._store(Setting(key, self.setting(key).version + 1, msgspec.msgpack.encode(heard_s)))
-
-    def _number_sender(self, name: str) -> int:
-        senders = self.roster.senders
-        if name not in senders.index:
-            # The zeros make the keys' order that of the numbers.
-            key = f"{SENDER_PREFIX}{len(senders):010}"
-            self._store(Setting(key, 1, msgspec.msgpack.encode(name)))
-        return senders.add(name)
-
-    def _enrol(self, name: str, num_absent: int) -> int:
-        arrays = self.roster.arrays
-        number = arrays.index.get(name)
-        if number is None:
-            return arrays.add(name) if len(arrays) - num_absent < self._max_arrays else _UNKNOWN
-        return number
 
     def _beat(self, beat: PlainBeat) -> bool:
         state = self.state
@@ -486,19 +238,4 @@ class Ledger:
 
     def _store(self, setting: Setting) -> None:
         self.settings[setting.key] = self._changes.settings[setting.key] = setting
-        self._note_key(setting.key)
-
-    def _note_key(self, key: str) -> None:
-        if key.startswith(TOKEN_PREFIX):
-            self._token_keys[token_id_of(key.removeprefix(TOKEN_PREFIX))] = key
-        elif key.startswith(RETIREMENT_PREFIX) and (value := self.settings[key].value):
-            retirement = msgspec.msgpack.decode(value, type=Retirement)
-            for array in retirement.arrays:
-                if self._heard_s(array) <= retirement.time:
-                    self._retired_s[array] = max(self._retired_s.get(array, -math.inf), retirement.time)
-
-
-def _in_use(names: list[str], column: NDArray[np.int32]) -> list[str]:
-    """Return the names that a column refers to, and make it index those."""
-    used, column[:] = np.unique(column, return_inverse=True)
-    return [names[number] for number in used.tolist()]
+        self.applier.note_setting(setting)

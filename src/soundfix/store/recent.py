@@ -9,6 +9,9 @@ from soundfix.model.report import REPORT
 from soundfix.store.archive import Archive, around
 from soundfix.store.blocks import join
 from soundfix.store.copies import COPY, merged
+from soundfix.store.mappings import Ring
+
+_LEAST_CAPACITY = 2**21  # Ten seconds of the reserve's reports. Room that is not in use takes no memory.
 
 
 class RecentReports:
@@ -16,28 +19,42 @@ class RecentReports:
 
     def __init__(self, archive: Archive, first_id: int) -> None:
         self._archive = archive
-        self._rows = bytearray()
+        self._ring = Ring(REPORT, _LEAST_CAPACITY)
         self.first_id = first_id
-
-    @property
-    def next_id(self) -> int:
+        self.next_id = first_id
         """One more than the newest report's id."""
-        return self.first_id + len(self._rows) // REPORT.itemsize
 
     def add(self, rows: bytes) -> None:
         """Take the next `REPORT` rows."""
-        self._rows += rows
+        self._make_room(count := len(rows) // REPORT.itemsize)
+        self._ring.write(self.next_id, rows)
+        self.next_id += count
 
     def forget(self, stop_id: int) -> None:
         """Drop the reports below this id, which the archive now has."""
-        if (count := min(stop_id, self.next_id) - self.first_id) > 0:
-            del self._rows[: count * REPORT.itemsize]
-            self.first_id += count
+        if (first_id := min(stop_id, self.next_id)) > self.first_id:
+            self.first_id = first_id
+            self._release(self._ring)
+
+    def _release(self, ring: Ring) -> None:
+        ring.release(self.next_id, self.first_id + len(ring.rows))
+
+    def _make_room(self, count: int) -> bool:
+        """See that so many more reports fit, and return whether that moved the others."""
+        if (needed := self.next_id - self.first_id + count) <= len(self._ring.rows):
+            return False
+        rows, self._ring = (
+            self._ring.read(self.first_id, self.next_id),
+            Ring(REPORT, 1 << needed.bit_length()),
+        )
+        self._ring.write(self.first_id, rows)
+        return True
 
     def by_id(self, first_id: int, stop_id: int) -> Table:
         """Return the reports with first_id <= id < stop_id."""
-        start, stop = (max(edge - self.first_id, 0) * REPORT.itemsize for edge in (first_id, stop_id))
-        recent = np.frombuffer(self._rows[start:stop], REPORT)
+        recent = np.frombuffer(
+            self._ring.read(max(first_id, self.first_id), min(stop_id, self.next_id)), REPORT
+        )
         if first_id >= self.first_id:
             return recent
         older = self._archive.reports_by_id(max(first_id, 0), min(stop_id, self.first_id))

@@ -5,48 +5,23 @@ stale copy: reports their own identity, a claim the seat as it was seen, a seat 
 their term and sequence, and a setting the version that it replaces.
 """
 
-import itertools
-import math
 from collections.abc import Iterator, Sequence
 from typing import Literal, get_args
 
 import msgspec
-import numpy as np
 
-from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
-from soundfix.model.report import MAX_KINDS, REPORT, Names, Report, Roster, tabulate
 from soundfix.site.storage.history import Batch
 from soundfix.store.versions import FORMAT, check_format
 
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.
 PART_BYTES = 256 * 1024
-# Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
-_TICKS_PER_S = 1024
 _LONG_LIST = 0xDC  # In MessagePack, this byte and two of length open a list of 16 items or more.
 REPORTS_FIELD = b',"reports":'
 
 SeatName = Literal["leader", "calibrator"]
 LEADER: SeatName = "leader"
 CALIBRATOR: SeatName = "calibrator"
-
-# A report in the log. `array` and `kind` index the record's own lists of names.
-_ROW = np.dtype(
-    [
-        ("array", "<i4"),
-        ("kind", "<u1"),
-        ("boot", "<i8"),
-        ("seq", "<i8"),
-        ("array_time_s", "<f8"),
-        ("doa", "<f4", 3),
-        ("reliability", "<f4"),
-        ("level_db", "<f4"),
-        ("temperature_c", "<f4"),
-        ("duration_s", "<f4"),
-    ]
-)
-_ROW_FIELDS = list(_ROW.names or ())
-_MEASUREMENTS = ("doa", "reliability", "level_db", "temperature_c", "duration_s")
 
 
 class _Record(msgspec.Struct, array_like=True, kw_only=True, gc=False):
@@ -91,7 +66,7 @@ class _ReportsFields(_Record):
 
 
 class Reports(_ReportsFields, tag=2, kw_only=True):
-    """Reports that one node took in together. None repeats a report with an id below `checked_id`."""
+    """`PackedReports` as the first releases wrote them. See `store/reports/opening.py`."""
 
     senders: list[tuple[str, int]] = []
     """Who brought the rows, in runs: a sender's name, and a number of rows."""
@@ -108,7 +83,7 @@ class Copy(msgspec.Struct, array_like=True, frozen=True, gc=False):
     owner: int
     first_s: float
     row: bytes = b""
-    """The delivery, as `pack_rows` gives it, if it differs from that report."""
+    """The delivery, in the form of the record's rows, if it differs from that report."""
     kind: str = ""
     """That row's."""
 
@@ -135,7 +110,7 @@ class DeviceHints(msgspec.Struct, array_like=True):
 
 
 class GuardedReports(Reports, tag=9, kw_only=True):
-    """The ledger leaves out the rows that their sender's token, as it then stands, may not bring."""
+    """`PackedReports` as release 0.5.0 wrote them."""
 
     room: dict[str, int] = {}
     """By sender: how many more names its quota allowed when the roster had `num_known` arrays."""
@@ -145,6 +120,52 @@ class GuardedReports(Reports, tag=9, kw_only=True):
     regained: dict[str, Regained] = {}
     ages_s: list[float] = []
     """The rows' `age_s`, if any has one."""
+    hints: DeviceHints | None = None
+
+
+class RosterSize(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """How many arrays, kinds and senders a roster had, and a checksum of the last name of each."""
+
+    counts: tuple[int, ...] = (0, 0, 0)
+    checksum: int = 0
+
+
+class Quotas(msgspec.Struct, array_like=True):
+    """How much room there was for the names that a record would add to the site, or to a quota."""
+
+    num_absent: int = 0
+    """How many of the roster's names do not count toward its limit."""
+    num_known: int = 0
+    room: dict[str, int] = {}
+    """By sender: how many more names its quota allowed when the roster had `num_known` arrays."""
+    regained: dict[str, Regained] = {}
+
+
+class PackedCopies(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Other senders' deliveries of stored reports."""
+
+    rows: bytes
+    originals: bytes
+    """An `ORIGINAL` for each row."""
+
+
+class PackedReports(_Record, tag=20):
+    """Reports that one node took in together. None repeats a report with an id below `checked_id`.
+
+    The ledger leaves out the rows that their sender's token, as it then stands, may not bring.
+    """
+
+    received_s: float
+    checked_id: int
+    roster: RosterSize
+    new_names: dict[str, list[str]]
+    """By column of the rows: the names behind the numbers past the end of that roster."""
+    num_rows: int
+    rows: bytes
+    """As `pack_rows` gives them."""
+    quotas: Quotas | None = None
+    copies: PackedCopies | None = None
+    """Of reports below `checked_id`. The ledger finds those of later ones among the rows."""
     hints: DeviceHints | None = None
 
 
@@ -224,7 +245,17 @@ class GuardedPut(Put, tag=8, kw_only=True):
 
 
 Record = (
-    PlainBeat | Beat | Reports | Claim | Resign | Feed | CalibrationPart | Put | GuardedPut | GuardedReports
+    PlainBeat
+    | Beat
+    | Reports
+    | Claim
+    | Resign
+    | Feed
+    | CalibrationPart
+    | Put
+    | GuardedPut
+    | GuardedReports
+    | PackedReports
 )
 _KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
@@ -311,51 +342,3 @@ def _split(batch: Batch) -> Iterator[Step]:
         yield Step(batch.epoch, batch.published_s, entries, None, checkpoint[:room], True)
         entries, size, checkpoint = [], 0, checkpoint[room:]
     yield Step(batch.epoch, batch.published_s, entries, batch.regions, checkpoint)
-
-
-def draft_reports(reports: Sequence[Report], site_kinds: Sequence[str] = ()) -> tuple[Table, Roster]:
-    """Return `REPORT` rows that index a roster of their own, with measurements as they will be stored.
-
-    Measurements keep 16 significant bits: 0.001° of a direction. The bits below that are noise, and
-    would be a quarter of the archive. Times are kept exactly.
-    """
-    names = Roster()
-    table = tabulate(reports, names)
-    if len(names.kinds) >= MAX_KINDS and site_kinds:
-        # New labels must not take the room of those that the site already has.
-        names = Roster(kinds=Names(site_kinds))
-        table = tabulate(reports, names)
-    for field in _MEASUREMENTS:
-        bits = table[field].view(np.uint32)
-        bits += 0x80
-        bits &= 0xFFFFFF00
-    return table, names
-
-
-def pack_reports(table: Table, names: Roster, received_s: float, checked_id: int) -> GuardedReports:
-    """Return the record for some rows of a draft."""
-    runs = itertools.groupby(table["sender"].tolist()) if len(names.senders) > 1 else ()
-    record = GuardedReports(
-        math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S,
-        checked_id,
-        names.arrays.names,
-        names.kinds.names,
-        pack_rows(table),
-        senders=[(names.senders.names[sender], len(list(run))) for sender, run in runs],
-    )
-    if table["age_s"].any():
-        record.ages_s = table["age_s"].tolist()
-    return record
-
-
-def pack_rows(table: Table) -> bytes:
-    """Return `REPORT` rows as the log holds them."""
-    return table[_ROW_FIELDS].astype(_ROW).tobytes()
-
-
-def unpack_rows(packed: bytes) -> Table:
-    """Return `REPORT` rows, still indexing their record's own names, with no id, sender or receipt."""
-    rows = np.frombuffer(packed, _ROW)
-    table = np.zeros(len(rows), REPORT)
-    table[_ROW_FIELDS] = rows
-    return table

@@ -10,13 +10,24 @@ from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import extended
 from soundfix.site.storage.history import Head
-from soundfix.site.storage.repeats import MARK
 from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, Entry, SeatName
 
 NOBODY = 0
 PAGE_PREFIX = "value/told/"
 """Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 
+MARK = np.dtype(
+    [
+        ("count", "i8"),
+        ("time_s", "f8"),
+        ("boot", "i8"),
+        ("boot_time_s", "f8"),
+        # Open spans with no report: before its first, and in its longest leap. Each shrinks from below.
+        ("gap_from_s", "f8", 2),
+        ("gap_until_s", "f8", 2),
+    ]
+)
+"""What bounds the times and boots of all of an array's reports."""
 LAST_HEARD = np.dtype([("received_s", "f8"), ("sender", "i4")], align=True)
 """Of an array's newest report."""
 STORED_MARK = extended(MARK, ("received_s", "f8"), ("sender", "i4"))
@@ -71,6 +82,8 @@ class State(msgspec.Struct):
     received_s: float = 0.0
     revision_floor: int = 0
     next_report_id: int = 0
+    checks: tuple[tuple[int, float], ...] = ()
+    """`next_report_id` and `received_s` at two recent moments. A record checked before the first is void."""
     regions: list[RegionState] = []
     checkpoint: bytes | None = None
     seats: dict[SeatName, Seat] = msgspec.field(default_factory=lambda: {LEADER: Seat(), CALIBRATOR: Seat()})
@@ -79,6 +92,11 @@ class State(msgspec.Struct):
     def floor_cursor(self) -> int:
         """The cursor that the last restore jumped to; 0 if there was none."""
         return self.gaps[-1][1] if self.gaps else 0
+
+    @property
+    def least_checked_id(self) -> int:
+        """Applying a record needs no report below this id."""
+        return self.checks[0][0] if self.checks else self.next_report_id
 
     @property
     def holes(self) -> list[tuple[int, int]]:
@@ -137,11 +155,12 @@ class Changes:
     reports: Table | None = None
     copies: list[Table] = field(default_factory=list)
     """`COPY` rows."""
-    marks: Table | None = None
-    """Now and then, a `STORED_MARK` for each array, as of the last report."""
+    marks: tuple[int, Table] | None = None
+    """Now and then, a report id, and for each array a `STORED_MARK` that covers the reports below it."""
     hints: DeviceHints = field(default_factory=DeviceHints)
-    hints_are_whole: bool = False
-    """Otherwise they are those that have changed."""
+    """Those that have changed, and perhaps others."""
+    hint_blocks_kept: int | None = None
+    """If given, only so many of the blocks of hints before this one are still needed."""
     lines: list[Committed] = field(default_factory=list)
     calibrations: list[tuple[int, bool, bytes]] = field(default_factory=list)
     """Epoch, whether it is a key frame, and block."""

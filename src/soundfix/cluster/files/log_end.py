@@ -12,7 +12,15 @@ import msgspec
 from soundfix.cluster.files.origin import LOG_END_FILE, write_durably
 from soundfix.store.blocks import ArchiveDamaged, seal, unseal
 from soundfix.store.log import Entry
-from soundfix.store.records import Put, Reports, decode_entry, encode_entry, encode_record, format_of
+from soundfix.store.records import (
+    PackedReports,
+    Put,
+    Reports,
+    decode_entry,
+    encode_entry,
+    encode_record,
+    format_of,
+)
 
 
 class LogEnd(msgspec.Struct, frozen=True):
@@ -50,6 +58,8 @@ def _requests_only(entry: bytes) -> bytes:
     """
     records = decode_entry(entry)
     sent = [
-        each for each in records if isinstance(each, Reports) or (isinstance(each, Put) and not each.term)
+        each
+        for each in records
+        if isinstance(each, PackedReports | Reports) or (isinstance(each, Put) and not each.term)
     ]
     return encode_entry(list(map(encode_record, sent)), format_of(entry))

@@ -37,8 +37,6 @@ _SLOW_DISK_S = 5.0
 _TOO_SLOW = "this node's disk is too slow"
 # Applying waits for the disk beyond this many bytes of records, which bounds memory.
 _MAX_UNSTORED_BYTES = 16 * 2**20
-# Archived reports that stay in memory, to settle a record that was a few seconds on its way.
-_SPARE_REPORTS = 50_000
 _MAX_WAITING_READS = 256
 # A read or write that fails oddly leads to a check of the file, this often at the most.
 _CHECK_EVERY_S = 60.0
@@ -229,7 +227,7 @@ class Archiver:
                 self._refusal = f"cannot write the archive: {error}"
                 await asyncio.sleep(WRITE_EVERY_S)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
-        self._ledger.reports.forget(self.stored.next_report_id - _SPARE_REPORTS)
+        self._ledger.reports.forget(self.stored.least_checked_id)
         self._ledger.copies.forget(self.stored.position)
         for tell in self.on_stored:
             tell()

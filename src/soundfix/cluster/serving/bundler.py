@@ -20,7 +20,7 @@ from soundfix.store.records import (
     PART_BYTES,
     Beat,
     Feed,
-    GuardedReports,
+    PackedReports,
     Record,
     encode_entry,
     kind_of,
@@ -31,7 +31,7 @@ _APPENDS_PER_GAP = 2.3
 # A shorter gap costs more CPU than its time is worth, and a longer one uses up an acknowledgement's 25 ms.
 GAP_BOUNDS_S = (0.010, 0.018)
 # How much of the gap each kind of record waits. The other kinds are rare, and go at once.
-_SHARES: dict[type[Record], float] = {GuardedReports: 1.0, Beat: 1.0, Feed: 0.5}
+_SHARES: dict[type[Record], float] = {PackedReports: 1.0, Beat: 1.0, Feed: 0.5}
 _APPENDS_TIMED = 15
 
 OnFailure = Callable[[Unavailable], None]

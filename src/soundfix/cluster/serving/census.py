@@ -1,11 +1,8 @@
-"""Which of the site's names count, which reports do not, and whether a sender may bring another name.
+"""Which of the site's names count, in whose quota each is, and which reports do not count.
 
 A name is *absent* if an admin has retired it, or if it came to nothing: it has no place, and has been silent
 for a day or was last brought by a token that is now revoked. An absent name is in no region, quota or limit.
 It keeps its number, which its stored reports need, and its next report makes it present again.
-
-Quotas are applied before the log. Each node counts its own records that are on their way, but cannot see the
-others'. So a record says how much room its senders had, and the ledger takes off what has come since.
 
 A withdrawal takes effect on every node as its record is applied. If that would mean reading many copies, a
 notice of it is written first, and the nodes read them between their other work.
@@ -15,8 +12,8 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -25,13 +22,13 @@ import numpy as np
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.withdrawal_exemptions import WithdrawalExemptions
-from soundfix.model.arrays import Mask
+from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import Calibration
-from soundfix.model.report import MAX_ARRAYS, Report
+from soundfix.model.tables import widened
 from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import Put, Record, Regained
+from soundfix.store.records import Put, Record
 from soundfix.store.senders import (
     HELD_PREFIX,
     NOTICE_KEY,
@@ -39,9 +36,7 @@ from soundfix.store.senders import (
     RETURN_PREFIX,
     WITHDRAWAL_PREFIX,
     Retirement,
-    Sender,
     Withdrawal,
-    over_quota,
     read_all,
 )
 from soundfix.store.settings import TOKEN_PREFIX, token_id_of
@@ -70,13 +65,11 @@ class Census:
         self._lags: deque[tuple[float, float]] = deque(maxlen=_LAGS_KEPT)
         """When copies of withdrawn reports last came, and how long after those."""
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
-        self._placed_names: set[str] = set()
-        self._placed = np.zeros(0, np.bool_)
-        self._retired_s = np.zeros(0)
-        self._revoked = np.zeros(0, np.bool_)
+        # The next three end with a value that stands for all later numbers.
+        self._placed = np.zeros(1, np.bool_)
+        self._retired_s = np.full(1, -np.inf)
+        self._revoked = np.zeros(1, np.bool_)
         """By sender."""
-        self._coming: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        """By sender: the names in this node's records that are on their way to the log."""
         self._epoch, self._epoch_read_s = self._ledger.state.stored_epoch, -math.inf
         self._note_placed(archive.calibration(self._epoch))
         self._read_settings()
@@ -128,99 +121,65 @@ class Census:
         """Learn which names the newest stored calibration has placed."""
         archiver = self._replica.archiver
         epoch = archiver.stored.stored_epoch
-        if epoch != self._epoch and len(self._placed_names) < len(self._ledger.roster.arrays):
+        if epoch != self._epoch and np.count_nonzero(self._placed) < len(self._ledger.roster.arrays):
             self._epoch_read_s = time.monotonic()
             self._note_placed(await archiver.read(Archive.calibration, epoch, slow=True))
             self._epoch = epoch
 
-    def retired(self) -> Mask:
-        """Return, by array, whether it has been retired, and any report since is withdrawn."""
-        heard_s = self._ledger.last_heard["received_s"].copy()
-        retired_s = _padded(self._retired_s, len(heard_s), -np.inf)
+    def retired(self, arrays: Ints | None = None) -> Mask:
+        """Return, for these arrays or all, whether it was retired, and any report since is withdrawn."""
+        heard = self._ledger.last_heard
+        found = np.zeros(len(heard if arrays is None else arrays), np.bool_)
+        if len(self._retired_s) == 1:
+            return found
+        ever_s = self._retired_s if arrays is None else self._retired_s.take(arrays, mode="clip")
+        places = np.flatnonzero(np.isfinite(ever_s))
+        numbers = places if arrays is None else arrays[places]
+        heard_s, retired_s = heard["received_s"][numbers], ever_s[places]
         for each in sorted(self.withdrawals, key=lambda each: -each.since_s):
-            applies = each.column == "array" and each.number != _NOBODY and not each.cancelled
-            if applies and each.since_s <= heard_s[each.number] < each.until_s:
+            if each.column == "array" and each.number != _NOBODY and not each.cancelled:
                 # The last report that counts came before the withdrawal, and perhaps before the retirement.
-                heard_s[each.number] = math.nextafter(each.since_s, -math.inf)
-                if retired_s[each.number] < self._returned_s(each.number) >= each.since_s:
-                    heard_s[each.number] = min(heard_s[each.number], retired_s[each.number])
-        return np.asarray((retired_s >= heard_s) & np.isfinite(retired_s))
+                own = (numbers == each.number) & (each.since_s <= heard_s) & (heard_s < each.until_s)
+                heard_s[own] = math.nextafter(each.since_s, -math.inf)
+                if own.any() and retired_s[own][0] < self._returned_s(each.number) >= each.since_s:
+                    heard_s[own] = np.minimum(heard_s, retired_s)[own]
+        found[places] = retired_s >= heard_s
+        return found
 
     def _returned_s(self, array: int) -> float:
         value = self._ledger.setting(RETURN_PREFIX + self._ledger.roster.arrays.names[array]).value
         return -math.inf if value is None else msgspec.msgpack.decode(value, type=float)
 
-    def absent(self) -> Mask:
-        """Return, by array, whether it is absent."""
-        heard = self._ledger.last_heard
-        revoked = _padded(self._revoked, len(self._ledger.roster.senders), False)[heard["sender"]]
-        lapsed = revoked | (heard["received_s"] < self._clock() - LAPSE_S)
-        return np.asarray(self.retired() | lapsed & ~_padded(self._placed, len(heard), False))
+    def absent(self, arrays: Ints | None = None) -> Mask:
+        """Return, for these arrays or for all, whether it is absent."""
+        found = self.retired(arrays)
+        places = self._unplaced() if arrays is None else np.flatnonzero(~self.is_placed(arrays))
+        heard, numbers = self._ledger.last_heard, places if arrays is None else arrays[places]
+        revoked = self._revoked.take(heard["sender"][numbers], mode="clip")
+        found[places] |= revoked | (heard["received_s"][numbers] < self._clock() - LAPSE_S)
+        return found
+
+    def is_placed(self, arrays: Ints) -> Mask:
+        """Return which of these arrays a calibration has placed. Their numbers may be past the roster's."""
+        return self._placed.take(arrays, mode="clip")
+
+    def charged(self, arrays: Ints) -> Ints:
+        """Return the sender in whose quota each of these arrays is, or -1."""
+        free = self.absent(arrays) | self.is_placed(arrays)
+        return np.where(free, _NOBODY, self._ledger.last_heard["sender"][arrays])
+
+    def used(self, absent: Mask) -> Ints:
+        """Return, by sender, how much of its quota is used."""
+        unplaced = self._unplaced()
+        return np.bincount(self._ledger.last_heard["sender"][unplaced[~absent[unplaced]]])
 
     def unplaced(self) -> dict[str, int]:
-        """Return how much of each sender's quota is used."""
-        counts = np.bincount(self._charged(self.absent()) + 1)[1:]
-        return dict(zip(self._ledger.roster.senders.names, counts.tolist(), strict=False))
+        """Return the same by name."""
+        return dict(zip(self._ledger.roster.senders.names, self.used(self.absent()).tolist(), strict=False))
 
-    @contextlib.contextmanager
-    def admitting(self, requests: Sequence[tuple[Sender, Sequence[Report]]]) -> Iterator["Admission"]:
-        """Decide which arrays each request may report for. Room for them is held until the block ends."""
-        admission, held = (
-            Admission(len(requests), len(self._ledger.roster.arrays)),
-            list[tuple[str, list[str]]](),
-        )
-        wanted = [{report.array for report in reports} - self._placed_names for _, reports in requests]
-        if any(wanted):
-            absent = self.absent()
-            admission.num_absent, charged = int(absent.sum()), self._charged(absent)
-            for (sender, _), names, refused in zip(requests, wanted, admission.refused, strict=True):
-                if new := self._uncharged(sender, names, charged):
-                    number = self._ledger.roster.senders.index.get(sender.name)
-                    room = sender.max_unplaced - int(np.count_nonzero(charged == number))
-                    admission.room[sender.name] = room
-                    admitted = self._make_room(sender, room, new, absent, charged, refused)
-                    held.append((sender.name, admitted))
-                    regained = admission.regained.setdefault(sender.name, self._ledger.regained(sender.name))
-                    regained.arrays.extend(filter(self._ledger.roster.arrays.index.__contains__, admitted))
-        try:
-            yield admission
-        finally:
-            for name, arrays in held:
-                self._coming[name] -= Counter(arrays)
-
-    def _charged(self, absent: Mask) -> np.ndarray:
-        """Return, by array, the sender in whose quota it is, or _NOBODY."""
-        free = absent | _padded(self._placed, len(absent), False)
-        return np.where(free, _NOBODY, self._ledger.last_heard["sender"])
-
-    def _uncharged(self, sender: Sender, names: set[str], charged: np.ndarray) -> list[str]:
-        roster = self._ledger.roster
-        number, index = roster.senders.index.get(sender.name), roster.arrays.index
-        return sorted(name for name in names if name not in index or charged.item(index[name]) != number)
-
-    def _make_room(
-        self,
-        sender: Sender,
-        room: int,
-        names: list[str],
-        absent: Mask,
-        charged: np.ndarray,
-        refused: dict[str, str],
-    ) -> list[str]:
-        """Return the names that there is room for, and add the others to `refused` with the cause."""
-        index, coming = self._ledger.roster.arrays.index, self._coming[sender.name]
-        room -= len(self._uncharged(sender, set(coming), charged))
-        site_room = MAX_ARRAYS - np.count_nonzero(~absent)
-        for name in (name for name in names if name not in coming):
-            returns = name not in index or absent.item(index[name])
-            if room <= 0:
-                refused[name] = over_quota(sender.max_unplaced)
-            elif returns and site_room <= 0:
-                refused[name] = SITE_IS_FULL
-            else:
-                room, site_room = room - 1, site_room - returns
-        coming.update(admitted := [name for name in names if name not in refused])
-        return admitted
+    def _unplaced(self) -> Ints:
+        later = np.arange(len(self._placed) - 1, len(self._ledger.roster.arrays))
+        return np.append(np.flatnonzero(~self._placed[:-1]), later)
 
     def awaited_since_s(self, longest_s: float) -> float:
         """Return since when a withdrawn report may yet be spared, by recent copies that were so prompt."""
@@ -231,12 +190,9 @@ class Census:
         return now_s - min(_LAG_MARGIN * max(lags_s) + _LAG_SLACK_S, longest_s) if lags_s else math.inf
 
     def _note_placed(self, calibration: Calibration) -> None:
-        names = self._ledger.roster.arrays.names
-        self._placed = _padded(self._placed, len(names), False)
-        arrays = calibration.placements["array"]
-        arrays = arrays[arrays < len(names)]
-        self._placed_names.update(names[array] for array in arrays[~self._placed[arrays]].tolist())
-        self._placed[arrays] = True
+        num_arrays, arrays = len(self._ledger.roster.arrays), calibration.placements["array"]
+        self._placed = widened(self._placed, num_arrays + 1)
+        self._placed[arrays[arrays < num_arrays]] = True
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
         if outcome.copies is not None:
@@ -280,8 +236,9 @@ class Census:
         self.withdrawals = self._sparing.withdrawals
         self._ahead = [each for each in self._ahead if not {*each.plain} <= {*self._sparing.plain}]
         self._awaited: list[Withdrawal] = [each for each in stored if self._number_of(each) == _NOBODY]
-        self._retired_s = np.full(len(roster.arrays), -np.inf)
-        for retirement in read_all(settings, RETIREMENT_PREFIX, Retirement):
+        retirements = read_all(settings, RETIREMENT_PREFIX, Retirement)
+        self._retired_s = np.full(len(roster.arrays) + 1 if retirements else 1, -np.inf)
+        for retirement in retirements:
             arrays = [roster.arrays.index[name] for name in retirement.arrays if name in roster.arrays.index]
             self._retired_s[arrays] = np.maximum(self._retired_s[arrays], retirement.time)
         revoked = {
@@ -289,23 +246,9 @@ class Census:
             for key, setting in settings.items()
             if key.startswith(TOKEN_PREFIX) and setting.value is None
         }
-        self._revoked = np.array([name.removeprefix(HELD_PREFIX) in revoked for name in roster.senders.names])
-
-
-SITE_IS_FULL = f"the site already has {MAX_ARRAYS} arrays, which is its limit"
-
-
-class Admission:
-    """What was decided of some requests."""
-
-    def __init__(self, num_requests: int, num_known: int) -> None:
-        self.refused: list[dict[str, str]] = [{} for _ in range(num_requests)]
-        """For each request: the cause, by array."""
-        self.num_absent = 0
-        self.room: dict[str, int] = {}
-        """What was left of the quota of each sender of new names, when the roster had `num_known` arrays."""
-        self.num_known = num_known
-        self.regained: dict[str, Regained] = {}
+        self._revoked = np.array(
+            [*(name.removeprefix(HELD_PREFIX) in revoked for name in roster.senders.names), False]
+        )
 
 
 def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
@@ -319,10 +262,4 @@ def _as_withdrawn(withdrawal: Withdrawal, number: int) -> Withdrawn:
         first_id=withdrawal.first_report,
         cancelled=withdrawal.cancelled,
         forgets=withdrawal.id if withdrawal.places == "forget" and not withdrawal.cancelled else "",
-    )
-
-
-def _padded(values: np.ndarray, size: int, fill: float) -> np.ndarray:
-    return (
-        values if len(values) == size else np.append(values, np.full(size - len(values), fill, values.dtype))
     )

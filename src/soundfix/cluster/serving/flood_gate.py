@@ -3,20 +3,31 @@
 An array is charged only for reports that were stored, and meanwhile for those that are on their way. So
 sending a request again, whole, never keeps any of its arrays over the limit. A request that the
 burst has no room for stores the new reports that fit, and is refused, so each resend gets further.
+
+Each array has three leaky buckets. A report is judged by one, and also fills those after it. So a backlog
+gets what is left of an allowance, and never keeps a live report out.
 """
 
-import contextlib
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping, Sequence
+
+import numpy as np
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.model.arrays import Mask, Table
+from soundfix.model.jit import compiled
+from soundfix.model.report import Names, Report
+from soundfix.store.mappings import Growing
 
 # No array hears this many sounds a second for long. The burst lets hours of one array's backlog through.
 REPORTS_PER_S = 100.0
 BURST_REPORTS = 10_000
-_LEAST_SWEEP = 1024
+LIVE_S = 60.0
+"""A report that is further than this from now is a backlog's, or comes from a clock that is badly wrong."""
 # With less room a large request is refused unread, or a flood would be looked up as often as it is sent.
 _LEAST_STEP = 1000
+# The buckets: for recent reports, for old ones in small requests, which may be live, and for backlogs.
+_RECENT, _PERHAPS_LIVE, _BACKLOG = range(3)
 
 
 class Flooding(Overloaded):
@@ -27,55 +38,62 @@ class Flooding(Overloaded):
         self.arrays, self.refused = arrays, refused
 
 
-class Ration:
-    """What one request may store of each array."""
-
-    def __init__(self, counts: Mapping[str, int], room: Mapping[str, int]) -> None:
-        self.waiting = frozenset(name for name in counts if room[name] < min(counts[name], _LEAST_STEP))
-        """The arrays whose reports are not looked at."""
-        self.left = {name: room[name] for name in counts if _LEAST_STEP <= room[name] < counts[name]}
-        """For those that may not all fit. Which of their reports are repeats is not yet known."""
-        self.cut = set[str]()
-
-    def take(self, array: str) -> bool:
-        """Return whether one more new report fits."""
-        if array not in self.left:
-            return True
-        self.left[array] -= 1
-        if self.left[array] < 0:
-            self.cut.add(array)
-        return array not in self.cut
-
-
 class FloodGate:
-    """A leaky bucket for each array. An array that has been quiet takes no memory."""
+    """The buckets of a roster's arrays. `clock_s` is on the service's clock, and `now_s` is monotonic.
 
-    def __init__(self) -> None:
-        self._empty_at_s: dict[str, float] = {}
-        self._coming = Counter[str]()
-        self._sweep_size = _LEAST_SWEEP
+    An array with no number yet has none. Fewer reports than a burst can be on their way to the log at once.
+    """
 
-    def room(self, array: str, now_s: float) -> int:
-        """Return how many more reports an array may add now."""
-        stored = max(0.0, self._empty_at_s.get(array, now_s) - now_s) * REPORTS_PER_S
-        return BURST_REPORTS - round(stored) - self._coming.get(array, 0)
+    def __init__(self, arrays: Names) -> None:
+        self._arrays = arrays
+        self._empty_at_s = Growing(np.dtype((np.float64, _BACKLOG + 1)))
 
-    @contextlib.contextmanager
-    def passing(self, counts: Mapping[str, int]) -> Iterator[None]:
-        """Count so many reports of each array against it, until the block ends."""
-        self._coming.update(counts)
-        try:
-            yield
-        finally:
-            for array, count in counts.items():
-                if left := self._coming.pop(array) - count:
-                    self._coming[array] = left
+    def waiting(self, reports: Sequence[Report], is_backlog: bool, clock_s: float, now_s: float) -> set[str]:
+        """Return the arrays that have so little room that their reports are not worth looking at."""
+        old = {report.array for report in reports if abs(report.time - clock_s) > LIVE_S}
+        empty_at_s, waiting = self._empty_at_s.rows, set()
+        for name, count in Counter([report.array for report in reports]).items():
+            if (array := self._arrays.index.get(name, len(empty_at_s))) < len(empty_at_s):
+                bucket = _RECENT if name not in old else _BACKLOG if is_backlog else _PERHAPS_LIVE
+                level = round(max(0.0, empty_at_s.item(array, bucket) - now_s) * REPORTS_PER_S)
+                if BURST_REPORTS - level < min(count, _LEAST_STEP):
+                    waiting.add(name)
+        return waiting
 
-    def charge(self, counts: Mapping[str, int], now_s: float) -> None:
-        """Take note that so many reports of each array were stored."""
-        empty_at_s = self._empty_at_s
-        for array, count in counts.items():
-            empty_at_s[array] = max(empty_at_s.get(array, now_s), now_s) + count / REPORTS_PER_S
-        if len(empty_at_s) > self._sweep_size:
-            self._empty_at_s = {array: at_s for array, at_s in empty_at_s.items() if at_s > now_s}
-            self._sweep_size = _LEAST_SWEEP + 2 * len(self._empty_at_s)
+    def charge(
+        self, rows: Table, num_known: int, is_backlog: bool, clock_s: float, now_s: float, sign: int = 1
+    ) -> Mask | None:
+        """Charge the `REPORT` rows that fit, or with a `sign` of -1 give their room back.
+
+        Return which fit, or None if all do. The rows of arrays from `num_known` on are free.
+        """
+        self._empty_at_s.make_room(num_known)
+        fit, old_bucket = np.empty(len(rows), np.bool_), _BACKLOG if is_backlog else _PERHAPS_LIVE
+        count = _charge(rows, num_known, old_bucket, clock_s, now_s, sign, self._empty_at_s.rows, fit)
+        return None if count == len(rows) else fit
+
+
+@compiled
+def _charge(
+    rows: Table,
+    num_known: int,
+    old_bucket: int,
+    clock_s: float,
+    now_s: float,
+    sign: int,
+    empty_at_s: Table,
+    fit: Mask,
+) -> int:
+    count = 0
+    for i in range(len(rows)):
+        array = rows[i]["array"]
+        first = _RECENT if abs(rows[i]["array_time_s"] - clock_s) <= LIVE_S else old_bucket
+        is_free = array >= num_known
+        fit[i] = (
+            is_free or sign < 0 or (empty_at_s[array, first] - now_s) * REPORTS_PER_S < BURST_REPORTS - 0.5
+        )
+        if fit[i] and not is_free:
+            for bucket in range(first, _BACKLOG + 1):
+                empty_at_s[array, bucket] = max(empty_at_s[array, bucket], now_s) + sign / REPORTS_PER_S
+        count += int(fit[i])
+    return count

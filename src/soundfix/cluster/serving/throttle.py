@@ -8,12 +8,10 @@ for every record before them to be applied. Even then live reports are let in at
 whose log is slow for another reason refuses none unless it is busy too.
 """
 
-import contextlib
 import enum
 import logging
 import math
 import time
-from collections.abc import Iterator
 from typing import NoReturn
 
 from soundfix.cluster.errors import Overloaded
@@ -31,12 +29,12 @@ _SHOWN_S = 10.0  # after the last refusal
 _logger = logging.getLogger(__name__)
 
 
-class Size(enum.Enum):
+class Size(enum.IntEnum):
     """Of a request. Each has room of its own, so that a backlog keeps no live report out."""
 
-    SMALL = "live"
-    MIDDLING = "live, from a busy gateway"
-    LARGE = "a backlog"
+    SMALL = 0  # live
+    MIDDLING = 1  # live, from a busy gateway
+    LARGE = 2  # a backlog
 
 
 class Throttle:
@@ -73,18 +71,13 @@ class Throttle:
         if (is_large or self.in_hand[size]) and self._presence.is_ahead():
             refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
 
-    @contextlib.contextmanager
-    def holding(self, num_reports: int, size: Size) -> Iterator[None]:
-        """Count a request for the length of the block. Raises `Overloaded`."""
+    def hold(self, num_reports: int, size: Size) -> None:
+        """Count a request, until the caller takes it out of `in_hand`. Raises `Overloaded`."""
         self.check(num_reports, size)
         now_s = time.monotonic()
         spent_s = max(0.0, self._spent_until_s[size] - now_s) + num_reports / _LEAST_HZ
         self._spent_until_s[size] = now_s + min(spent_s, _LEAST_BURST / _LEAST_HZ)
         self.in_hand[size] += num_reports
-        try:
-            yield
-        finally:
-            self.in_hand[size] -= num_reports
 
     def refuse(self, cause: str, message: str) -> NoReturn:
         """Turn a request away, and show the node as overloaded."""

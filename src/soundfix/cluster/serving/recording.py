@@ -1,0 +1,195 @@
+"""Makes one record of many requests' reports, and commits it.
+
+All that can be done once for a record is done here, on a table: numbering, quotas, repeats, copies and the
+flood gate. A report that might repeat one from long ago is looked up in the archive here, off the event
+loop, so that applying its record needs only what is in memory.
+"""
+
+import itertools
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.serving.census import Census
+from soundfix.cluster.serving.flood_gate import LIVE_S, FloodGate
+from soundfix.cluster.serving.lanes import Piece, without
+from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.quotas import SITE_IS_FULL, QuotaKeeper
+from soundfix.cluster.serving.replica import Replica
+from soundfix.model.arrays import Mask, Table
+from soundfix.model.report import Report, Roster
+from soundfix.model.tables import joined, rows_of
+from soundfix.site.feed.withdrawals import is_reserve
+from soundfix.site.storage.repeats import among
+from soundfix.store.archive import Archive
+from soundfix.store.copies import copies_among, not_in_reserve
+from soundfix.store.ledger import Outcome
+from soundfix.store.records import PackedCopies, Quotas
+from soundfix.store.reports.drafts import Draft, pack_copies
+from soundfix.store.reports.repeats import COPIED, NEW, UNSURE
+from soundfix.store.retention import EXPIRED, horizon_of
+from soundfix.store.senders import Sender, over_quota
+
+
+class _Batch(Draft):
+    """The draft of some pieces, as the roster stands."""
+
+    def __init__(self, pieces: Sequence[Piece], roster: Roster) -> None:
+        self.pieces = pieces
+        self.reports: list[Report] = []
+        senders: list[str] = []
+        for piece in pieces:
+            self.reports += piece.reports
+            senders += [piece.request.sender.name] * len(piece.reports)
+        super().__init__(self.reports, senders, roster)
+
+    def owners(self, chosen: Mask) -> Iterator[tuple[Piece, Report]]:
+        """Yield the piece and the report of each chosen row."""
+        every = ((piece, report) for piece in self.pieces for report in piece.reports)
+        return itertools.compress(every, chosen.tolist())
+
+
+class Recorder:
+    """One node's."""
+
+    def __init__(
+        self, replica: Replica, census: Census, clock: Callable[[], float], metrics: Metrics
+    ) -> None:
+        self._replica, self._ledger, self._clock = replica, replica.ledger, clock
+        self._quotas = QuotaKeeper(census, replica.ledger)
+        self.gate = FloodGate(replica.ledger.roster.arrays)
+        self._stored = metrics.reports.labels("stored")
+        self._not_stored = metrics.reports.labels("repeated_or_refused")
+
+    async def store(self, pieces: Sequence[Piece], *, looks_up: bool, is_backlog: bool) -> None:
+        """Return once the reports are durable, but for those that it notes in their pieces and requests."""
+        roster, looked_up = self._ledger.roster, None
+        if looks_up:
+            looked_up = await self._look_up(_Batch(pieces, roster).rows, is_backlog)
+        batch = _Batch(pieces, roster)
+        if (entering := self._quotas.entering(batch.rows, batch.num_known)) is None:
+            await self._commit(batch, None, looked_up, is_backlog)
+            return
+        names: dict[Sender, dict[str, None]] = {}
+        for piece, report in batch.owners(entering):
+            names.setdefault(piece.request.sender, {})[report.array] = None
+        with self._quotas.admitting(names) as (quotas, refused):
+            for piece in pieces:
+                if causes := refused.get(piece.request.sender):
+                    _refuse(piece, causes)
+                    piece.reports = without(piece.reports, causes)
+            await self._commit(_Batch(pieces, roster) if refused else batch, quotas, looked_up, is_backlog)
+
+    async def _look_up(self, rows: Table, slow: bool) -> tuple[Table, Table] | None:
+        """Return the rows that memory cannot settle, and what they repeat of all that is not in memory."""
+        archiver, recent = self._replica.archiver, self._ledger.reports
+        rows = rows[np.isin(self._ledger.applier.repeats.peek(rows), (UNSURE, COPIED))]
+        if not len(rows := rows[~_have_originals(rows, recent.repeated_by(rows))]):
+            return None
+        await archiver.flush()
+        stop_id = archiver.stored.next_report_id
+        older = await archiver.read(Archive.repeated_by, rows, slow=slow)
+        while stop_id < recent.first_id:  # That took so long that later reports have left memory too.
+            first_id, stop_id = stop_id, archiver.stored.next_report_id
+            later = await archiver.read(Archive.reports_of, np.unique(rows["array"]), first_id, stop_id)
+            older = joined(older, later[among(later, rows)])
+        return rows, older
+
+    async def _commit(
+        self, batch: _Batch, quotas: Quotas | None, looked_up: tuple[Table, Table] | None, is_backlog: bool
+    ) -> None:
+        ledger, clock_s, rows = self._ledger, self._clock(), batch.rows
+        verdicts = ledger.applier.repeats.peek(rows)
+        new, stored, num_settled = verdicts == NEW, None, len(rows)
+        if np.count_nonzero(verdicts):
+            if np.count_nonzero(verdicts >= UNSURE):
+                stored = self._settle(batch, verdicts, looked_up, new)
+                num_settled -= sum(len(piece.unsure) for piece in batch.pieces)
+            rows = rows_of(rows, np.flatnonzero(new))
+        repeats = None if stored is None else rows_of(batch.rows, np.flatnonzero(~new))
+        if (
+            fit := self.gate.charge(rows, batch.num_known, is_backlog, clock_s, time.monotonic())
+        ) is not None:
+            for piece, report in itertools.compress(batch.owners(new), ~fit):
+                piece.request.flooding.add(report.array)
+            new[new.copy()], rows, num_settled = fit, rows[fit], num_settled - int(np.count_nonzero(~fit))
+        record = batch.record(rows, clock_s, ledger.state.next_report_id)
+        if repeats is not None and stored is not None:
+            record.copies = _copies(repeats, stored, record.received_s)
+        kept = rows[:0]
+        if len(rows) or record.copies:
+            are_old = is_backlog and batch.rows["array_time_s"].max() <= clock_s - LIVE_S
+            sent = itertools.compress(zip(batch.arrays, batch.reports, strict=True), new.tolist())
+            record.quotas, record.hints = quotas, ledger.applier.heard.news_in(sent, are_old) or None
+            try:
+                outcome = await self._replica.commit(record)
+                if outcome.reports is None:
+                    raise Unavailable("the reports took too long to reach the log")
+                kept = outcome.reports
+            finally:
+                if len(kept) != len(rows) or record.new_names:
+                    self.gate.charge(rows, batch.num_known, is_backlog, clock_s, time.monotonic(), -1)
+                    self.gate.charge(kept, len(ledger.roster.arrays), is_backlog, clock_s, time.monotonic())
+            if outcome.barred or outcome.over_quota or outcome.refused_arrays:
+                for piece in batch.pieces:
+                    _refuse(piece, _refused_by_ledger(outcome, piece))
+        self._stored.inc(len(kept))
+        if num_settled > len(kept):
+            self._not_stored.inc(num_settled - len(kept))
+
+    def _settle(
+        self, batch: _Batch, verdicts: np.ndarray, looked_up: tuple[Table, Table] | None, new: Mask
+    ) -> Table:
+        """Return the stored reports that the doubtful rows repeat.
+
+        Those that prove to be new are added to `new`, and those that stay in doubt to their pieces.
+        """
+        rows, places = batch.rows, np.flatnonzero(verdicts >= UNSURE)
+        doubtful = rows_of(rows, places)
+        stored = self._ledger.reports.repeated_by(doubtful)
+        unsure = np.zeros(len(rows), np.bool_)
+        unsure[places] = ~_have_originals(doubtful, stored)
+        if looked_up is not None:
+            stored, known = joined(looked_up[1], stored), unsure & among(rows, looked_up[0])
+            unseen = known & (verdicts == UNSURE) & ~among(rows, stored)
+            expired = unseen & horizon_of(self._ledger.settings).may_have_held(rows["array_time_s"])
+            for piece, report in batch.owners(expired):
+                piece.request.refused[report.array] = EXPIRED
+            new |= unseen & ~expired
+            unsure &= ~known
+        if np.count_nonzero(unsure):
+            for piece, report in batch.owners(unsure):
+                piece.unsure.append(report)
+        return stored
+
+
+def _have_originals(rows: Table, stored: Table) -> Mask:
+    return among(rows, rows_of(stored, np.flatnonzero(~is_reserve(stored))))
+
+
+def _copies(repeats: Table, stored: Table, received_s: float) -> PackedCopies | None:
+    places, copies = copies_among(repeats, stored)
+    if copies["differs"].any() or is_reserve(stored).any():
+        is_first = not_in_reserve(repeats[places], stored)
+        places, copies = places[is_first], copies[is_first]
+    return pack_copies(rows_of(repeats, places), copies, received_s) if len(places) else None
+
+
+def _refuse(piece: Piece, causes: dict[str, str]) -> None:
+    piece.request.refused |= {
+        each.array: causes[each.array] for each in piece.reports if each.array in causes
+    }
+
+
+def _refused_by_ledger(outcome: Outcome, piece: Piece) -> dict[str, str]:
+    sender, causes = piece.request.sender, {}
+    for array in {report.array for report in piece.reports}:
+        if cause := outcome.barred.get((sender.name, array)):
+            causes[array] = cause
+        elif (sender.name, array) in outcome.over_quota:
+            causes[array] = over_quota(sender.max_unplaced)
+        elif array in outcome.refused_arrays:
+            causes[array] = SITE_IS_FULL
+    return causes

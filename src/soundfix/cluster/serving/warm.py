@@ -1,0 +1,39 @@
+"""Compiles, or loads from the cache, the kernels that a node runs on reports, so that no report waits."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from soundfix.cluster.serving import flood_gate
+from soundfix.model.report import REPORT
+from soundfix.store import copies
+from soundfix.store.archive import Archive
+from soundfix.store.archive_writer import create_archive
+from soundfix.store.ledger import Ledger
+from soundfix.store.reports import index, last_heard, packing, permits, repeats
+
+KERNELS = (
+    *(packing._pack, packing._unpack, permits._find_unproven, repeats._sift, last_heard._note),
+    *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
+)
+
+
+def warm_up(ledger: Ledger) -> None:
+    """Run each kernel once, on no reports."""
+    applier, rows = ledger.applier, np.zeros(0, REPORT)
+    packing.unpack_rows(packing.pack_rows(rows, 0.0), 0, 0.0)
+    list(applier.permits.barred(rows, (), 0, ()))
+    applier.recent.append(rows, applier.repeats.note(rows), 0, 0.0)
+    applier.heard.note(rows)
+    copies.copies_among(rows, applier.recent.repeated_by(rows))
+    flood_gate.FloodGate(ledger.roster.arrays).charge(rows, 0, False, 0.0, 0.0)
+
+
+def compile_kernels() -> None:
+    """Fill the cache, on a machine that may have no site yet."""
+    with tempfile.TemporaryDirectory() as folder:
+        create_archive(path := Path(folder) / "empty")
+        with contextlib.closing(Archive(path)) as archive:
+            warm_up(Ledger(archive))

@@ -1,0 +1,87 @@
+"""Reports as a node puts them into a record: rows that have the site's numbers for the names that it knows.
+
+A name that the roster lacks gets a number past the roster's end, and goes with the record. The ledger
+gives it its real number.
+"""
+
+import math
+import zlib
+from collections.abc import Sequence
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.model.kinds import kind_of
+from soundfix.model.report import Names, Report, Roster, unnumbered_rows
+from soundfix.store.copies import COPY
+from soundfix.store.records import PackedCopies, PackedReports, RosterSize
+from soundfix.store.reports.packing import pack_rows, round_measurements
+
+NAMED_COLUMNS = ("array", "kind", "sender")
+ORIGINAL = np.dtype([(name, COPY[name]) for name in ("id", "owner", "first_s", "differs")])
+"""What a record says of the stored report that a copy repeats."""
+
+# Times of receipt are kept to about a millisecond, in binary so that the bits below cost nothing.
+_TICKS_PER_S = 1024
+
+
+def lists_of(roster: Roster) -> tuple[Names, Names, Names]:
+    """Return the names behind each of the `NAMED_COLUMNS`."""
+    return roster.arrays, roster.kinds, roster.senders
+
+
+def size_of(roster: Roster, counts: Sequence[int]) -> RosterSize | None:
+    """Return the roster's size when its lists were so long, or None if they have never been."""
+    checksum = 0
+    for names, count in zip(lists_of(roster), counts, strict=True):
+        if count > len(names.names):
+            return None
+        checksum = zlib.crc32(names.names[count - 1].encode(), checksum) if count else checksum
+    return RosterSize(tuple(counts), checksum)
+
+
+class Draft:
+    """`senders` has the name of each report's. The roster is only read."""
+
+    def __init__(self, reports: Sequence[Report], senders: Sequence[str], roster: Roster) -> None:
+        self.rows = unnumbered_rows(reports)
+        """`REPORT` rows, with their measurements as they will be stored."""
+        round_measurements(self.rows)
+        size = size_of(roster, [len(names.names) for names in lists_of(roster)])
+        assert size is not None
+        self._size, self.num_known = size, len(roster.arrays)
+        self._new_names: dict[str, list[str]] = {}
+        self.arrays = self._number("array", roster.arrays, [report.array for report in reports])
+        """That column, as a list."""
+        self._number("kind", roster.kinds, [kind_of(report.kind) for report in reports])
+        self._number("sender", roster.senders, senders)
+
+    def _number(self, column: str, known: Names, names: Sequence[str]) -> list[int]:
+        index = known.index
+        try:
+            numbers = list(map(index.__getitem__, names))
+        except KeyError:
+            new = Names()
+            numbers = [index[name] if name in index else len(index) + new.add(name) for name in names]
+            self._new_names[column] = new.names
+        self.rows[column] = numbers
+        return numbers
+
+    def record(self, rows: Table, received_s: float, checked_id: int) -> PackedReports:
+        """Return the record of some of the rows."""
+        received_s = math.floor(received_s * _TICKS_PER_S) / _TICKS_PER_S
+        packed = pack_rows(rows, received_s)
+        return PackedReports(received_s, checked_id, self._size, self._new_names, len(rows), packed)
+
+
+def pack_copies(deliveries: Table, copies: Table, received_s: float) -> PackedCopies:
+    """Return `REPORT` rows and their `COPY` rows for the record of this time. The former are changed."""
+    # Of an exact copy only the array and the sender matter, and these values take the least room.
+    exact = ~copies["differs"]
+    for name in ("kind", "boot", "seq", "age_s", "doa", "reliability"):
+        deliveries[name][exact] = 0
+    for name in ("level_db", "temperature_c", "duration_s"):
+        deliveries[name][exact] = np.nan
+    deliveries["array_time_s"][exact] = received_s
+    originals = copies[list(ORIGINAL.names or ())].astype(ORIGINAL)
+    return PackedCopies(pack_rows(deliveries, received_s), originals.tobytes())

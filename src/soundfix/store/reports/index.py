@@ -1,0 +1,142 @@
+"""The ledger's recent reports, with a hash table that finds one by its identity in constant time."""
+
+import secrets
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.jit import compiled, inlined
+from soundfix.model.tables import rows_of
+from soundfix.site.storage.repeats import is_same_report
+from soundfix.store.archive import Archive
+from soundfix.store.mappings import Ring
+from soundfix.store.recent import RecentReports
+from soundfix.store.reports.repeats import NEW, REPEAT, UNSURE
+
+_BUCKET_BITS = 18  # At the reserve's peak a bucket then holds three reports, and the table fits the cache.
+_NONE = -1
+
+
+class IndexedReports(RecentReports):
+    """Each bucket of the table is a chain of ids, from its newest report back to its oldest."""
+
+    def __init__(self, archive: Archive, first_id: int) -> None:
+        super().__init__(archive, first_id)
+        # No answer depends on the hash, so each process draws its own, and no sender can aim at a bucket.
+        self._factor = secrets.randbits(62) | 1 << 62 | 1
+        self._index_all()
+
+    def append(self, rows: Table, verdicts: NDArray[np.uint8], checked_id: int, received_s: float) -> int:
+        """Store the `REPORT` rows that are new, giving each its id and receipt, and return how many were.
+
+        An UNSURE row is new unless it repeats a report from `checked_id` on, which must be in memory.
+        Afterwards exactly the stored rows have the verdict NEW.
+        """
+        if self._make_room(len(rows)):
+            self._index_all()
+        tables = self._ring.rows, self._earlier.rows, self._newest, self._factor
+        count = _append(rows, verdicts, max(checked_id, self.first_id), self.next_id, received_s, *tables)
+        self.next_id += count
+        return count
+
+    def repeated_by(self, rows: Table, first_id: int = 0) -> Table:
+        """Return, in order, the reports in memory that these repeat, leaving out those below an id."""
+        tables = self._ring.rows, self._earlier.rows, self._newest, self._factor
+        ids = np.empty(len(rows), np.int64)
+        while (count := _find_all(rows, max(first_id, self.first_id), ids, *tables)) > len(ids):
+            ids = np.empty(count, np.int64)
+        return rows_of(self._ring.rows, np.sort(ids[:count]) % len(self._ring.rows))
+
+    def recall(self, first_id: int) -> None:
+        """Have in memory the reports from this id on."""
+        if first_id < self.first_id:
+            self._make_room(self.first_id - first_id)
+            self._ring.write(first_id, self._archive.reports_by_id(first_id, self.first_id).tobytes())
+            self.first_id = first_id
+            self._index_all()
+
+    def forget(self, stop_id: int) -> None:
+        super().forget(stop_id)
+        self._release(self._earlier)
+
+    def _index_all(self) -> None:
+        self._earlier = Ring(np.dtype(np.int64), len(self._ring.rows))
+        self._newest = np.full(1 << _BUCKET_BITS, _NONE)
+        _link_all(
+            self.first_id, self.next_id, self._ring.rows, self._earlier.rows, self._newest, self._factor
+        )
+
+
+@compiled
+def _append(
+    rows: Table,
+    verdicts: NDArray[np.uint8],
+    checked_id: int,
+    next_id: int,
+    received_s: float,
+    ring: Table,
+    earlier: Table,
+    newest: Ints,
+    factor: int,
+) -> int:
+    count = 0
+    for i in range(len(rows)):
+        row = rows[i]
+        bucket = _bucket_of(row, factor)
+        if verdicts[i] == UNSURE:
+            verdicts[i] = NEW if _find(row, newest[bucket], checked_id, ring, earlier) == _NONE else REPEAT
+        if verdicts[i] == NEW:
+            row["id"], row["received_s"] = next_id + count, received_s
+            slot = _slot_of(row["id"], ring)
+            ring[slot], earlier[slot], newest[bucket] = row, newest[bucket], row["id"]
+            count += 1
+    return count
+
+
+@compiled
+def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, newest: Ints, factor: int) -> None:
+    for report_id in range(first_id, stop_id):
+        slot = _slot_of(report_id, ring)
+        bucket = _bucket_of(ring[slot], factor)
+        earlier[slot], newest[bucket] = newest[bucket], report_id
+
+
+@compiled
+def _find_all(
+    rows: Table, first_id: int, ids: Ints, ring: Table, earlier: Table, newest: Ints, factor: int
+) -> int:
+    """Return how many there are, and fill `ids` with as many as it has room for."""
+    count = 0
+    for row in rows:
+        found = _find(row, newest[_bucket_of(row, factor)], first_id, ring, earlier)
+        while found != _NONE:
+            if count < len(ids):
+                ids[count] = found
+            count += 1
+            found = _find(row, earlier[_slot_of(found, ring)], first_id, ring, earlier)
+    return count
+
+
+@inlined
+def _find(row: np.void, report_id: int, first_id: int, ring: Table, earlier: Table) -> int:
+    """Follow a chain from one id back to another, and return the first id with the row's identity."""
+    while report_id >= first_id:
+        if is_same_report(ring[_slot_of(report_id, ring)], row):
+            return report_id
+        report_id = earlier[_slot_of(report_id, ring)]
+    return _NONE
+
+
+@inlined
+def _slot_of(report_id: int, ring: Table) -> int:
+    return report_id & len(ring) - 1
+
+
+@inlined
+def _bucket_of(row: np.void, factor: int) -> int:
+    # Adding zero makes -0.0 into 0.0, which is the same time.
+    mixed = np.float64(row["array_time_s"] + 0.0).view(np.int64)
+    for number in (np.int64(row["array"]), row["boot"], row["seq"]):
+        mixed = (mixed ^ mixed >> 32) * factor + number
+    return int((mixed ^ mixed >> 32) * factor >> 64 - _BUCKET_BITS & (1 << _BUCKET_BITS) - 1)

@@ -1,0 +1,123 @@
+"""Tells repeated deliveries from new reports, in memory that is fixed for each array.
+
+A delivery is a repeat if its array, boot, seq and time have all been seen before. Each array's last
+few reports are kept whole. Of the older ones only marks remain: the latest time, the latest time of the
+highest boot, and two gaps in which there is none. A report beyond a mark or in a gap cannot be among them.
+What is left, a report from far back, is `UNSURE`, and the caller settles it against history with `among`.
+
+The gaps are for a clock that goes back by years, whose every report would otherwise be unsure for good.
+
+`COPIED` is a repeat of what another sender brought. No verdict but `UNSURE` is ever in doubt, so
+the final answer does not depend on what happens to be in memory.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soundfix.model.arrays import Table
+from soundfix.model.jit import compiled, inlined
+from soundfix.model.tables import recast
+from soundfix.store.mappings import Growing
+from soundfix.store.state import MARK
+
+NEW, REPEAT, UNSURE, COPIED = 0, 1, 2, 3
+
+# Over a minute of one array's reports at peak, which covers all but a radio's outages.
+_KEPT = 64
+# The n-th kept reports of so many arrays lie together, so one that has reported once takes little memory.
+_BLOCK_ARRAYS = 256
+_KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
+_ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8")])
+
+
+class Repeats:
+    """The recent reports of every array."""
+
+    def __init__(self, marks: Table | None = None) -> None:
+        """Start afresh, or from the `marks()` of an earlier one."""
+        self._arrays, self._kept = Growing(_ARRAY), Growing(np.dtype((_KEY, (_KEPT, _BLOCK_ARRAYS))))
+        self._num_arrays = 0
+        if marks is not None:
+            self._make_room(len(marks))
+            for name in ("everything", "forgotten"):
+                self._arrays.rows[name][: len(marks)] = recast(marks, MARK)
+
+    def peek(self, reports: Table) -> NDArray[np.uint8]:
+        """Return a verdict for each `REPORT` row. An `array` that was never noted may have any number."""
+        verdicts = np.zeros(len(reports), np.uint8)
+        _sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, False, verdicts)
+        return verdicts
+
+    def note(self, reports: Table, num_arrays: int | None = None) -> NDArray[np.uint8]:
+        """Like `peek`, but remember each row in turn, so that a later copy of it is not NEW."""
+        self._make_room(int(reports["array"].max(initial=-1)) + 1 if num_arrays is None else num_arrays)
+        verdicts = np.zeros(len(reports), np.uint8)
+        _sift(reports, self._num_arrays, self._arrays.rows, self._kept.rows, True, verdicts)
+        return verdicts
+
+    def marks(self, stop: int, first: int = 0) -> Table:
+        """Return the high-water marks of everything noted, for the arrays with first <= number < stop."""
+        self._make_room(stop)
+        return self._arrays.rows["everything"][first:stop].copy()
+
+    def _make_room(self, num_arrays: int) -> None:
+        if num_arrays > self._num_arrays:
+            self._arrays.make_room(num_arrays)
+            self._kept.make_room(num_arrays // _BLOCK_ARRAYS + 1)
+            self._num_arrays = num_arrays
+
+
+@compiled
+def _sift(
+    reports: Table, num_arrays: int, arrays: Table, kept: Table, remember: bool, verdicts: NDArray[np.uint8]
+) -> None:
+    for i in range(len(reports)):
+        report = reports[i]
+        array, boot, time_s = report["array"], report["boot"], report["array_time_s"]
+        if not 0 <= array < num_arrays:
+            continue
+        own, block, column = arrays[array], array // _BLOCK_ARRAYS, array % _BLOCK_ARRAYS
+        seq, num_noted = report["seq"], own["num_noted"]
+        if not _beyond(own["everything"], boot, time_s):
+            verdicts[i] = NEW if _beyond(own["forgotten"], boot, time_s) else UNSURE
+            for back in range(min(num_noted, _KEPT)):
+                key = kept[block, (num_noted - 1 - back) % _KEPT, column]
+                if key["array_time_s"] == time_s and key["seq"] == seq and key["boot"] == boot:
+                    is_own = report["sender"] == 0 or report["sender"] == key["sender"]
+                    verdicts[i] = REPEAT if is_own else COPIED
+                    break
+        if remember and (verdicts[i] == NEW or verdicts[i] == UNSURE):
+            key = kept[block, num_noted % _KEPT, column]
+            if num_noted >= _KEPT:
+                _raise_mark(own["forgotten"], key["boot"], key["array_time_s"])
+            key["array_time_s"], key["boot"], key["seq"], key["sender"] = time_s, boot, seq, report["sender"]
+            own["num_noted"] += 1
+            _raise_mark(own["everything"], boot, time_s)
+
+
+@inlined
+def _beyond(mark: np.void, boot: int, time_s: float) -> bool:
+    if mark["count"] == 0 or time_s > mark["time_s"] or boot > mark["boot"]:
+        return True
+    for gap in range(2):
+        if mark["gap_from_s"][gap] < time_s < mark["gap_until_s"][gap]:
+            return True
+    return bool(boot == mark["boot"] and time_s > mark["boot_time_s"])
+
+
+@inlined
+def _raise_mark(mark: np.void, boot: int, time_s: float) -> None:
+    first = mark["count"] == 0
+    from_s, until_s = mark["gap_from_s"], mark["gap_until_s"]
+    for gap in range(2):
+        if from_s[gap] < time_s < until_s[gap]:
+            from_s[gap] = time_s
+    if first:
+        from_s[0], until_s[0] = -np.inf, time_s
+    elif time_s - mark["time_s"] > until_s[1] - from_s[1]:
+        from_s[1], until_s[1] = mark["time_s"], time_s
+    if first or time_s > mark["time_s"]:
+        mark["time_s"] = time_s
+    if first or boot > mark["boot"] or (boot == mark["boot"] and time_s > mark["boot_time_s"]):
+        mark["boot"], mark["boot_time_s"] = boot, time_s
+    mark["count"] += 1
