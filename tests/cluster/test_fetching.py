@@ -111,6 +111,7 @@ def test_a_worker_that_is_short_of_room_evicts_only_what_most_replicas_have(
         own = folder_of(add_sealed_days(tmp_path / "worker", range(6)))
         for name in holders:
             shutil.copytree(own, cluster.folder(name) / own.name)
+        monkeypatch.setattr("soundfix.cluster.quorum.fetching._LEAST_KEPT_S", 0.0)
         worker = msgspec.structs.replace(cluster.settings.node("n3"), replica=False)
         fetcher = Fetcher(cluster.settings, worker, NodeFolder(own.parent, has_peers=True))
         for free, expected in ((50, 10), (10, num_left)):

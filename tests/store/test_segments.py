@@ -14,7 +14,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import read_catalogue
 from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, upgrade_archive
+from soundfix.store.archive_writer import ArchiveWriter, upgrade_archive, write_segment_file
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments import conversion, files, lines, reader
@@ -126,6 +126,16 @@ def test_no_changed_byte_of_a_segment_goes_unnoticed(store):
             check_archive(store.path)
         with fresh(store.path) as archive, pytest.raises(ArchiveDamaged):
             all_pages(find_events, archive)
+
+
+def test_a_damaged_open_block_keeps_no_later_segment_from_being_sealed(store):
+    add_days(store, range(3))
+    spoil_block(store.path, "reports", 0)
+    with pytest.raises(ArchiveDamaged):
+        write_segment_file(store.archive, damaged := set())
+    while sealed := write_segment_file(store.archive, damaged):
+        store.writer.list_sealed(sealed)
+    assert sorted(span_of(name)[0] for name in read_catalogue(store.path)) == ["lines", "lines", "reports"]
 
 
 def test_a_salvage_without_a_whole_segment_gives_no_event_as_it_once_was(store, tmp_path):

@@ -370,7 +370,10 @@ class Service(SendersDesk):
             stop_id = await search(Archive.first_id_since, until_s, stop_id)
         for start in range(first_id, stop_id, _EXPORT_REPORTS):
             stop = min(start + _EXPORT_REPORTS, stop_id)
-            yield await search(export_reports, start, stop, self.roster, self.census.withdrawals)
+            chunk = await search(export_reports, start, stop, self.roster, self.census.withdrawals)
+            if start < self.retention.horizon.report_id:
+                raise Unavailable("some of these reports were deleted while they were being read")
+            yield chunk
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
         """Return an epoch, by default the one in force; None if there is no such epoch."""

@@ -172,7 +172,7 @@ class ArchiveWriter:
 
     def seal_all(self) -> None:
         """Seal every complete segment. A running node writes their files on another thread instead."""
-        while sealed := write_segment_file(self._archive):
+        while sealed := write_segment_file(self._archive, set()):
             self.list_sealed(sealed)
 
     def convert(self) -> bool:
@@ -236,10 +236,10 @@ class ArchiveWriter:
             self._db.execute("INSERT OR REPLACE INTO copies VALUES (?, ?)", [key, block])
 
 
-def write_segment_file(archive: Archive) -> Sealed | None:
-    """Write the file of one complete segment, if there is any, for `ArchiveWriter.list_sealed`."""
+def write_segment_file(archive: Archive, damaged: set[int]) -> Sealed | None:
+    """Do `write_next`, for `ArchiveWriter.list_sealed`."""
     with archive.snapshot():
-        return write_next(archive.blocks, lambda: archive.state().position)
+        return write_next(archive.blocks, lambda: archive.state().position, damaged)
 
 
 def upgrade_archive(path: Path) -> None:

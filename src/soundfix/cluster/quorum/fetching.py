@@ -42,6 +42,7 @@ _SURVEY_EVERY_S = 60.0  # Retention, or a hand, may have changed what there is t
 _RETRY_S = 2.0  # For a segment that no node has sent.
 _SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the queue.
 _LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
+_LEAST_KEPT_S = 600.0  # A file that came more lately is probably still being read.
 _NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
 
 _FAILURES = (OSError, http.client.HTTPException, ArchiveDamaged)
@@ -64,13 +65,13 @@ class Fetcher:
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         """Work until the block ends."""
-        thread = threading.Thread(target=self._keep_working, name="fetcher")
+        thread = threading.Thread(target=self._keep_working, name="fetcher", daemon=True)
         thread.start()
         try:
             yield
         finally:
             self._stopping.set()
-            thread.join()
+            thread.join(2 * _SILENCE_S)  # A fetch over a slow link must not hold up the node's end.
 
     def _keep_working(self) -> None:
         while not self._stopping.is_set():
@@ -157,8 +158,8 @@ class Fetcher:
             sorted(names_in(self._files), key=span_of), lambda name: span_of(name)[0]
         )
         older = [name for _, names in by_series for name in list(names)[:-_NEEDED_TO_START]]
-        for name in sorted(older, key=lambda each: (self._files / each).stat().st_mtime):
-            if self._has_room() or self._stopping.is_set():
+        for since_s, name in sorted(((self._files / name).stat().st_mtime, name) for name in older):
+            if self._has_room() or self._stopping.is_set() or since_s > time.time() - _LEAST_KEPT_S:
                 return
             if self._num_copies(replicas, name) >= majority(len(self._settings.replicas)):
                 with holding_lock(self._files, fcntl.LOCK_EX | fcntl.LOCK_NB):

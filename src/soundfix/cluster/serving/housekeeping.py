@@ -45,6 +45,7 @@ class Housekeeping:
 
     def __init__(self, archiver: Archiver, ledger: Ledger) -> None:
         self._archiver, self._ledger = archiver, ledger
+        self._damaged: set[int] = set()
         self._stored = asyncio.Event()
         archiver.on_stored += [self._stored.set, self._stored.clear]
 
@@ -80,7 +81,9 @@ class Housekeeping:
 
     async def _seal(self) -> None:
         archiver = self._archiver
-        while await archiver.chore(_may_grow) and (sealed := await archiver.chore(write_segment_file)):
+        while await archiver.chore(_may_grow) and (
+            sealed := await archiver.chore(write_segment_file, self._damaged)
+        ):
             await archiver.change(ArchiveWriter.list_sealed, sealed)
 
     async def _convert(self) -> None:

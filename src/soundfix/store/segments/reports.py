@@ -113,7 +113,7 @@ def _pack(first: int, rows: Table) -> NewBlock:
         ranges[column] = cover(own_s := times_s[chosen], own_s, grain_s, MOST_BLOCK_RANGES)
     data, digest = (
         pack_table(rows, rising=("id", "received_s")),
-        digest_of(received_s, times_s, rows["sender"]),
+        digest_of(received_s, times_s, rows["sender"] < 0),
     )
     return NewBlock(Role.ROWS, first, first + len(rows), data, ranges, digest)
 

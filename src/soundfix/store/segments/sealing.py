@@ -1,18 +1,21 @@
 """Seals complete segments: first the file is made durable, and then one transaction lists it."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.store.blocks import join
+from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.segments.directory import (
     ENTRY,
     Column,
     Directory,
+    Ranges,
     Series,
+    Unit,
     cover,
     entries_of,
     one_range,
@@ -38,38 +41,48 @@ class Sealed(NamedTuple):
     """For the catalogue."""
 
 
-def write_next(reader: BlockReader, position: Callable[[], int]) -> Sealed | None:
-    """Write the file of one complete segment, if there is any. `position` gives that of the snapshot."""
+def write_next(reader: BlockReader, position: Callable[[], int], damaged: set[int]) -> Sealed | None:
+    """Write the file of one complete segment, if there is any. `position` gives that of the snapshot.
+
+    A segment with a damaged block stays open. The checksum of its first block is added to `damaged`, so
+    that it is passed over from then on, and the damage is raised.
+    """
     for series in Series:
         directory, read = reader.open_segment(series)
-        if (blocks := _first_complete(directory, has_frozen_tables(reader.db))) is None:
-            continue
-        more = _MORE_BLOCKS[series](Segment(blocks, read)) if series in _MORE_BLOCKS else []
-        entries = join(
-            [blocks.entries, *(block_entries(block, blocks.units["low"][0]) for block in more)], ENTRY
-        )
-        whole, in_order = whole_of(Directory(entries)), sorted(blocks.chosen())
-        data = itertools.chain(map(read, in_order), (block.data for block in more))
-        write_segment(folder_of(reader.db.path) / name_of(series, whole), entries, data)
-        _, lows_s, highs_s = blocks.ranges(Column.STORED_S)
-        grain_s, count = max(TIME_GRAIN_S, highs_s.max() - lows_s.min()), whole.stop - whole.first
-        grains = dict.fromkeys([Column.STORED_S, Column.ARRAY_TIME_S, Column.LATE_TIME_S], grain_s)
-        grains |= {Column.TIME_US: 1e6 * grain_s, Column.EVENT: count, Column.INCIDENT: count}
-        ranges = {
-            each: cover(*blocks.ranges(each)[1:], grain, _MOST_RANGES) for each, grain in grains.items()
-        }
-        return Sealed(
-            series, blocks, entries_of(whole, ranges | {Column.POSITION: one_range(at := position(), at)})
-        )
+        for blocks in _complete(directory, has_frozen_tables(reader.db)):
+            if (crc := int(blocks.units["crc"][0])) not in damaged:
+                try:
+                    whole = _write_file(folder_of(reader.db.path), series, Segment(blocks, read))
+                except ArchiveDamaged:
+                    damaged.add(crc)
+                    raise
+                return Sealed(series, blocks, entries_of(whole, _ranges_of(blocks, whole, position())))
     return None
 
 
-def _first_complete(directory: Directory, is_converting: bool) -> Directory | None:
+def _complete(directory: Directory, is_converting: bool) -> Iterator[Directory]:
     """The newest segment may gain later blocks, and the oldest may gain those of frozen tables."""
     order = np.argsort(directory.units["first"], kind="stable")
     for start, stop in runs_of(directory.units["low"][order])[is_converting:-1]:
-        return directory.only(np.isin(np.arange(len(directory)), order[start:stop]))
-    return None
+        yield directory.only(np.isin(np.arange(len(directory)), order[start:stop]))
+
+
+def _write_file(folder: Path, series: Series, segment: Segment) -> Unit:
+    blocks, more = segment.directory, _MORE_BLOCKS[series](segment) if series in _MORE_BLOCKS else []
+    entries = join([blocks.entries, *(block_entries(block, blocks.units["low"][0]) for block in more)], ENTRY)
+    data = itertools.chain(map(segment.read, sorted(blocks.chosen())), (block.data for block in more))
+    write_segment(folder / name_of(series, whole := whole_of(Directory(entries))), entries, data)
+    return whole
+
+
+def _ranges_of(blocks: Directory, whole: Unit, position: int) -> Ranges:
+    """A gap is worth a range only if it is wider than the segment itself."""
+    _, lows_s, highs_s = blocks.ranges(Column.STORED_S)
+    grain_s, count = max(TIME_GRAIN_S, highs_s.max() - lows_s.min()), whole.stop - whole.first
+    grains = dict.fromkeys([Column.STORED_S, Column.ARRAY_TIME_S, Column.LATE_TIME_S], grain_s)
+    grains |= {Column.TIME_US: 1e6 * grain_s, Column.EVENT: count, Column.INCIDENT: count}
+    ranges = {each: cover(*blocks.ranges(each)[1:], grain, _MOST_RANGES) for each, grain in grains.items()}
+    return ranges | {Column.POSITION: one_range(position, position)}
 
 
 def list_sealed(writer: BlockWriter, sealed: Sealed) -> None:
