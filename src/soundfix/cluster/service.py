@@ -363,9 +363,8 @@ class Service(SendersDesk):
     async def reports(self, since_s: float | None, until_s: float | None) -> AsyncIterator[bytes]:
         """Yield chunks of JSON Lines: the reports with since_s <= received < until_s."""
         await self.until_archived()
-        search, first_id, stop_id = self._archiver.search, 0, self._archiver.stored.next_report_id
-        if since_s is not None:
-            first_id = await search(Archive.first_id_since, since_s, stop_id)
+        search, stop_id = self._archiver.search, self._archiver.stored.next_report_id
+        first_id = await search(Archive.first_id_since, since_s or 0.0, stop_id)
         if until_s is not None:
             stop_id = await search(Archive.first_id_since, until_s, stop_id)
         for start in range(first_id, stop_id, _EXPORT_REPORTS):

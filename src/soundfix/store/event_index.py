@@ -152,7 +152,7 @@ class TimeWalk:
         yield self._ranges(catalogue, catalogue.of_role(Role.ROWS), self._since_us, self._until_us, read)
         yield self._blocks(blocks.open_segment(Series.LINES), self._since_us, self._until_us)
         if frozen := self._archive.frozen():
-            batches = frozen.rows_by_time(self._since_us, self._until_us - 1, self._newest_first)
+            batches = frozen.rows_by_time(self._since_us, self._until_us - 1, self._newest_first, self._keep)
             yield ((time_us, rows.copy) for time_us, rows in batches)
 
     def _blocks(self, segment: Segment, low_us: float, high_us: float) -> _Sources:

@@ -13,7 +13,7 @@ to segments from the newest rows back, and drops them once they are empty: see `
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -24,7 +24,7 @@ from soundfix.store.blocks import ArchiveDamaged, join, unseal
 from soundfix.store.database import Database, as_json
 from soundfix.store.mirrors import check_mirror
 from soundfix.store.records import Entry, decode_outline
-from soundfix.store.segments.lines import LINE, index_rows
+from soundfix.store.segments.lines import LINE, code_of, index_rows, kind_code
 from soundfix.store.segments.reader import BlockReader
 from soundfix.store.segments.reports import unpack_reports
 
@@ -33,7 +33,8 @@ FROZEN_SCHEMA = """
 CREATE TABLE reports (first INTEGER PRIMARY KEY, count, block);
 CREATE TABLE report_times (bucket, chunk, PRIMARY KEY (bucket, chunk)) WITHOUT ROWID;
 CREATE TABLE lines (first INTEGER PRIMARY KEY, count, block);
-CREATE TABLE events (id INTEGER PRIMARY KEY, revisions, time_us, retracted, kind, incident);
+CREATE TABLE events (id INTEGER PRIMARY KEY,
+    revisions, time_us, retracted, kind, incident, frame, region, x, y, lat, lon);
 CREATE INDEX events_by_time ON events (time_us);
 CREATE INDEX events_by_incident ON events (incident, time_us);
 """
@@ -44,6 +45,7 @@ OLD_CHUNK_LINES = 256
 _BUCKET_S = 16
 
 _EVENTS_AT_ONCE = 256  # A page of a search needs about so many.
+_SIFTED_BY = ("time_us", "retracted", "x", "y", "lat", "lon")
 _LIST = "(SELECT value FROM json_each(?))"
 
 
@@ -116,8 +118,13 @@ class Frozen:
             rows += self._checked(sql, "sqlite_autoindex_departures_1", "departures_mirror", wanted)
         return [*(event for (event,) in rows), *self._rows_at(incidents)["event"].tolist()]
 
-    def rows_by_time(self, low_us: int, high_us: int, newest_first: bool) -> Iterator[tuple[int, Table]]:
-        """Yield batches of `LINE` rows, with the time at which each begins. They have each event's last."""
+    def rows_by_time(
+        self, low_us: int, high_us: int, newest_first: bool, keep: Callable[[Table], Table]
+    ) -> Iterator[tuple[int, Table]]:
+        """Yield batches of `LINE` rows, with the time at which each begins.
+
+        They are those of the events that `keep` leaves, which goes by the table's own columns.
+        """
         order = "DESC" if newest_first else "ASC"
         source = "FROM events INDEXED BY {} WHERE time_us BETWEEN ? AND ?"
         indexes = "events_by_time", "events_by_time_mirror"
@@ -126,12 +133,24 @@ class Frozen:
             found = self._checked(sql, *indexes, low_us, high_us)
             edge_us = found[0][0] if found else low_us if newest_first else high_us
             span_us = (edge_us, high_us) if newest_first else (low_us, edge_us)
-            rows = self._rows(self._checked(f"SELECT id, revisions {source}", *indexes, *span_us))
+            events = self._checked(
+                f"SELECT revisions, kind, frame, id, {', '.join(_SIFTED_BY)} {source}", *indexes, *span_us
+            )
+            kept = set(keep(self._newest_rows(events))["event"].tolist())
+            rows = self._rows((event, offsets) for offsets, _, _, event, *_ in events if event in kept)
             yield (
                 span_us[newest_first],
                 rows[(span_us[0] <= rows["time_us"]) & (rows["time_us"] <= span_us[1])],
             )
             low_us, high_us = (low_us, edge_us - 1) if newest_first else (edge_us + 1, high_us)
+
+    def _newest_rows(self, events: list[Any]) -> Table:
+        rows = np.zeros(len(events), LINE)
+        rows[["cursor", "kind", "frame", "event", *_SIFTED_BY]] = [
+            (event + int(offsets.split()[-1]), kind_code(kind), code_of(frame), event, *values)
+            for offsets, kind, frame, event, *values in events
+        ]
+        return rows
 
     def _report_chunk(self, chunk: int) -> Table:
         def read() -> Table:
