@@ -61,6 +61,7 @@ from soundfix.store.marks import marked_incidents
 from soundfix.store.outlines import Outlines, find_outlines
 from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
+from soundfix.store.rest import Rest
 from soundfix.store.senders import Sender
 from soundfix.store.settings import Role
 
@@ -83,6 +84,7 @@ class ServiceOptions:
     """The names of the site's nodes, workers too."""
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
+    rest: Rest = field(default_factory=Rest)
     relay: Relay | None = None
     post: Post | None = None
     wall_clock: Callable[[], float] = time.time
@@ -107,6 +109,7 @@ class Service(SendersDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
+        self.rest = options.rest
         metrics = Metrics()
         self.registry = metrics.registry
         """This node's metrics; others may add theirs."""
@@ -115,7 +118,9 @@ class Service(SendersDesk):
         with contextlib.ExitStack() as files:
             archive = files.enter_context(contextlib.closing(Archive(archive_path, CLIENT_PATIENCE_S)))
             ledger = Ledger(archive)
-            self._archiver = files.enter_context(contextlib.closing(Archiver(archive_path, ledger, metrics)))
+            self._archiver = files.enter_context(
+                contextlib.closing(Archiver(archive_path, ledger, metrics, self.rest))
+            )
             self._files = files.pop_all()
         warm_up(ledger)
         self.roster = ledger.roster
@@ -376,7 +381,9 @@ class Service(SendersDesk):
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
         """Return an epoch, by default the one in force; None if there is no such epoch."""
-        await self.until_archived()
+        await self.barrier()
+        if self._archiver.stored.epoch != self.epoch:
+            await self._archiver.flush()
         in_force = self._archiver.stored.epoch
         if epoch is not None and not 0 <= epoch <= in_force:
             return None
@@ -399,7 +406,7 @@ class Service(SendersDesk):
     async def _watch_readiness(self) -> NoReturn:
         shorten_pauses()
         while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await self.rest.sleep(_LOOK_EVERY_S)
             ready = self._presence.current and self._core.has_run and not self._archiver.failure
             if ready and not self.ready:
                 try:
@@ -414,6 +421,7 @@ class Service(SendersDesk):
         if ready != self.ready:
             _logger.info("%s is %s", self.name, "ready" if ready else "not ready")
             self._presence.ready = ready
+            self.rest.wake()
             if not ready:
                 for listener in list(self._feed.listeners):
                     listener.cut_off()
@@ -424,6 +432,13 @@ class Service(SendersDesk):
         gauge("faults", "Parts of this node that do not work", lambda: len(self.faults()))
         gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
         gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)
+        relay = self._options.relay
+        gauge(
+            "gathering",
+            "Whether its etcd member leads",
+            lambda: bool(relay and relay.gatherer() == self.name),
+        )
+        gauge("resting", "Whether it has nothing to locate, and saves power", lambda: self.rest.is_resting)
         gauge("nodes_alive", "Nodes that this one hears", lambda: sum(node.alive for node in self.health()))
         gauge("epoch", "The calibration in force", lambda: state.epoch)
         gauge("arrays", "Arrays that have ever reported", lambda: len(self.roster.arrays))

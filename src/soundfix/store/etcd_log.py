@@ -27,6 +27,7 @@ from aetcd import rpc
 from soundfix.model.errors import InputError
 from soundfix.store.etcd_quorum import NONCE_KEY, ORIGIN_KEY, READ_STAMP, Home, Member, Quorum, stamp_in
 from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
+from soundfix.store.rest import Rest
 
 _RECORD_KEY = b"log"
 # An empty etcd is at revision 1, and the origin takes the next.
@@ -71,9 +72,10 @@ class EtcdLog:
         base: int,
         election_timeout_s: float,
         home: Home = lambda: None,
+        rest: Rest | None = None,
     ) -> None:
         self._members = members
-        self._quorum = Quorum(members, stamp, election_timeout_s, home)
+        self._quorum = Quorum(members, stamp, election_timeout_s, home, rest)
         self._base = base
         self._position_from_revision = base - ORIGIN_REVISION
         # base <= _overdue <= _known. Both are committed; the watch has had time to deliver up to _overdue.
@@ -169,6 +171,7 @@ class EtcdLog:
                             return position
                     if timed_out:
                         patience_s *= 2
+                        self._quorum.rest.wake()
         except TimeoutError:
             raise Unavailable(f"the replicas took no write for {_WRITE_TIMEOUT_S:.0f} s") from None
         finally:

@@ -21,6 +21,7 @@ import grpc
 from aetcd import rpc
 
 from soundfix.store.log import Unavailable
+from soundfix.store.rest import LOOK_S, Rest
 
 # The first write to a new cluster sets both. Their values together, its stamp, tell it from any other on the
 # same addresses. The second is random, and a cluster that an earlier release founded has none.
@@ -35,13 +36,16 @@ _TICK = 0.25
 _TICKS_BETWEEN_READS = 2
 # The member in use is chosen afresh, and read from, this often however lively the log is.
 _TICKS_BETWEEN_CHOICES = 12
+# A resting node that is cut off must still end its streams in time for its clients to get a shot elsewhere.
+# It reads once in each of its looks, and chooses its member this often.
+_RESTING_CHOICE_S = 10.0
 _TICKS_TO_HEDGE = 2
 # Members that are electing still say how they are, so a node that hears no majority of them need not wait.
 _TICKS_TO_ALONE = 7
 _TICKS_TO_CUT_OFF = 14
 _READ_TIMEOUT = 2.5
 # The event loop rounds a shorter wait down to none.
-_SHORTEST_REST_S = 0.001
+_SHORTEST_WAIT_S = 0.001
 
 _CHANNEL_OPTIONS = {
     "grpc.max_receive_message_length": -1,
@@ -131,8 +135,14 @@ class Quorum:
     """Tracks the cluster with this `stamp`. The first of `members` is tried first."""
 
     def __init__(
-        self, members: Sequence[Member], stamp: bytes, election_timeout_s: float, home: Home = lambda: None
+        self,
+        members: Sequence[Member],
+        stamp: bytes,
+        election_timeout_s: float,
+        home: Home = lambda: None,
+        rest: Rest | None = None,
     ) -> None:
+        self.rest = rest or Rest()
         self.leader: Member | None = None
         self.member = members[0]
         self.connected = False
@@ -172,8 +182,8 @@ class Quorum:
     async def confirm(self) -> int:
         """Waits until a read is due, then reads a recent revision, however long that takes."""
         self._lively_s, first = time.monotonic(), self.member
-        while self.connected and (rest_s := self._read_due_s() - time.monotonic()) > 0:
-            await asyncio.sleep(max(rest_s, _SHORTEST_REST_S))
+        while self.connected and (wait_s := self._read_due_s() - time.monotonic()) > 0:
+            await self.rest.sleep(max(wait_s, _SHORTEST_WAIT_S))
         if self.connected and time.monotonic() >= self._choose_at_s:
             first = await self._choose()
         member, header = await self._first_answer(first)
@@ -204,6 +214,8 @@ class Quorum:
         self._announce()
 
     def _read_due_s(self) -> float:
+        if self.rest.is_resting:
+            return min(self._lively_s + LOOK_S / 4, self._choose_at_s + _RESTING_CHOICE_S)
         return min(self._lively_s + _TICKS_BETWEEN_READS * self.tick_s, self._choose_at_s)
 
     async def _choose(self) -> Member:
@@ -235,6 +247,7 @@ class Quorum:
                     return next(task for task in asking if task in done).result()
                 ticks += 1
                 if ticks == _TICKS_TO_HEDGE:
+                    self.rest.wake()
                     others = (member for member in self._members if member is not first)
                     asking += [asyncio.create_task(self._keep_asking(member)) for member in others]
                     greeting = [asyncio.create_task(self._until_heard(member)) for member in self._members]
@@ -258,5 +271,6 @@ class Quorum:
             await asyncio.sleep(self.tick_s / 2)
 
     def _announce(self) -> None:
+        self.rest.wake()
         self._changed.set_result(None)
         self._changed = asyncio.get_running_loop().create_future()

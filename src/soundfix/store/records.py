@@ -55,6 +55,12 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """What on that node does not work, for the operator."""
     core_lag: int = 0
     """Reports that its core has still to read."""
+    position: int = 0
+    """The last entry that the node had applied."""
+    rest_s: float = 0.0
+    """It will not beat again for this long, unless an entry after `position` wakes the site."""
+    wakes: bool = False
+    """Whether this beat wakes the site, because something about the node has changed."""
 
 
 class _ReportsFields(_Record):

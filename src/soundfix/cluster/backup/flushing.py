@@ -12,16 +12,20 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from soundfix.cluster.errors import Unavailable
+from soundfix.store.rest import Rest
 
 _REQUEST_PREFIX = "flush-"
 _ANSWER_EVERY_S = 0.25
 _LOOK_EVERY_S = 0.05
 
 
-async def answer_flushes(node_dir: Path, until_archived: Callable[[], Awaitable[None]]) -> None:
+async def answer_flushes(
+    node_dir: Path, until_archived: Callable[[], Awaitable[None]], rest: Rest | None = None
+) -> None:
     """Runs until cancelled."""
+    rest = rest or Rest()
     while True:
-        await asyncio.sleep(_ANSWER_EVERY_S)
+        await rest.sleep(_ANSWER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
             if requests := await asyncio.to_thread(list, node_dir.glob(f"{_REQUEST_PREFIX}*")):
                 await until_archived()

@@ -38,6 +38,7 @@ from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Log, Trimmed, Unavailable
 from soundfix.store.records import SeatName
+from soundfix.store.rest import Rest
 from soundfix.store.segments.files import NAME, folder_of, make_folder
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import fingerprint
@@ -48,6 +49,7 @@ _MOST_BETWEEN_COPIES_S = 3600.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
 _PLACE_EVERY_S = 0.5
+_RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
 _PLACE_REST_S = 5.0
 
@@ -60,6 +62,7 @@ _logger = logging.getLogger(__name__)
 class Backing(Protocol):
     seats: Seats
     """Set by the node, for each service that it runs."""
+    rest: Rest
 
     @property
     def relay(self) -> Relay | None:
@@ -108,6 +111,7 @@ class Embedded:
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
         self.seats: Seats = lambda: None
+        self.rest = Rest()
         self._log = log
         self._folder = folder
 
@@ -162,6 +166,7 @@ class Replicated:
         histories: Histories | None,
     ) -> None:
         self._histories = histories
+        self.rest = Rest()
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
         self.post = Post(settings, identity_of(settings.keys, node.name))
         self.seats: Seats = lambda: None
@@ -173,7 +178,9 @@ class Replicated:
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
-        self._voter = Voter(settings, node, folder, members, peers, histories) if node.replica else None
+        self._voter = (
+            Voter(settings, node, folder, members, peers, histories, self.rest) if node.replica else None
+        )
         self._home = members.get(node.name)
         # A replica starts with its own member, and the other nodes share the members out.
         first = (
@@ -334,7 +341,7 @@ class Replicated:
         while self._voter and await self._voter.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
-        log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home)
+        log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
         self.relay.gatherer = lambda: self._names.get(log.leader)
         try:
             if self._folder.archived > await _first_head(log):
@@ -342,7 +349,9 @@ class Replicated:
             await self._check_last_entry(log)
             self._log.set_result(log)
             chores = (
-                (self._keep_trimming(log), self._keep_placing(log), self._disk.run()) if self._voter else ()
+                (self._keep_trimming(log), self._keep_placing(log), self._disk.run(self.rest))
+                if self._voter
+                else ()
             )
             async with running(*chores):
                 await asyncio.Event().wait()
@@ -403,12 +412,12 @@ class Replicated:
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())
             await _trim(log, trimmer.trim_through(time.monotonic(), archived, needs_after, size))
-            await asyncio.sleep(self._settings.log.keep_s / _TRIMS_PER_KEEP)
+            await self.rest.sleep(self._settings.log.keep_s / _TRIMS_PER_KEEP, self._settings.log.keep_s)
 
     async def _keep_placing(self, log: EtcdLog) -> None:
         """While this node's member leads etcd, looks for a replica that should do so instead."""
         while True:
-            await asyncio.sleep(_PLACE_EVERY_S)
+            await self.rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
             if self._names.get(log.leader) == self._name and (own := self.progress().burden):
                 others = {
                     name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden

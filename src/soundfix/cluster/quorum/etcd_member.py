@@ -39,7 +39,15 @@ from soundfix.store.etcd_log import ORIGIN_REVISION
 
 # Enough to hand over the lead. With no majority left, etcd would go on trying for seconds.
 _STOP_GRACE_S = 1.0
-_HEARTBEATS_PER_ELECTION_TIMEOUT = 10
+# The fewest that etcd allows. Heartbeats are nearly all of an idle member's work.
+_HEARTBEATS_PER_ELECTION_TIMEOUT = 5
+# The write-ahead log makes an entry durable. The database only spares a member from replaying that log, and a
+# commit of it costs two syncs and several pages. It is committed after this long, or after so many changes.
+_COMMIT_EVERY_S = 20
+_COMMIT_EVERY_CHANGES = 100
+# A snapshot frees all but the last 5,000 entries from memory. It also commits the database, which therefore
+# never ends before the part of the write-ahead log that `etcd_wal` reads, however many writes are empty.
+_SNAPSHOT_EVERY_ENTRIES = 1000
 # Trimming keeps the log short. A quota, once passed, would stop all writes until an etcd expert came.
 _NO_QUOTA = -1
 # Before 3.4 there are no learners, the first three of 3.5 can skip a write after a crash, and 3.7 has
@@ -326,7 +334,9 @@ class EtcdMember:
             "initial-election-tick-advance": "false",
             # The check refuses changes for 5 s after any reconnection. `Voter` makes its own.
             "strict-reconfig-check": "false",
-            "snapshot-count": 10_000,
+            "snapshot-count": _SNAPSHOT_EVERY_ENTRIES,
+            "backend-batch-interval": f"{_COMMIT_EVERY_S}s",
+            "backend-batch-limit": _COMMIT_EVERY_CHANGES,
             "max-wals": 2,
             "max-snapshots": 2,
             "quota-backend-bytes": _NO_QUOTA,

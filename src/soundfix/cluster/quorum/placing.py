@@ -16,9 +16,11 @@ from typing import NoReturn
 import msgspec
 
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
+from soundfix.store.rest import Rest
 
 _PROBE_FILE = "disk-probe"
 _PROBE_EVERY_S = 0.5
+_RESTING_PROBE_EVERY_S = 600.0  # Each probe wears the disk by a page.
 # Their median is moved by a slow spell of two seconds, and not by one slow write.
 _PROBES = 7
 # A disk is slow if it takes this many times as long as the best, and enough to matter to an acknowledgement.
@@ -62,10 +64,10 @@ class DiskTimer:
     def is_quick(self) -> bool:
         return self.sync_s <= _SLOW_S
 
-    async def run(self) -> NoReturn:
+    async def run(self, rest: Rest) -> NoReturn:
         while True:
             self._times_s.append(await asyncio.to_thread(self._probe))
-            await asyncio.sleep(_PROBE_EVERY_S)
+            await rest.sleep(_PROBE_EVERY_S, _RESTING_PROBE_EVERY_S)
 
     def _probe(self) -> float:
         started_s = time.monotonic()

@@ -43,6 +43,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
 from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Trimmed
+from soundfix.store.rest import Rest
 
 _RETRY_S = 0.1
 # A member that has failed sits out this long, in which the others can go on without its disk.
@@ -55,6 +56,7 @@ _MEMBER_BYTES = 160_000_000
 # Shorter waits are part of every start, and not worth the operator's attention.
 _QUIET_WAIT_S = 5.0
 _CHECK_EVERY_S = 1.0
+_RESTING_CHECK_EVERY_S = 30.0  # A member in use that fails wakes the node.
 _CATCHING_UP = "catching up with the other replicas"
 
 _logger = logging.getLogger(__name__)
@@ -69,6 +71,7 @@ class Voter:
         members: Mapping[str, Member],
         peers: Peers,
         histories: Histories | None,
+        rest: Rest,
     ) -> None:
         self.joining = False
         # The voters that the settings do not list as replicas, as last seen.
@@ -82,6 +85,7 @@ class Voter:
         self._folder = folder
         self._peers = peers
         self._histories = histories
+        self._rest = rest
         self._member = EtcdMember(settings, node)
         self._other_nodes = [other for other in settings.replicas if other.name != node.name]
         self._workers = [other for other in settings.nodes if not other.replica]
@@ -402,9 +406,9 @@ class Voter:
         with contextlib.suppress(OSError):  # A full disk must not cost the vote.
             await asyncio.to_thread(note_current, self._folder.path / ETCD_FOLDER)
         while True:
-            voted_s = time.monotonic()
             self._note_wait(None)
-            await asyncio.sleep(_CHECK_EVERY_S)
+            await self._rest.sleep(_CHECK_EVERY_S, _RESTING_CHECK_EVERY_S)
+            voted_s = time.monotonic() - _CHECK_EVERY_S
             while (live := await find_majority([self._own], self._settings.log.election_timeout_s)) is None:
                 if time.monotonic() - voted_s > _QUIET_WAIT_S:
                     self._note_wait("its etcd member is paused, or cut off from a majority")

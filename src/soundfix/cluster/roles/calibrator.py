@@ -32,6 +32,8 @@ _YIELD_S = 15.0
 _FIRST_RETURN_WAIT_S = 15.0
 # The longest wait for another sender's copy of a withdrawn report.
 _COPY_WAIT_S = 60.0
+# Each round makes the node write its archive. A sound or a new tie ends this wait.
+_RESTING_ROUND_S = 30.0
 
 _logger = logging.getLogger(__name__)
 
@@ -108,6 +110,8 @@ class CalibratorRole:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(result.pause_s):
                     await self._fixes_changed.wait()
+            if result.pause_s:
+                await self._replica.rest.sleep(0.0, _RESTING_ROUND_S)
             if _changes_with(self._census.withdrawals) != names:
                 return result
 

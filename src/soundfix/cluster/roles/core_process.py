@@ -36,6 +36,7 @@ from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import encode_steps
+from soundfix.store.rest import LOOK_S
 
 _TICK_S = 0.01
 # With no detection for this long, no sound is waiting on the clock, and a quiet site can save its CPU.
@@ -89,9 +90,11 @@ class CoreHost:
     @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
+        active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
+        if self._status.resting and not active:
+            return LOOK_S
         if not (self.leading or self.speaking):
             return _STANDBY_TICK_S
-        active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
         return _TICK_S if active else _QUIET_TICK_S
 
     def step(self, messages: Sequence[Message], room_cores: float = 1.0) -> list[Message]:

@@ -38,6 +38,8 @@ class Status(_Message):
     """Those of them that this node's letters do not get to."""
     is_spare: bool = False
     """Whether enough other cores stand by to take over from the leader."""
+    resting: bool = False
+    """Whether the whole node rests, with nothing to locate."""
 
 
 class Exclude(_Message):
@@ -134,6 +136,7 @@ class Pulse(_Message):
     speaking: bool = False
     """Whether the leader is waiting for its proposals."""
     resting: bool = False
+    """Whether the whole node rests, with nothing to locate."""
     """Whether it would have to read the last seconds again before it could lead."""
 
 

@@ -17,9 +17,10 @@ from collections.abc import AsyncIterator, Callable
 from typing import Protocol
 
 from soundfix.cluster import children
-from soundfix.cluster.roles.messages import Message, Unframer, frame
+from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.rest import LOOK_S
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
 
@@ -126,12 +127,22 @@ class _Process:
         self._writer = writer
         self._unframer = Unframer()
         self._messages: deque[Message] = deque()
+        self._glance_s = _GLANCE_EVERY_S
+        self._turn: asyncio.Timeout | None = None
 
     def send(self, message: Message) -> None:
+        if isinstance(message, Status):
+            self._allow_silence(_GLANCE_EVERY_S + LOOK_S * message.resting)
         if self._writer.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
             self._writer.transport.abort()
         if not self._writer.is_closing():
             self._writer.write(frame(message))
+
+    def _allow_silence(self, glance_s: float) -> None:
+        """A core that is told to rest speaks seldom. When that ends it is looked at, lest it be paused."""
+        if glance_s < self._glance_s and self._turn and not self._turn.expired():
+            self._turn.reschedule(asyncio.get_running_loop().time())
+        self._glance_s = glance_s
 
     async def receive(self, timeout_s: float | None) -> Message:
         while not self._messages:
@@ -144,7 +155,7 @@ class _Process:
         glances = Vitals(self._child.pid, 1)
         for turn in itertools.takewhile(lambda turn: turn * _GLANCE_EVERY_S <= left_s, itertools.count(1)):
             try:
-                async with asyncio.timeout(_GLANCE_EVERY_S):
+                async with asyncio.timeout(self._glance_s) as self._turn:
                     data = await self._reader.read(_READ_BYTES)
             except TimeoutError:
                 self.is_still = glances.has_stalled() or glances.is_paused
@@ -153,6 +164,8 @@ class _Process:
                 continue
             except ConnectionError:
                 data = b""
+            finally:
+                self._turn = None
             if data:
                 self.is_still = False
                 return data

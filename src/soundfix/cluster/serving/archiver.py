@@ -25,12 +25,15 @@ from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.database import may_pass
 from soundfix.store.ledger import Ledger
+from soundfix.store.rest import Rest
 from soundfix.store.segments.files import SegmentAwaited, SegmentMissing
 from soundfix.store.state import Changes
 
 WRITE_EVERY_S = 0.5
-# With only heartbeats to store, a write just moves the position on so that the log can be trimmed.
+# With only beats to store, a write just moves the position on so that the log can be trimmed.
 _IDLE_WRITE_EVERY_S = 10.0
+# The log keeps arrays' heartbeats safe meanwhile. A write costs the disk tens of pages however few it stores.
+_RESTING_WRITE_EVERY_S = 120.0
 _SYNC_EVERY_S = 1.0
 # The core forgets what it published after some seconds, and expects the archive to have it by then.
 _SLOW_DISK_S = 5.0
@@ -68,8 +71,9 @@ class _Thread(Generic[_Resource]):
 class Archiver:
     """Writes, syncs and reads one archive."""
 
-    def __init__(self, path: Path, ledger: Ledger, metrics: Metrics) -> None:
+    def __init__(self, path: Path, ledger: Ledger, metrics: Metrics, rest: Rest) -> None:
         self.path = path
+        self.rest = rest
         self.stored = ledger.take_changes().state
         """The ledger's state as the archive has it."""
         self.on_stored: list[Callable[[], None]] = []
@@ -200,9 +204,7 @@ class Archiver:
         loop = asyncio.get_running_loop()
         written_s = loop.time()
         while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(WRITE_EVERY_S):
-                    await self._wanted.wait()
+            await self.rest.wait(self._wanted, WRITE_EVERY_S, _RESTING_WRITE_EVERY_S)
             self._wanted.clear()
             if self._damage:
                 raise self._damage
@@ -234,7 +236,7 @@ class Archiver:
 
     async def _keep_syncing(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_SYNC_EVERY_S)
+            await self.rest.sleep(_SYNC_EVERY_S)
             if (position := self.stored.position) > self.synced_position:
                 await asyncio.to_thread(self._writer.resource.sync)
                 self.synced_position = position

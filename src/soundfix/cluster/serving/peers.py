@@ -54,6 +54,11 @@ class _Peer:
     late_s: float = 0.0
     """How long this node had gone on beating without it, when its last beat came."""
 
+    @property
+    def due_s(self) -> float:
+        """From when its silence counts: the end of any rest that its last beat announced."""
+        return self.heard_s + self.beat.rest_s
+
 
 class Peers:
     """Every node that has been heard, this one included."""
@@ -73,7 +78,7 @@ class Peers:
     def hear(self, beat: Beat, now_s: float) -> None:
         """Take a beat that was sent a moment ago."""
         peer = self._peers.setdefault(beat.node, _Peer(beat, now_s))
-        peer.beat, peer.heard_s, peer.late_s = beat, now_s, self._own_beats_s[0] - peer.heard_s
+        peer.beat, peer.heard_s, peer.late_s = beat, now_s, self._own_beats_s[0] - peer.due_s
         if beat.node == self._name:
             self._own_beats_s.append(now_s)
         peer.offsets_s.append(beat.wall_s - now_s)
@@ -108,16 +113,16 @@ class Peers:
         A silent node may have stopped, so it counts only if its last beat was late, or the log needs it.
         """
         own_s = self._own_beats_s[-1]
-        peers = [peer for peer in self._peers.values() if own_s - peer.heard_s < _GONE_S]
-        heard = [peer for peer in peers if own_s - peer.heard_s <= by_s]
+        peers = [peer for peer in self._peers.values() if own_s - peer.due_s < _GONE_S]
+        heard = [peer for peer in peers if own_s - peer.due_s <= by_s]
         if 2 * len(heard) <= self._num_replicas:
             return 2 * len(heard) < len(peers)
-        num_late = sum(peer.late_s > by_s and own_s - peer.heard_s < _SLOWEST_BEAT_S for peer in peers)
+        num_late = sum(peer.late_s > by_s and own_s - peer.due_s < _SLOWEST_BEAT_S for peer in peers)
         return num_late > sum(peer.late_s <= by_s for peer in heard)
 
     def core_lag(self, now_s: float) -> int:
         """Return how many reports most nodes' cores have still to read."""
-        lags = [peer.beat.core_lag for peer in self._peers.values() if now_s - peer.heard_s < ALIVE_S]
+        lags = [peer.beat.core_lag for peer in self._peers.values() if now_s - peer.due_s < ALIVE_S]
         return statistics.median_low(lags or [0])
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
@@ -156,7 +161,7 @@ class Peers:
         heard = [
             NodeHealth(
                 name=name,
-                alive=(alive := now_s - peer.heard_s < ALIVE_S),
+                alive=(alive := now_s - peer.due_s < ALIVE_S),
                 ready=alive and peer.beat.clock_s is not None and not peer.beat.faults,
                 roles=[seat for seat in peer.beat.holds if alive and self._holds_last(peer, seat)],
                 silent_s=round(now_s - peer.heard_s, 3),
@@ -174,9 +179,7 @@ class Peers:
 
     def _others(self, now_s: float) -> list[_Peer]:
         return [
-            peer
-            for name, peer in self._peers.items()
-            if name != self._name and now_s - peer.heard_s < ALIVE_S
+            peer for name, peer in self._peers.items() if name != self._name and now_s - peer.due_s < ALIVE_S
         ]
 
 

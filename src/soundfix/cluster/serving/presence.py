@@ -1,6 +1,9 @@
 """A node's heartbeat, and what follows from it: whether it is current, and the time.
 
 A node is current while its own beats come back promptly, for it has then applied all that came before.
+
+While the log brings nothing but arrays' heartbeats, a node rests, and each of its beats says for how long.
+Which records wake the site follows from the log alone, so every node knows when the others owe it a beat.
 """
 
 import asyncio
@@ -16,12 +19,23 @@ from typing import NoReturn
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
+from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, Record, SeatName
+from soundfix.store.records import LEADER, Beat, CalibrationPart, Claim, Put, Record, Resign, SeatName
+from soundfix.store.rest import LOOK_S
+from soundfix.store.settings import VALUE_PREFIX
 
 _LEADER_BEAT_S = 0.1
 _BEAT_S = 0.25
-_LONE_BEAT_S = 0.5
+# For a node that is alone, and for one of so many that each would spend its time applying the others' beats.
+_SLOW_BEAT_S = 0.5
+_MANY_NODES = 8
+# A sound's reports and lines come closer together than this.
+_REST_AFTER_S = 5.0
+# Each round of beats costs every replica two or three pages of its disk. A failure at rest is seen this late.
+_REST_S = 10.0
+# The machine's clock has been set if it moves by this much against the monotonic one.
+_CLOCK_STEP_S = 0.1
 # A beat that is applied within this long of this node's last own is recent enough to read a clock by.
 _FRESH_S = 1.5
 # A starting node listens this long for the others' clocks. It never goes by less than a majority's.
@@ -60,6 +74,8 @@ class Presence:
         self.core_lag: Callable[[], int] = int
         self.ready = False
         """What the other nodes are told."""
+        self.waking_position = 0
+        """Of the last entry that woke the site."""
         self._alone = num_replicas == 1
         self.nodes = nodes
         self._replica = replica
@@ -67,6 +83,11 @@ class Presence:
         self._ask_clocks = ask_clocks
         self._cursor_base = secrets.choice(_CURSOR_BASES)
         self._confirmed_s = -math.inf
+        """When the last beat that came back was sent, plus any rest that it announced."""
+        self._confirmed: Beat | None = None
+        self._sent_s = -math.inf
+        self._wall_offset_s = 0.0
+        self._feed_end = replica.ledger.state.cursor, replica.ledger.state.epoch
         self._prompt_s, self._beating_since_s, self._num_late = -math.inf, math.inf, 0
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
@@ -109,15 +130,18 @@ class Presence:
 
     def hurry(self) -> None:
         """Beat without the usual wait."""
+        self._sent_s = -math.inf
         self._wanted.set()
 
     async def run(self) -> NoReturn:
         """Beat until cancelled."""
         while True:
-            sent_s = self._beating_since_s = time.monotonic()
-            self._wanted.clear()
+            beat = self._next_beat()
+            sent_s = self._sent_s = self._beating_since_s = time.monotonic()
+            self._confirmed, self._wall_offset_s = None, beat.wall_s - sent_s
+            self._confirmed_s = min(self._confirmed_s, sent_s)
             with contextlib.suppress(Unavailable):
-                await self._replica.commit(self._beat())
+                await self._replica.commit(beat)
                 self._round_trips_s.append(time.monotonic() - sent_s)
                 self._beating_since_s, self._num_late = math.inf, self._num_late + 1
                 if self._round_trips_s[-1] < _PROMPT_S:
@@ -125,17 +149,49 @@ class Presence:
                 self._replica.round_trip_s = self.round_trip_s
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
-                self._confirmed_s = sent_s
+                self._confirmed, self._confirmed_s = beat, sent_s + beat.rest_s
                 if self.peers.clock_in_use or await self._can_set_clock():
                     self._steer_clock()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(sent_s + self._interval_s() - time.monotonic()):
-                    await self._wanted.wait()
+            await self._until_due(beat.rest_s)
+
+    def _next_beat(self) -> Beat:
+        """Return the beat to send now. The node rests from the moment that a beat says so."""
+        beat, rest = self._beat(), self._replica.rest
+        beat.wakes = self._is_news(beat)
+        if beat.wakes or self._num_late or not self.ready:
+            rest.wake()
+        elif time.monotonic() - rest.woken_s > _REST_AFTER_S:
+            rest.is_resting, beat.rest_s = True, _REST_S
+        return beat
+
+    def _is_news(self, beat: Beat) -> bool:
+        """Return whether this node has changed since its last beat, or has been out of touch."""
+        now_s, last = time.monotonic(), self._confirmed
+        return (
+            last is None
+            or not self._fresh(now_s)
+            or abs(beat.wall_s - now_s - self._wall_offset_s) > _CLOCK_STEP_S
+            or _standing(beat) != _standing(last)
+        )
+
+    async def _until_due(self, rest_s: float) -> None:
+        rest = self._replica.rest
+        if not rest_s:
+            self._wanted.clear()
+            await rest.wait(self._wanted, max(self._sent_s + self._interval_s() - time.monotonic(), 0.0))
+        # A look lasts up to one and a half times the usual, and the beat must leave before the rest is over.
+        while rest.is_resting and time.monotonic() < self._sent_s + rest_s - 1.5 * LOOK_S:
+            if self._is_news(self._beat()):
+                return
+            self._wanted.clear()
+            await rest.wait(self._wanted, 0.0)
 
     def _interval_s(self) -> float:
         if self._alone and self.peers.clock_in_use:
-            return _LONE_BEAT_S
-        return _LEADER_BEAT_S if LEADER in self.holds else _BEAT_S
+            return _SLOW_BEAT_S
+        if LEADER in self.holds:
+            return _LEADER_BEAT_S
+        return _BEAT_S if len(self.nodes) < _MANY_NODES else _SLOW_BEAT_S
 
     def _beat(self) -> Beat:
         able = [seat for seat, is_able in self.able.items() if is_able()]
@@ -143,10 +199,24 @@ class Presence:
         clock_s = self.now_s() if self.ready else None
         wall_s, base = self._wall_clock(), self._cursor_base
         return Beat(
-            self.name, wall_s, clock_s, able, holds, base, faults=self.faults(), core_lag=self.core_lag()
+            self.name,
+            wall_s,
+            clock_s,
+            able,
+            holds,
+            base,
+            faults=self.faults(),
+            core_lag=self.core_lag(),
+            position=self._replica.ledger.state.position,
         )
 
-    def _observe(self, record: Record, _: Outcome) -> None:
+    def _observe(self, record: Record, outcome: Outcome) -> None:
+        state, rest = self._replica.ledger.state, self._replica.rest
+        if (state.cursor, state.epoch) != self._feed_end or _wakes(record, outcome):
+            self._feed_end, self.waking_position = (state.cursor, state.epoch), state.position
+            rest.wake()
+        elif rest.is_resting and isinstance(record, Beat) and time.monotonic() - self._sent_s > _REST_S / 2:
+            self.hurry()  # All answer the first beat of a round together, and so share an entry.
         if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
             self.peers.hear(record, now_s)
             if record.node == self.name and record.origin != self._replica.origin:
@@ -172,3 +242,19 @@ class Presence:
                 "this machine's clock is %+.1f s from the service's, and is not followed", error_s
             )
         self._clock_is_wrong = abs(error_s) > _CLOCK_WARNING_S
+
+
+def _standing(beat: Beat) -> object:
+    return beat.able, beat.holds, beat.faults, beat.clock_s is None
+
+
+def _wakes(record: Record, outcome: Outcome) -> bool:
+    """Return whether a record may give the holder of a seat something to do."""
+    match record:
+        case Beat():
+            return record.wakes
+        case Put():
+            return not record.key.startswith(VALUE_PREFIX)
+        case Claim() | Resign() | CalibrationPart():
+            return True
+    return outcome.reports is not None and bool((outcome.reports["kind"] != HEARTBEAT_KIND).any())

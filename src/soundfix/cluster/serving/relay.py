@@ -22,6 +22,7 @@ RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 1.0
 _RETRY_S = 1.0
 _PING_S = 0.5
+_RECORDS_PING_S = 10.0  # A record that does not come back shows a dead link sooner than any ping.
 _MAX_WAITING = 64
 _MAX_MESSAGE_BYTES = 32 * 2**20  # a core's recent tracks on the largest site
 
@@ -36,6 +37,7 @@ class Relay:
         """Gives the node to send them to: the one whose member leads etcd, where they must go in any case."""
         self._urls = {node.name: f"https://{node.address(node.peer_port)}{path}" for node in settings.nodes}
         self._tls = tls_context(identity, ssl.Purpose.SERVER_AUTH)
+        self._ping_s = _RECORDS_PING_S if path == RELAY_PATH else _PING_S
         self._target: str | None = None
         self._link: asyncio.Task[None] | None = None
         self._waiting: asyncio.Queue[bytes] | None = None
@@ -96,4 +98,4 @@ class Relay:
             if (await socket.receive()).type != aiohttp.WSMsgType.PONG:
                 raise ConnectionResetError("the far end has closed the link")
             self._answered_s = time.monotonic()
-            await asyncio.sleep(_PING_S)
+            await asyncio.sleep(self._ping_s)

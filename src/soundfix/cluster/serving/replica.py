@@ -49,6 +49,7 @@ class Replica:
         self.log = log
         self.ledger = ledger
         self.archiver = archiver
+        self.rest = archiver.rest
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []

@@ -2,6 +2,9 @@
 
 Timing here affects only how soon a takeover happens. Safety is the ledger's: a claim is void if the
 holder has shown any sign of life since the claimant looked, and a former holder's records are void.
+
+A holder's silence does not count during a rest that its beat has announced. It counts again from the first
+entry that wakes the site, so a sound that finds the holder gone waits no longer than it would under load.
 """
 
 import asyncio
@@ -17,7 +20,17 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import CALIBRATOR, LEADER, CalibrationPart, Claim, Feed, Record, Resign, SeatName
+from soundfix.store.records import (
+    CALIBRATOR,
+    LEADER,
+    Beat,
+    CalibrationPart,
+    Claim,
+    Feed,
+    Record,
+    Resign,
+    SeatName,
+)
 from soundfix.store.state import NOBODY, Seat
 
 _LOOK_EVERY_S = 0.025
@@ -110,7 +123,8 @@ class SeatKeeper:
         self._work = work
         self._seen = (self._seat.term, self._seat.pulse)
         self._heard_s = time.monotonic()
-        self._vacated = asyncio.Event()
+        """From when the holder's silence counts. During its rest this is in the future."""
+        self._look_again = asyncio.Event()
         replica.observers.append(self._observe)
 
     @property
@@ -133,11 +147,16 @@ class SeatKeeper:
                     raise asyncio.CancelledError
 
     def _observe(self, record: Record, _: Outcome) -> None:
-        seat = self._seat
+        seat, now_s, waking_position = self._seat, time.monotonic(), self._presence.waking_position
+        if self._heard_s > now_s and waking_position == self._replica.ledger.state.position:
+            self._heard_s = now_s
+            self._look_again.set()
         if (seat.term, seat.pulse) != self._seen:
-            self._seen, self._heard_s = (seat.term, seat.pulse), time.monotonic()
+            self._seen, self._heard_s = (seat.term, seat.pulse), max(self._heard_s, now_s)
+            if isinstance(record, Beat) and record.position >= waking_position:
+                self._heard_s = max(self._heard_s, now_s + record.rest_s)
         if seat.origin == NOBODY:
-            self._vacated.set()
+            self._look_again.set()
 
     async def _until_due(self) -> None:
         presence, manners = self._presence, _MANNERS[self._name]
@@ -145,10 +164,10 @@ class SeatKeeper:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             if not self._is_vacant() and self._patience_left_s() > 0:
-                self._vacated.clear()
+                self._look_again.clear()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(self._patience_left_s()):
-                        await self._vacated.wait()
+                        await self._look_again.wait()
                 due_since_s = time.monotonic()
             now_s, vacant = time.monotonic(), self._is_vacant() or self._patience_left_s() <= 0
             if not (vacant and presence.current and presence.able[self._name]()):
@@ -204,7 +223,7 @@ class SeatKeeper:
                 raise SeatLost(failure)
             if time.monotonic() - won_s < _MANNERS[self._name].yielding_s and self._is_better_elsewhere():
                 raise SeatLost("another node has less to do")
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await self._replica.rest.sleep(_LOOK_EVERY_S)
         raise SeatLost(f"term {term} is over")
 
     async def _resign(self, term: int) -> None:
