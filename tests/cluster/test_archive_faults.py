@@ -151,7 +151,9 @@ def run_node_until(folder, monkeypatch, on_service):
         monkeypatch.setattr(node_module, "Service", service)
         port = mock.Mock(serving=lambda _: contextlib.nullcontext())
         async with running(
-            node_module._Node("n1", mock.Mock(), folder, backing, port, mock.Mock(), False).run()
+            node_module._Node(
+                "n1", node_module.ServiceOptions(), folder, backing, port, mock.Mock(), False
+            ).run()
         ):
             await done.wait()
 

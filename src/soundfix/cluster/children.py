@@ -6,32 +6,40 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 # Asks Linux for a signal at the parent's death, and then becomes the child. A `preexec_fn` would do the same,
 # but needs a fork, which is not safe once gRPC has threads.
 _TIE_TO_PARENT = """
 import ctypes, os, sys
-PR_SET_PDEATHSIG = 1
+PR_SET_PDEATHSIG, PR_SET_TIMERSLACK = 1, 29
+ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(int(sys.argv[3])))
 ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, int(sys.argv[2]))
 if os.getppid() == int(sys.argv[1]):
-    os.execvp(sys.argv[3], sys.argv[3:])
+    os.execvp(sys.argv[4], sys.argv[4:])
 """
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
 
-def spawn(argv: Sequence[str], orphaned: int = signal.SIGKILL, **options: Any) -> subprocess.Popen[bytes]:
-    """Starts a child that gets the signal `orphaned` when the calling thread ends. `options` are Popen's."""
+def spawn(
+    argv: Sequence[str], orphaned: int = signal.SIGKILL, timer_slack_ns: int = 0, **options: Any
+) -> subprocess.Popen[bytes]:
+    """Starts a child that gets the signal `orphaned` when the calling thread ends. `options` are Popen's.
+
+    Linux may end its sleeps up to `timer_slack_ns` late. With 0 it has the usual slack.
+    """
     tie = [sys.executable, "-I", "-S", "-c", _TIE_TO_PARENT, str(os.getpid()), str(int(orphaned))]
-    return subprocess.Popen([*tie, *argv], **options)
+    return subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
 
 
-async def until_exit(child: subprocess.Popen[bytes]) -> int:
+async def until_exit(
+    child: subprocess.Popen[bytes], sleep: Callable[[float], Awaitable[None]] = asyncio.sleep
+) -> int:
     waited_s = 0.0
     while (code := child.poll()) is None:
-        await asyncio.sleep(wait_s := min(max(_POLL_S, waited_s / 10), _SLOWEST_POLL_S))
+        await sleep(wait_s := min(max(_POLL_S, waited_s / 10), _SLOWEST_POLL_S))
         waited_s += wait_s
     return code
 

@@ -147,7 +147,7 @@ class _Node:
         app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
-            flushes = answer_flushes(self.folder.path, service.until_archived, service.rest)
+            flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
             async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
                 await not_ready.aclose()
                 await asyncio.sleep(self.copy_after_s)

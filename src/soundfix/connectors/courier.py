@@ -167,7 +167,10 @@ class Courier:
                     most_pages = records.num_pages + _KEPT_PAGES
                 if (failure := self._failure if len(outbox) else None) != shared_failure:
                     await service.put_value(self._failing_key, shared_failure := failure)
-            await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)
+            if due or lines or len(outbox) or outbox.unread_pages or has_changed:
+                await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)
+            else:
+                await service.rest.sleep(_LOOK_EVERY_S)
 
     async def _send_round(self, outbox: Outbox, flood: Flood, names: list[str], epoch: int) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S

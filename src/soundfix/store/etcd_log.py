@@ -47,6 +47,7 @@ _WRITES_TO_RESEND, _WRITES_TIMED = 3, 16
 _FEWEST_TICKS_TO_RESEND, _MOST_TICKS_TO_RESEND = 2, 16
 # In the quorum's ticks: a watch that trails the head for this long is replaced.
 _TICKS_TO_REWATCH = 10
+_RESTING_TICKS_TO_REWATCH = 100  # Reads by revision bring the records meanwhile.
 
 # Writes through a member, and gives the revision.
 _Send = Callable[[Member], Awaitable[int]]
@@ -227,7 +228,8 @@ class EtcdLog:
     async def _until_stale(self, member: Member, watching: asyncio.Task[None]) -> None:
         while self._quorum.member is member and not watching.done():
             owed = self._known
-            moved = await self._quorum.wait_for([watching], _TICKS_TO_REWATCH * self._quorum.tick_s)
+            num_ticks = _RESTING_TICKS_TO_REWATCH if self._quorum.rest.is_resting else _TICKS_TO_REWATCH
+            moved = await self._quorum.wait_for([watching], num_ticks * self._quorum.tick_s)
             if not moved and self._watched < owed:
                 return
 

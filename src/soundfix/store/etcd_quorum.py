@@ -50,6 +50,9 @@ _SHORTEST_WAIT_S = 0.001
 _CHANNEL_OPTIONS = {
     "grpc.max_receive_message_length": -1,
     "grpc.enable_http_proxy": 0,
+    # The log sends its own writes again, and nobody reads the library's statistics.
+    "grpc.enable_retries": 0,
+    "grpc.enable_channelz": 0,
     "grpc.use_local_subchannel_pool": 1,
     # A member that has come back must be usable at once, however long it was away.
     "grpc.initial_reconnect_backoff_ms": 100,

@@ -18,6 +18,8 @@ from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
 _FORMAT = 1
 # Bounds the memory of one batch for a follower that is catching up.
 _READ_BYTES = 4 << 20
+# A commit writes whole pages, each with a header. With the usual 4,096 bytes, every one wears two of the disk's.
+_PAGE_BYTES = 1024
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS records (position INTEGER PRIMARY KEY, crc INTEGER NOT NULL, record BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS trimmed (id INTEGER PRIMARY KEY CHECK (id = 1), through INTEGER NOT NULL);
@@ -69,6 +71,8 @@ class SqliteLog:
         self._newest = []
         try:
             await self._in_thread(self._delete, min(through, self._head))
+            if through > 0:
+                await self._in_thread(self._resize_pages)
         except sqlite3.Error as error:
             raise Unavailable(f"cannot trim the log: {error}") from error
 
@@ -110,6 +114,7 @@ class SqliteLog:
         self._db.executescript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL")
         (found,) = self._db.execute("PRAGMA user_version").fetchone()
         if found == 0:
+            self._db.executescript(f"PRAGMA page_size = {_PAGE_BYTES}")
             self._db.executescript(f"PRAGMA journal_mode = WAL; {_SCHEMA} PRAGMA user_version = {_FORMAT}")
         elif found != _FORMAT:
             raise InputError(f"the log {self._path} has format {found}; this version reads format {_FORMAT}")
@@ -133,6 +138,16 @@ class SqliteLog:
                 "ON CONFLICT (id) DO UPDATE SET through = max(through, excluded.through)",
                 (through,),
             )
+
+    def _resize_pages(self) -> None:
+        """Rewrites an earlier release's log. That is one transaction, which cannot be made in WAL mode."""
+        if self._db.execute("PRAGMA page_size").fetchone() != (_PAGE_BYTES,):
+            try:
+                self._db.executescript(
+                    f"PRAGMA journal_mode = TRUNCATE; PRAGMA page_size = {_PAGE_BYTES}; VACUUM"
+                )
+            finally:
+                self._db.executescript("PRAGMA journal_mode = WAL")
 
     def _read(self, after: int) -> list[Entry]:
         batch: list[Entry] = []

@@ -4,7 +4,6 @@ An epoch cannot say so. The calibrator notices an array's silence only against t
 whole site's outage it has none.
 """
 
-import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator
@@ -21,6 +20,7 @@ from soundfix.model.calibration import State
 from soundfix.web.calls import SERVICE, Calls, reply
 
 SAMPLE_EVERY_S = 10.0
+_RESTING_GAPS = 12  # A resting node leaves this many between looks, since each is a write on every replica.
 _KEPT_S = 6 * 3600.0
 ALL_QUIET_S = 60.0
 """After this long with no report at all, no array is called working, though the forest may only be quiet."""
@@ -57,7 +57,7 @@ async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
 
     async def sample() -> NoReturn:
         while True:
-            await asyncio.sleep(SAMPLE_EVERY_S)
+            await app[SERVICE].rest.sleep(SAMPLE_EVERY_S, _RESTING_GAPS * SAMPLE_EVERY_S)
             with contextlib.suppress(Unavailable):
                 await _look(app)
 

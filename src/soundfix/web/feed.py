@@ -82,6 +82,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
     response.force_close()
     hub.streams.add(stream)
+    hub.joined.set()
     try:
         await response.prepare(request)
         if standard and after is None and cursor:

@@ -16,6 +16,7 @@ import msgspec
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
 from soundfix.store.queries import Line
+from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import Role
 from soundfix.web.filters import FeedFilter, FilterIndex, Shortlists
 
@@ -106,6 +107,8 @@ class Hub:
         self._service = service
         self._loop = asyncio.get_running_loop()
         self.streams: set[Stream] = set()
+        self.joined = asyncio.Event()
+        """Set by whoever adds a stream."""
         self.shortlists = Shortlists()
         self.turns = asyncio.Semaphore(_CATCHING_UP_AT_ONCE)
         self.region_states: dict[str, RegionState] = {}
@@ -166,11 +169,16 @@ class Hub:
 
     async def keep_alive(self) -> None:
         """Write to idle streams, and end those whose client has gone."""
+        rest, is_slow = self._service.rest, False
         while True:
-            await asyncio.sleep(_TICK_S)
+            self.joined.clear()
+            await (rest.wait(self.joined, _TICK_S) if is_slow else asyncio.sleep(_TICK_S))
             now_s, cursor = self._loop.time(), self._service.cursor
+            # A resting node looks seldom, and writes early to the streams that could not wait for its next look.
+            is_slow = rest.is_resting and all(each.framing.keepalive_s >= LOOK_S for each in self.streams)
+            due_s = now_s + LOOK_S * is_slow
             self._tell_of_marks(cursor, now_s)
-            for stream in [each for each in self.streams if now_s - each.wrote_s >= each.framing.keepalive_s]:
+            for stream in [each for each in self.streams if due_s - each.wrote_s >= each.framing.keepalive_s]:
                 if stream.transport.is_closing():
                     self._end([stream])
                 elif stream in self._live.get(stream.wanted, ()):
@@ -185,7 +193,7 @@ class Hub:
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""
         while True:
-            await asyncio.sleep(_TOKEN_CHECK_S)
+            await self._service.rest.sleep(_TOKEN_CHECK_S)
             self._end_revoked()
 
     def check_tokens(self) -> None:

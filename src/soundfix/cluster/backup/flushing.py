@@ -16,6 +16,7 @@ from soundfix.store.rest import Rest
 
 _REQUEST_PREFIX = "flush-"
 _ANSWER_EVERY_S = 0.25
+_RESTING_ANSWER_EVERY_S = 2.0
 _LOOK_EVERY_S = 0.05
 
 
@@ -25,7 +26,7 @@ async def answer_flushes(
     """Runs until cancelled."""
     rest = rest or Rest()
     while True:
-        await rest.sleep(_ANSWER_EVERY_S)
+        await rest.sleep(_ANSWER_EVERY_S, _RESTING_ANSWER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
             if requests := await asyncio.to_thread(list, node_dir.glob(f"{_REQUEST_PREFIX}*")):
                 await until_archived()

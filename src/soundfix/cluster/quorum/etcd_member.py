@@ -36,6 +36,7 @@ from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
 from soundfix.store.disk import sync_path
 from soundfix.store.etcd_log import ORIGIN_REVISION
+from soundfix.store.rest import Rest
 
 # Enough to hand over the lead. With no majority left, etcd would go on trying for seconds.
 _STOP_GRACE_S = 1.0
@@ -54,10 +55,18 @@ _NO_QUOTA = -1
 # dropped a flag that is used here.
 _USABLE_VERSION = re.compile(r"etcd Version: 3\.(4\.|5\.(?![012]\b)|6\.)")
 _VERSIONS = "etcd 3.4, 3.5.3 or a later 3.5, or 3.6"
-# The largest site makes no more entries than a small one, and further threads would only spin.
-_MOST_CORES = 2
+# Settings of Go's runtime, which the node's own environment overrides.
+_GO_RUNTIME = {
+    # The largest site needs a third of a core, and further threads only wake each other.
+    "GOMAXPROCS": "1",
+    # A member always holds its last 5,000 entries, and Go would let the heap grow to twice their size.
+    "GOMEMLIMIT": "1536MiB",
+}
+# Go's monitor thread sleeps for 20 µs at a time whenever anything runs. That was a third of a member's CPU.
+_TIMER_SLACK_NS = 1_000_000
 # The others do without a member that stands still, so there is no hurry to replace it.
 _STILL_LOOKS = 20
+_RESTING_LOOK_EVERY_S = 5.0
 
 _MINOR_VERSION = re.compile(r"\b3\.(\d+)\.")
 # etcd's gRPC library ignores the log level, and warns of every call that a client cancels. That of etcd 3.4
@@ -274,29 +283,28 @@ class EtcdMember:
             for key, value in os.environ.items()
             if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
         }
-        # Go's idle threads spin, on cores that the locator needs.
-        environment.setdefault("GOMAXPROCS", str(min(max(len(os.sched_getaffinity(0)) // 2, 1), _MOST_CORES)))
         self._process = children.spawn(
             [self._program, *(f"--{flag}={value}" for flag, value in flags.items())],
-            env=environment,
+            timer_slack_ns=_TIMER_SLACK_NS,
+            env=_GO_RUNTIME | environment,
             stdin=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
         )
         threading.Thread(target=_relay, args=[self._process.stderr], name="etcd-stderr", daemon=True).start()
 
-    async def until_exit(self) -> int:
+    async def until_exit(self, rest: Rest) -> int:
         """A member that has stalled is killed."""
 
         async def kill_if_stalled(process: subprocess.Popen[bytes]) -> None:
             vitals = Vitals(process.pid, _STILL_LOOKS)
             while not vitals.has_stalled():
-                await asyncio.sleep(LOOK_EVERY_S)
+                await rest.sleep(LOOK_EVERY_S, _RESTING_LOOK_EVERY_S)
             _logger.warning("etcd has stopped running, and will be restarted")
             process.kill()
 
         assert self._process is not None
         async with running(kill_if_stalled(self._process)):
-            return await children.until_exit(self._process)
+            return await children.until_exit(self._process, rest.sleep)
 
     async def stop(self) -> None:
         if self._process is not None:

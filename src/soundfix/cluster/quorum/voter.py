@@ -102,7 +102,7 @@ class Voter:
             while True:
                 await self._start_member()
                 async with running(self._keep_voting()):
-                    code = await self._member.until_exit()
+                    code = await self._member.until_exit(self._rest)
                 await self._after_exit(code)
         finally:
             await self._member.stop()

@@ -104,13 +104,14 @@ class CalibratorRole:
         """Return the last result once another calibrator must start: one cannot unlearn, or read back."""
         names, begun_s = _changes_with(exclude.withdrawals), time.monotonic()
         while True:
+            round_began_s = time.monotonic()
             result = await self._run_round(worker, tenure)
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
                 return result
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(result.pause_s):
                     await self._fixes_changed.wait()
-            if result.pause_s:
+            if result.pause_s and self._replica.rest.woken_s < round_began_s:
                 await self._replica.rest.sleep(0.0, _RESTING_ROUND_S)
             if _changes_with(self._census.withdrawals) != names:
                 return result

@@ -285,7 +285,15 @@ class CoreRole:
         peers = [node.name for node in health if node.alive and node.name != self._presence.name]
         offset_s, unreached = self._presence.peers.offset_s, self._post.unreached() if self._post else []
         is_spare = self._presence.peers.is_spare(self._presence.holds, time.monotonic())
-        return Status(offset_s, stored.next_report_id, stored.stored_epoch, peers, unreached, is_spare, self._replica.rest.is_resting)
+        return Status(
+            offset_s,
+            stored.next_report_id,
+            stored.stored_epoch,
+            peers,
+            unreached,
+            is_spare,
+            self._replica.rest.is_resting,
+        )
 
     def _send_status(self) -> None:
         if self._worker:

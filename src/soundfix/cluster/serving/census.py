@@ -78,7 +78,7 @@ class Census:
     async def run(self) -> NoReturn:
         """Work until cancelled."""
         while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await self._replica.rest.sleep(_LOOK_EVERY_S, _READ_EPOCH_EVERY_S)
             if time.monotonic() > self._epoch_read_s + _READ_EPOCH_EVERY_S:
                 with contextlib.suppress(Unavailable):
                     await self.read_epoch()
