@@ -29,6 +29,8 @@ import uvloop
 from bench.live import processes_of
 from bench.park.calibrated import plant, shifted
 from bench.service import Run, Site
+from soundfix.cluster.files.settings import LOOPBACK
+from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.tasks import running
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
@@ -141,7 +143,12 @@ async def quiet_site(folder, num_nodes, num_arrays, sound_s, heartbeat_s, seed=1
         site = Site(folder, options, stack)
         shift_s = time.time() - world.header.start
         plant(Path(site.nodes[0]["dir"]), shifted(true_calibration(world), shift_s), world.roster)
+        ports = stack.enter_context(Ports())
         for node in site.nodes:
+            # Any other `soundfix up` on this machine would take the usual ports while a node is down.
+            port = ports.claim_first(LOOPBACK, private_ports())
+            node["command"][node["command"].index("--port") + 1] = str(port)
+            node["url"] = f"http://{LOOPBACK}:{port}"
             site.start(node)
         headers, timeout = {"Authorization": f"Bearer {site.token}"}, aiohttp.ClientTimeout()
         async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
@@ -194,8 +201,11 @@ def main():
     parser.add_argument(
         "--faults", nargs="*", default=[], help=f"none, or KIND:AIM with an aim of {[*GAUGES]}"
     )
-    with tempfile.TemporaryDirectory() as folder:
-        uvloop.run(measure(Path(folder), parser.parse_args()))
+    parser.add_argument("--keep", type=Path, help="keep the site in this new folder")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        (folder := arguments.keep or Path(scratch)).mkdir(exist_ok=True)
+        uvloop.run(measure(folder, arguments))
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
 _FORMAT = 1
 # Bounds the memory of one batch for a follower that is catching up.
 _READ_BYTES = 4 << 20
-# A commit writes whole pages, each with a header. With the usual 4,096 bytes, every one wears two of the disk's.
+# A commit writes whole pages, each with a header. At the usual 4,096 bytes, each wears two of the disk's.
 _PAGE_BYTES = 1024
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS records (position INTEGER PRIMARY KEY, crc INTEGER NOT NULL, record BLOB NOT NULL);

@@ -174,7 +174,7 @@ class Hub:
             self.joined.clear()
             await (rest.wait(self.joined, _TICK_S) if is_slow else asyncio.sleep(_TICK_S))
             now_s, cursor = self._loop.time(), self._service.cursor
-            # A resting node looks seldom, and writes early to the streams that could not wait for its next look.
+            # A resting node looks seldom, and writes early to streams that cannot wait for its next look.
             is_slow = rest.is_resting and all(each.framing.keepalive_s >= LOOK_S for each in self.streams)
             due_s = now_s + LOOK_S * is_slow
             self._tell_of_marks(cursor, now_s)
