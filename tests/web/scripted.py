@@ -15,10 +15,11 @@ from unittest import mock
 
 import numpy as np
 import uvloop
-from aiohttp import web
 from msgspec.structs import replace
 
+from soundfix.cluster.connections import Port
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
+from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.messages import Calibrated, Decided, Lead, Pulse, Warm
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
@@ -126,11 +127,9 @@ class Node(Author):
             await stack.enter_async_context(self.radios.running())
             self.app = create_app(self.service, self.radios, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))
-            runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=1, handler_cancellation=True)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            await web.TCPSite(runner, "127.0.0.1", 0, backlog=4096).start()
-            self.port = runner.addresses[0][1]
+            listener = stack.enter_context(listen("127.0.0.1", 0))
+            await stack.enter_async_context(Port(listener, None).serving(self.app))
+            self.port = listener.getsockname()[1]
             self.url = f"http://127.0.0.1:{self.port}"
             while not (self.service.ready and self.service._core._term):
                 await asyncio.sleep(0.01)

@@ -1,3 +1,4 @@
+import asyncio
 import gzip
 import json
 import socket
@@ -118,7 +119,7 @@ def test_reports_that_were_not_stored_are_to_be_sent_again(shared_node, monkeypa
     async def refuse(*_):
         raise error("busy")
 
-    monkeypatch.setattr(shared_node.service, "submit", refuse)
+    monkeypatch.setattr(shared_node.service, "submit_soon", lambda *_: asyncio.ensure_future(refuse()))
     answer = shared_node.ask("POST", "/v1/reports", report())
     assert (answer.status, answer.headers["Retry-After"], answer.json) == (status, "1", {"error": "busy"})
 

@@ -47,14 +47,14 @@ def test_reports_pass_a_dead_and_a_paused_node_and_count_once(node, relay, dead_
 
 
 def test_reports_are_sent_again_until_acknowledged(node, monkeypatch):
-    refusals, submit = [Unavailable("no majority")] * 5, node.service.submit
+    refusals, submit = [Unavailable("no majority")] * 5, node.service.submit_soon
 
-    async def flaky(reports, sender):
+    def flaky(reports, sender):
         if refusals:
             raise refusals.pop()
-        return await submit(reports, sender)
+        return submit(reports, sender)
 
-    monkeypatch.setattr(node.service, "submit", flaky)
+    monkeypatch.setattr(node.service, "submit_soon", flaky)
     assert (
         run([node.url], "device", lambda client: client.send(heartbeats(3)), ClientOptions(give_up_s=0.25))
         == []
@@ -189,7 +189,7 @@ def test_a_token_can_be_revoked_by_its_secret(node, soundfix, monkeypatch):
 
 
 def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
-    asked, submit = [], node.service.submit
+    asked, submit = [], node.service.submit_soon
 
     async def slow(reports, sender):
         asked.append(reports[0].seq)
@@ -200,7 +200,7 @@ def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
         for report in heartbeats(12):
             await client.send([report])
 
-    monkeypatch.setattr(node.service, "submit", slow)
+    monkeypatch.setattr(node.service, "submit_soon", lambda *given: asyncio.ensure_future(slow(*given)))
     run([node.url, relay.url], "device", send_each, ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S))
     assert asked.count(0) == 2
     assert min(asked.count(seq) for seq in range(8, 12)) == 1

@@ -6,6 +6,7 @@ sends no request is closed, and past a limit the one that has been idle longest 
 
 import asyncio
 import contextlib
+import functools
 import resource
 import socket
 import ssl
@@ -29,6 +30,15 @@ _ACCEPTS_PER_TURN = 32
 _LOOK_EVERY_S = 1.0
 # A writer waits once this much is unsent. TLS's own limit, 512 KiB, is too much for 5,000 slow clients.
 _UNSENT_BYTES = 16 << 10
+
+FIRST_PROTOCOL = web.AppKey[Callable[[web.Server, Callable[[bool], None]], asyncio.Protocol]](
+    "first_protocol"
+)
+"""If an application has one, it makes what each new connection meets before aiohttp.
+
+It is given the maker of aiohttp's protocol, and a function to tell whether it has a request in hand.
+"""
+_ProtocolFor = Callable[[socket.socket], asyncio.Protocol]
 
 
 def max_connections() -> int:
@@ -57,13 +67,20 @@ class Port:
         app.middlewares.insert(0, self._note_request)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
         await runner.setup()
-        assert runner.server is not None
+        server, first = runner.server, app.get(FIRST_PROTOCOL)
+        assert server is not None
+
+        def protocol_for(link: socket.socket) -> asyncio.Protocol:
+            return (
+                first(server, functools.partial(self._note_busy, link.fileno(), link)) if first else server()
+            )
+
         loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
         sweeping = asyncio.create_task(self._keep_sweeping())
         try:
             with self._listener.dup() as listener:
                 listener.setblocking(False)
-                loop.add_reader(listener.fileno(), self._accept, listener, runner.server, tasks)
+                loop.add_reader(listener.fileno(), self._accept, listener, protocol_for, tasks)
                 try:
                     yield
                 finally:
@@ -76,7 +93,9 @@ class Port:
                 task.cancel()
             await runner.cleanup()
 
-    def _accept(self, listener: socket.socket, server: web.Server, tasks: set[asyncio.Task[None]]) -> None:
+    def _accept(
+        self, listener: socket.socket, protocol_for: _ProtocolFor, tasks: set[asyncio.Task[None]]
+    ) -> None:
         if len(self._open) >= self._max_open:
             self._sweep()
         for _ in range(_ACCEPTS_PER_TURN):
@@ -91,13 +110,13 @@ class Port:
                     continue
                 self._hang_up(next(iter(self._idle)))
             self._open[number], self._idle[number], self._accepted_s[number] = link, None, time.monotonic()
-            tasks.add(task := asyncio.create_task(self._connect(link, server)))
+            tasks.add(task := asyncio.create_task(self._connect(link, protocol_for)))
             task.add_done_callback(tasks.discard)
 
-    async def _connect(self, link: socket.socket, server: web.Server) -> None:
+    async def _connect(self, link: socket.socket, protocol_for: _ProtocolFor) -> None:
         with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                server, link, ssl=self._tls() if self._tls else None
+                lambda: protocol_for(link), link, ssl=self._tls() if self._tls else None
             )
             if not transport.is_closing():
                 transport.set_write_buffer_limits(_UNSENT_BYTES)
@@ -106,13 +125,18 @@ class Port:
     async def _note_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         own = request.get_extra_info("socket")
         link = self._open.get(number := -1 if own is None else own.fileno())
-        self._idle.pop(number, None)
-        self._accepted_s.pop(number, None)
+        self._note_busy(number, link, True)
         try:
             return await handler(request)
         finally:
-            if link is not None and self._open.get(number) is link:
-                self._idle[number] = None
+            self._note_busy(number, link, False)
+
+    def _note_busy(self, number: int, link: socket.socket | None, is_busy: bool) -> None:
+        if is_busy:
+            self._idle.pop(number, None)
+            self._accepted_s.pop(number, None)
+        elif link is not None and self._open.get(number) is link:
+            self._idle[number] = None
 
     async def _keep_sweeping(self) -> None:
         while True:

@@ -3,10 +3,8 @@
 The radio's metadata gives hints: a time, the gateways and the battery. One that is faulty is left out.
 """
 
-import contextlib
 import functools
 import math
-import operator
 import time
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
@@ -21,12 +19,12 @@ from soundfix.model.errors import DeviceError, InputError
 
 MAX_UPLINK_BYTES = 256 << 10
 
-_Name = Annotated[str, Meta(min_length=1, max_length=64)]
-_Percent = Annotated[float, Meta(ge=0, le=100)]
+_NAME_LENGTH = 64
+_Name = Annotated[str, Meta(min_length=1, max_length=_NAME_LENGTH)]
 _Frame = Annotated[bytes, Meta(max_length=256)]
 
 
-class _Uplink(NamedTuple):
+class _Uplink(msgspec.Struct):
     device: str
     port: int
     frame: bytes
@@ -91,40 +89,46 @@ class _ThingsMessage(msgspec.Struct):
     uplink_message: _ThingsUplink = msgspec.field(default_factory=_ThingsUplink)
 
 
-def _hint(value: Any, *path: str | int, kind: Any = Any) -> Any:
-    """Return what lies at this path in decoded JSON, or None unless it is there and of this type."""
-    try:
-        return msgspec.convert(functools.reduce(operator.getitem, path, value), kind)
-    except (LookupError, TypeError, msgspec.ValidationError):
-        return None
+def _field(value: Any, name: str) -> Any:
+    """Return a field of what should be a JSON object, or None."""
+    return value.get(name) if type(value) is dict else None
+
+
+def _percent(value: Any) -> float | None:
+    return float(value) if type(value) in (int, float) and 0 <= value <= 100 else None
 
 
 def _gateways(receptions: Any, *path_to_name: str) -> tuple[str, ...]:
-    signals_dbm = {
-        name: _hint(each, "rssi", kind=float) or -math.inf
-        for each in _hint(receptions, kind=list) or ()
-        if (name := _hint(each, *path_to_name, kind=_Name))
-    }
-    return tuple(sorted(signals_dbm, key=lambda name: -signals_dbm[name]))
+    signals_dbm = {}
+    for each in receptions if type(receptions) is list else ():
+        name, signal_dbm = functools.reduce(_field, path_to_name, each), _field(each, "rssi")
+        if type(name) is str and 0 < len(name) <= _NAME_LENGTH:
+            signals_dbm[name] = signal_dbm if signal_dbm and type(signal_dbm) in (int, float) else -math.inf
+    return tuple(sorted(signals_dbm, key=signals_dbm.__getitem__, reverse=True))
+
+
+_decode_chirpstack = msgspec.json.Decoder(_ChirpStackEvent).decode
+_decode_things_stack = msgspec.json.Decoder(_ThingsMessage).decode
 
 
 def _open_chirpstack(body: bytes) -> _Uplink:
-    event = msgspec.json.decode(body, type=_ChirpStackEvent)
+    event = _decode_chirpstack(body)
     device, is_encrypted = event.device_info.dev_eui, bool(event.join_server_context)
     # The event's own `time` may be by a gateway's clock, and each gateway has another.
-    stamp, gateways = _hint(event.rx_info, 0, "nsTime"), _gateways(event.rx_info, "gatewayId")
+    stamp = _field(event.rx_info[0], "nsTime") if event.rx_info and type(event.rx_info) is list else None
+    gateways = _gateways(event.rx_info, "gatewayId")
     has_battery = not (event.battery_level_unavailable or event.external_power_source)
-    battery = _hint(event.battery_level, kind=_Percent) if has_battery else None
+    battery = _percent(event.battery_level) if has_battery else None
     return _Uplink(device, event.f_port, event.data, is_encrypted, stamp, gateways, battery)
 
 
 def _open_things_stack(body: bytes) -> _Uplink:
-    message = msgspec.json.decode(body, type=_ThingsMessage)
+    message = _decode_things_stack(body)
     device, uplink = message.end_device_ids, message.uplink_message
     if not (name := device.dev_eui or device.device_id):
         raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
     gateways = _gateways(uplink.rx_metadata, "gateway_ids", "gateway_id")
-    battery = _hint(uplink.last_battery_percentage, "value", kind=_Percent)
+    battery = _percent(_field(uplink.last_battery_percentage, "value"))
     is_encrypted = bool(uplink.app_s_key)
     return _Uplink(
         name, uplink.f_port, uplink.frm_payload, is_encrypted, uplink.received_at, gateways, battery
@@ -159,7 +163,8 @@ def read_uplink(server: RadioServer, body: bytes) -> Opened | BatteryLevel | Non
         count_reports(uplink.frame)
     except InputError as error:
         raise DeviceError(array, str(error)) from None
-    stamped_s = None
-    with contextlib.suppress(InputError):
-        stamped_s = parse_time(str(uplink.stamp))
+    try:
+        stamped_s = None if uplink.stamp is None else parse_time(str(uplink.stamp))
+    except InputError:
+        stamped_s = None
     return Opened(array, uplink.frame, stamped_s, uplink.gateways, uplink.battery_percent)

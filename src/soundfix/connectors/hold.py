@@ -39,6 +39,7 @@ class Held:
     """An uplink, and how far it has got."""
 
     uplink: Uplink
+    num_reports: int
     copies: int = 1
     """How many times it has come while it was held."""
     safe: bool = False
@@ -51,6 +52,7 @@ class Held:
     gateways: tuple[str, ...] = ()
     battery_percent: float | None = None
     """This and the gateways are as in `Opened`. The disk keeps neither."""
+    on_settled: tuple[Callable[[], None], ...] = ()
 
 
 class Hold:
@@ -64,12 +66,12 @@ class Hold:
         self._on_held = on_held
         self._held: dict[Uplink, Held] = {}
         self._by_sender = Counter[str]()
-        self._by_array = Counter[tuple[str, str]]()
+        self._by_array: dict[tuple[str, str], int] = {}
         # What the file still lacks, and what it may have that is settled. Both are oldest first.
         self._unwritten: dict[Uplink, Held] = {}
         self._unremoved: dict[Uplink, None] = {}
         self._disk = ThreadPoolExecutor(1, "hold")
-        self._progress = asyncio.Event()
+        self._progress: asyncio.Event | None = None
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
@@ -87,7 +89,7 @@ class Hold:
 
     def reports_of(self, sender: str, array: str) -> int:
         """Return how many of one array's reports are held for a sender."""
-        return self._by_array[sender, array]
+        return self._by_array.get((sender, array), 0)
 
     def take(self, uplink: Uplink) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
@@ -106,33 +108,37 @@ class Hold:
     def settle(self, held: Held, refusal: str | None) -> None:
         """Let go of an uplink whose reports the log has, or has refused for good."""
         del self._held[held.uplink]
-        self._count(held.uplink, -1)
+        self._count(held.uplink, -held.num_reports)
         if self._unwritten.pop(held.uplink, None) is None or not self._file_is_read:
             self._unremoved[held.uplink] = None
         held.safe, held.settled, held.refusal = True, True, refusal
+        for tell in held.on_settled:
+            tell()
+        held.on_settled = ()
         self._tell()
 
     async def until(self, condition: Callable[[], object]) -> None:
         """Return once something is true of a `Held`, or of `failure`."""
         while not condition():
+            self._progress = self._progress or asyncio.Event()
             await self._progress.wait()
 
     def _tell(self) -> None:
-        self._progress.set()
-        self._progress = asyncio.Event()
+        if self._progress is not None:
+            self._progress.set()
+            self._progress = None
 
     def _add(self, uplink: Uplink) -> Held:
-        self._held[uplink] = held = Held(uplink)
-        self._count(uplink, 1)
+        self._held[uplink] = held = Held(uplink, count_reports(uplink.frame))
+        self._count(uplink, held.num_reports)
         return held
 
-    def _count(self, uplink: Uplink, sign: int) -> None:
-        change, key = sign * count_reports(uplink.frame), (uplink.sender, uplink.array)
+    def _count(self, uplink: Uplink, change: int) -> None:
+        key = uplink.sender, uplink.array
         self.num_reports += change
         self._by_sender[uplink.sender] += change
-        self._by_array[key] += change
-        if not self._by_array[key]:
-            del self._by_array[key]
+        if count := self._by_array.pop(key, 0) + change:
+            self._by_array[key] = count
 
     async def _keep_writing(self) -> NoReturn:
         while True:

@@ -13,7 +13,6 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 from cachetools import LRUCache
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
@@ -21,18 +20,18 @@ from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
+from soundfix.cluster.serving.lanes import RECORD_REPORTS
 from soundfix.cluster.tasks import keep_running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
 from soundfix.connectors.hold import Held, Hold
 from soundfix.connectors.server_clock import ServerClock
-from soundfix.formats.frames import decode_frame
+from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.uplink_file import Uplink
 
-_BATCH_UPLINKS = 250  # of at most 36 reports each, so within one request's limit
 _RETRY_S = 0.2
 _LEAST_AGE_S = 0.1  # a shorter wait is lost in the radio's own spread, and is not worth its room in the log
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
@@ -108,11 +107,13 @@ class Uplinks:
         if held.copies == 1:
             held.heard_s = arrival.heard_s
             held.gateways, held.battery_percent = arrival.gateways, arrival.battery_percent
-            queue = _Queue(sender.name)
             if (service := self._service) and service.ready:
-                oldest_s = min(report.time for report in decode_frame(uplink.array, uplink.frame))
-                queue = _Queue(sender.name, sender, late=oldest_s < service.now_s() - LIVE_S)
-            self._put(queue, [held])
+                queue = _Queue(
+                    sender.name, sender, None, min(times_of(uplink.frame)) < service.now_s() - LIVE_S
+                )
+            else:
+                queue = _Queue(sender.name)
+            self._put(queue, (held,))
         return held
 
     @contextlib.asynccontextmanager
@@ -133,8 +134,10 @@ class Uplinks:
                 self._put(_Queue(queue.sender), self._queues.pop(queue))
 
     def _put(self, queue: _Queue, uplinks: Sequence[Held]) -> None:
-        self._queues.setdefault(queue, deque()).extend(uplinks)
-        self._start(queue)
+        if (waiting := self._queues.get(queue)) is None:
+            waiting = self._queues[queue] = deque()
+            self._start(queue)
+        waiting += uplinks
 
     def _start(self, queue: _Queue) -> None:
         if self._service is not None and queue not in self._workers:
@@ -144,8 +147,7 @@ class Uplinks:
     async def _drain(self, service: Service, queue: _Queue) -> None:
         waiting = self._queues[queue]
         while waiting:
-            # Newest first: after an outage, what has just happened must not wait for the rest.
-            batch = [waiting.pop() for _ in range(min(len(waiting), _BATCH_UPLINKS))][::-1]
+            batch = _take_newest(waiting)
             flooding: frozenset[str] = frozenset()
             try:
                 flooding = await self._store(service, queue, batch)
@@ -178,9 +180,7 @@ class Uplinks:
             note = f"; what a node had taken is stored as withdrawn, under the token {keeper.name}"
             kept = {held.uplink.array: refused[held.uplink.array] + note for held in barred}
             refused, flooding = {**refused, **kept, **lost}, flooding | waiting
-        for held in batch:
-            if held.uplink.array not in flooding:
-                self._settle(held, refused.get(held.uplink.array))
+        self._settle([held for held in batch if held.uplink.array not in flooding], refused)
         return flooding
 
     async def _look_up(self, service: Service, name: str) -> Sender | None:
@@ -188,11 +188,18 @@ class Uplinks:
             return self._brokers.get(name, Sender(name))
         return next((token.sender for token in await service.tokens() if token.id == name), None)
 
-    def _settle(self, held: Held, refusal: str | None) -> None:
-        self.hold.settle(held, refusal)
-        self.outcomes.labels("dropped" if refusal else "stored").inc(held.copies)
-        if refusal:
-            self.faults.note(held.uplink.sender, held.uplink.array, refusal)
+    def _settle(self, batch: list[Held], refused: Mapping[str, str]) -> None:
+        num_stored = 0
+        for held in batch:
+            if refusal := refused.get(held.uplink.array):
+                self.outcomes.labels("dropped").inc(held.copies)
+                self.faults.note(held.uplink.sender, held.uplink.array, refusal)
+            else:
+                num_stored += held.copies
+        if num_stored:
+            self.outcomes.labels("stored").inc(num_stored)
+        for held in batch:
+            self.hold.settle(held, refused.get(held.uplink.array))
 
     @staticmethod
     async def _submit(
@@ -207,20 +214,23 @@ class Uplinks:
         return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
 
 
+def _take_newest(waiting: deque[Held]) -> list[Held]:
+    """Return uplinks for one record. After an outage, what has just happened must not wait for the rest."""
+    batch, room = [], RECORD_REPORTS
+    while waiting and (room := room - waiting[-1].num_reports) >= 0:
+        batch.append(waiting.pop())
+    return batch[::-1]
+
+
 def _reports_of(held: Held, roster: Roster) -> list[Report]:
     """Return an uplink's reports with its hints, and how long they have waited since the server had them."""
     age_s = 0.0 if held.heard_s is None else round(time.monotonic() - held.heard_s, 3)
+    (_, array, frame), gateways = held.uplink, held.gateways
+    gateway = gateways[0] if gateways else None
     # The strongest gateway varies from one uplink to the next, so an array keeps one that still hears it.
-    known = roster.gateways.get(roster.arrays.index.get(held.uplink.array, -1))
-    return [
-        msgspec.structs.replace(
-            report,
-            age_s=age_s if age_s >= _LEAST_AGE_S else None,
-            gateway=known if known in held.gateways else next(iter(held.gateways), None),
-            battery_percent=held.battery_percent,
-        )
-        for report in decode_frame(held.uplink.array, held.uplink.frame)
-    ]
+    if len(gateways) > 1 and (known := roster.gateways.get(roster.arrays.index.get(array, -1))) in gateways:
+        gateway = known
+    return decode_frame(array, frame, age_s if age_s >= _LEAST_AGE_S else None, gateway, held.battery_percent)
 
 
 async def _withdraw_from_now(service: Service, sender: str) -> None:

@@ -8,6 +8,7 @@ docs/radios.md is the specification; the encoder here is its reference.
 import itertools
 import math
 import re
+import struct
 from collections.abc import Iterable, Iterator
 
 from soundfix.model.errors import InputError
@@ -25,6 +26,7 @@ TICKS_PER_S = 4096
 _HEADER_BITS = (14, 18)  # boot; the time's high part
 _LOW_TIME_BITS = 26
 _RECORD_BITS = (8, _LOW_TIME_BITS, 3, 3, 16)  # seq; the time's low part; kind; reliability; value
+_RECORD = struct.Struct(">BIH")  # The same, with the three in the middle as one number.
 _RECENT_S = 1800.0  # Few arrays' clocks are further out.
 _AZIMUTH_STEPS, _ELEVATION_STEPS, _RELIABILITY_STEPS = 512, 128, 7
 _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermometer
@@ -39,12 +41,49 @@ def count_reports(frame: bytes) -> int:
     return (len(frame) - HEADER_BYTES) // RECORD_BYTES
 
 
-def decode_frame(array: str, frame: bytes) -> list[Report]:
-    """Return the reports of one frame."""
+def decode_frame(
+    array: str,
+    frame: bytes,
+    age_s: float | None = None,
+    gateway: str | None = None,
+    battery_percent: float | None = None,
+) -> list[Report]:
+    """Return the reports of one frame, each with these hints."""
     count_reports(frame)
-    boot, high_time = _unpack(frame[:HEADER_BYTES], _HEADER_BITS)
-    starts = range(HEADER_BYTES, len(frame), RECORD_BYTES)
-    return [_decode_record(array, boot, high_time, frame[at : at + RECORD_BYTES]) for at in starts]
+    boot, reports = int.from_bytes(frame[:HEADER_BYTES]) >> _HEADER_BITS[1], []
+    for time_s, (seq, middle, value) in zip(
+        times_of(frame), _RECORD.iter_unpack(frame[HEADER_BYTES:]), strict=True
+    ):
+        kind, grade = KINDS[middle >> 3 & 7], middle & 7
+        doa = reliability = temperature_c = None
+        if kind == HEARTBEAT:
+            temperature_c = (value - _ZERO_C) / _STEPS_PER_C if value else None
+        else:
+            reliability = (grade - 0.5) / _RELIABILITY_STEPS if grade else 0.0
+            doa = _decode_direction(value) if grade else None
+        reports.append(
+            Report(
+                array=array,
+                boot=boot,
+                seq=seq,
+                time=time_s,
+                doa=doa,
+                reliability=reliability,
+                kind=kind,
+                temperature_c=temperature_c,
+                age_s=age_s,
+                gateway=gateway,
+                battery_percent=battery_percent,
+            )
+        )
+    return reports
+
+
+def times_of(frame: bytes) -> list[float]:
+    """Return the time of each report in a frame of a valid length."""
+    high = int.from_bytes(frame[:HEADER_BYTES]) % (1 << _HEADER_BITS[1]) << _LOW_TIME_BITS
+    records = _RECORD.iter_unpack(frame[HEADER_BYTES:])
+    return [(high | middle >> 32 - _LOW_TIME_BITS) / TICKS_PER_S for _, middle, _ in records]
 
 
 def is_recent_frame(payload: bytes, now_s: float) -> bool:
@@ -62,26 +101,6 @@ def encode_frames(reports: Iterable[Report], max_bytes: int = 51) -> Iterator[by
         records = [_encode_record(report) for report in group]
         for first in range(0, len(records), room):
             yield header + b"".join(records[first : first + room])
-
-
-def _decode_record(array: str, boot: int, high_time: int, record: bytes) -> Report:
-    seq, low_time, kind, grade, value = _unpack(record, _RECORD_BITS)
-    doa = reliability = temperature_c = None
-    if KINDS[kind] == HEARTBEAT:
-        temperature_c = (value - _ZERO_C) / _STEPS_PER_C if value else None
-    else:
-        reliability = (grade - 0.5) / _RELIABILITY_STEPS if grade else 0.0
-        doa = _decode_direction(value) if grade else None
-    return Report(
-        array=array,
-        boot=boot,
-        seq=seq,
-        time=(high_time << _LOW_TIME_BITS | low_time) / TICKS_PER_S,
-        doa=doa,
-        reliability=reliability,
-        kind=KINDS[kind],
-        temperature_c=temperature_c,
-    )
 
 
 def _encode_header(report: Report) -> bytes:
@@ -126,11 +145,3 @@ def _pack(values: tuple[int, ...], widths: tuple[int, ...]) -> bytes:
             raise InputError("a frame holds times from 1970 to 2106, and temperatures above -100 °C")
         number = number << width | value
     return number.to_bytes(sum(widths) // 8)
-
-
-def _unpack(data: bytes, widths: tuple[int, ...]) -> list[int]:
-    number, values = int.from_bytes(data), []
-    for width in reversed(widths):
-        number, value = divmod(number, 1 << width)
-        values.append(value)
-    return values[::-1]

@@ -37,7 +37,8 @@ from soundfix.web import (
     summary,
     ties,
 )
-from soundfix.web.calls import SERVICE, refusals, reply
+from soundfix.web.calls import SERVICE, USUAL_HEADERS, refusals, reply
+from soundfix.web.lean import LeanPath
 from soundfix.web.openapi import openapi
 from soundfix.web.siblings import ORIGINS, add_siblings
 
@@ -104,6 +105,7 @@ def create_app(
     add_couriers(service, tools, locale, site.backup_days)
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
+    LeanPath(app, CALLS)
     add_siblings(app, node_urls, [call.path for call in CALLS])
     app.router.add_get("/openapi.json", _get_openapi)
     app.router.add_get("/", _get_page)
@@ -154,12 +156,10 @@ async def _get_service_worker(request: web.Request) -> web.FileResponse:
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers["X-Content-Type-Options"] = "nosniff"
+    response.headers.update(USUAL_HEADERS)
     if isinstance(response, web.FileResponse):
         response.headers["Content-Security-Policy"] = " ".join(
             [_CONTENT_SECURITY_POLICY, *request.app[ORIGINS]]
         )
         response.headers["Referrer-Policy"] = "no-referrer"
         response.headers["Cache-Control"] = "no-cache"
-    else:
-        response.headers["Cache-Control"] = "no-store"

@@ -29,7 +29,7 @@ from soundfix.cluster.errors import (
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
-from soundfix.store.senders import REVOKED
+from soundfix.store.senders import REVOKED, Sender
 from soundfix.store.settings import Role, Token
 
 SERVICE = web.AppKey("service", Service)
@@ -51,6 +51,14 @@ _REPEATABLE = (
     "section",
 )
 _CUT_SHORT = "the body is cut short or wrongly encoded"
+
+USUAL_HEADERS = {"X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
+"""Of every answer. A file's may be cached."""
+
+Respond = Callable[[object, int], None]
+"""Takes a request's answer, once: a value to send as JSON and its status, or the error that refuses it."""
+Taker = Callable[[Sender, bytes, Respond], bool]
+"""Begins on a device's request with no task, or returns False if its body is too much work for that."""
 
 _Body = TypeVar("_Body")
 
@@ -77,6 +85,8 @@ class Call:
     """Of a viewer's or an admin's request."""
     when_cut_off: bool = False
     """Whether it answers also on a node that cannot reach the others, by the tokens that it then knows."""
+    taker: Callable[[web.Application], Taker] | None = None
+    """Makes what serves its small requests in the handler's place. See `web/lean.py`."""
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         """Check the token and the names of the parameters, then answer.
@@ -133,10 +143,15 @@ class Calls(list[Call]):
 
 def bearer(request: web.Request) -> str:
     """Return the secret that came with the request."""
-    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    if scheme.lower() != "bearer" or not secret.isascii():
+    if (secret := secret_in(request.headers.get(hdrs.AUTHORIZATION, ""))) is None:
         raise _unauthorised("send the header `Authorization: Bearer TOKEN`")
-    return secret.strip()
+    return secret
+
+
+def secret_in(authorization: str) -> str | None:
+    """Return the secret in the value of an `Authorization` header, if that has the right form."""
+    scheme, _, secret = authorization.partition(" ")
+    return secret.strip() if scheme.lower() == "bearer" and secret.isascii() else None
 
 
 async def authorise(request: web.Request, role: Role) -> None:
@@ -259,25 +274,37 @@ async def refusals(
     """Answer each kind of refusal with its status and a JSON cause."""
     try:
         return await handler(request)
-    except InputError as error:
-        return _refuse(400, str(error))
-    except Revoked:
-        return _refuse(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
-    except Conflict as error:
-        return _refuse(409, str(error))
-    except (CursorGone, Expired) as error:
-        return _refuse(410, str(error))
-    except (Overloaded, Unavailable) as error:
-        status = 429 if isinstance(error, Overloaded) else 503
-        wait = {hdrs.RETRY_AFTER: str(RETRY_AFTER_S)}
-        return _refuse(status, str(error) or "try again, on any node", wait)
-    except web.HTTPClientError as error:
-        kept = {
-            name: error.headers[name] for name in (hdrs.ALLOW, hdrs.WWW_AUTHENTICATE) if name in error.headers
-        }
-        return _refuse(error.status, error.text or error.reason, kept)
+    except Exception as error:
+        if (refusal := refusal_of(error)) is None:
+            raise
+        status, headers, failure = refusal
+        return reply(failure, status, headers)
 
 
-def _refuse(status: int, cause: str, headers: Mapping[Any, str] | None = None) -> web.Response:
+def refusal_of(error: Exception) -> tuple[int, Mapping[str, str], Failure] | None:
+    """Return the status, headers and body that answer an error, or None if it is no refusal."""
+    match error:
+        case InputError():
+            return _refusal(400, str(error))
+        case Revoked():
+            return _refusal(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
+        case Conflict():
+            return _refusal(409, str(error))
+        case CursorGone() | Expired():
+            return _refusal(410, str(error))
+        case Overloaded() | Unavailable():
+            status = 429 if isinstance(error, Overloaded) else 503
+            wait = {hdrs.RETRY_AFTER: str(RETRY_AFTER_S)}
+            return _refusal(status, str(error) or "try again, on any node", wait)
+        case web.HTTPClientError():
+            names = (hdrs.ALLOW, hdrs.WWW_AUTHENTICATE)
+            kept = {name: error.headers[name] for name in names if name in error.headers}
+            return _refusal(error.status, error.text or error.reason, kept)
+    return None
+
+
+def _refusal(
+    status: int, cause: str, headers: Mapping[Any, str] | None = None
+) -> tuple[int, Mapping[str, str], Failure]:
     # A cause may quote a URL whose bytes were not UTF-8.
-    return reply(Failure(cause.encode(errors="replace").decode()), status, headers)
+    return status, headers or {}, Failure(cause.encode(errors="replace").decode())

@@ -40,14 +40,21 @@ async def noting_refusals(request: web.Request, handler: Handler) -> web.StreamR
     """Note a device whose whole request is refused for good. One with no token at all may be anybody."""
     try:
         return await handler(request)
-    except (InputError, Revoked, web.HTTPClientError) as error:
+    except Exception as error:
         is_upload = request.method != hdrs.METH_GET and request.path.startswith(_DEVICE_PATHS)
         if is_upload and hdrs.AUTHORIZATION in request.headers:
-            cause = error.text if isinstance(error, web.HTTPClientError) else str(error) or REVOKED
             sender = request[TOKEN].id if TOKEN in request else ""
-            array = error.array if isinstance(error, DeviceError) else None
-            request.app[FAULTS].note(sender, array, f"{cause} (from {request.remote})")
+            note_refusal(request.app[FAULTS], error, sender, request.remote)
         raise
+
+
+def note_refusal(faults: DeviceFaults, error: Exception, sender: str, remote: str | None) -> None:
+    """Note the error of a device's request, if sending it again cannot help."""
+    if isinstance(error, InputError | Revoked | web.HTTPClientError):
+        cause = error.text if isinstance(error, web.HTTPClientError) else str(error) or REVOKED
+        faults.note(
+            sender, error.array if isinstance(error, DeviceError) else None, f"{cause} (from {remote})"
+        )
 
 
 async def keep_sharing(app: web.Application) -> AsyncIterator[None]:

@@ -12,7 +12,8 @@ from soundfix.cluster.errors import Overloaded
 from soundfix.formats.text import as_utf8
 from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import OnFault, Rejection, Report, parse_reports
-from soundfix.web.calls import SERVICE, TOKEN, Calls, read_body, reply, too_large
+from soundfix.store.senders import Sender
+from soundfix.web.calls import SERVICE, TOKEN, Calls, Respond, read_body, reply, too_large
 from soundfix.web.devices import FAULTS
 
 MAX_BODY_BYTES = 8 << 20
@@ -60,33 +61,82 @@ BODIES = web.AppKey("bodies", Bodies)
 calls = Calls()
 
 
-@calls.add("POST /v1/reports", "device", takes="application/x-ndjson", gives=Receipt)
-async def post_reports(request: web.Request) -> web.Response:
-    """Store reports, one JSON object a line. A bad line is refused alone."""
-    bodies, service = request.app[BODIES], request.app[SERVICE]
-    faults, sender = request.app[FAULTS], request[TOKEN].sender
+class _Reader:
+    """The steps from a body to its receipt."""
 
-    def note(array: str | None, cause: str, lost: bool) -> None:
-        faults.note(sender.name, array, cause, lost=lost)
+    def __init__(self, app: web.Application) -> None:
+        self._service, self._faults, self._rejected = app[SERVICE], app[FAULTS], app[BODIES].rejected
 
-    with bodies.holding() as hold:
-        body = as_json_lines(as_utf8(await read_body(request, MAX_BODY_BYTES, hold)))
-        num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
-        if num_lines > MAX_BODY_LINES:
-            raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-        with service.expecting(num_lines) as admit:
-            reports, numbers, rejected = await _parse(body.splitlines(), note)
+    async def take(self, sender: Sender, body: bytes) -> Receipt:
+        """Store a body's reports."""
+        body, num_lines = _as_lines(body)
+        with self._service.expecting(num_lines) as admit:
+            reports, numbers, rejected = await _parse(body.splitlines(), self._noting(sender))
             if len(reports) > MAX_BODY_LINES:
                 raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
             admit(reports)
-            refused = await service.submit(reports, sender) if reports else {}
-    for index, cause in refused.items():
-        note(reports[index].array, cause, True)
-    rejected += [Rejection(numbers[index], cause) for index, cause in refused.items()]
-    if rejected:
-        rejected.sort(key=lambda rejection: rejection.line)
-        bodies.rejected.inc(len(rejected))
-    return reply(Receipt(len(reports) - len(refused), rejected))
+            refused = await self._service.submit(reports, sender) if reports else {}
+        return self._receipt(sender, reports, numbers, rejected, refused)
+
+    def take_few(self, sender: Sender, body: bytes, respond: Respond) -> bool:
+        """The same as a `Taker`, for a body that can be parsed in one turn."""
+        body, num_lines = _as_lines(body)
+        if num_lines > _SLICE_LINES:
+            return False
+        room = self._service.expecting(num_lines)
+        reports, numbers, rejected = parse_reports(body.splitlines(), 1, self._noting(sender))
+
+        def answer(stored: "asyncio.Future[dict[int, str]]") -> None:
+            room.release()
+            respond(
+                stored.exception() or self._receipt(sender, reports, numbers, rejected, stored.result()), 200
+            )
+
+        room.admit(reports)
+        self._service.submit_soon(reports, sender).add_done_callback(answer)
+        return True
+
+    def _noting(self, sender: Sender) -> OnFault:
+        return lambda array, cause, lost: self._faults.note(sender.name, array, cause, lost=lost)
+
+    def _receipt(
+        self,
+        sender: Sender,
+        reports: list[Report],
+        numbers: list[int],
+        rejected: list[Rejection],
+        refused: dict[int, str],
+    ) -> Receipt:
+        for index, cause in refused.items():
+            self._faults.note(sender.name, reports[index].array, cause, lost=True)
+            rejected.append(Rejection(numbers[index], cause))
+        if rejected:
+            rejected.sort(key=lambda rejection: rejection.line)
+            self._rejected.inc(len(rejected))
+        return Receipt(len(reports) - len(refused), rejected)
+
+
+@calls.add(
+    "POST /v1/reports",
+    "device",
+    takes="application/x-ndjson",
+    gives=Receipt,
+    taker=lambda app: _Reader(app).take_few,
+)
+async def post_reports(request: web.Request) -> web.Response:
+    """Store reports, one JSON object a line. A bad line is refused alone."""
+    with request.app[BODIES].holding() as hold:
+        body = await read_body(request, MAX_BODY_BYTES, hold)
+        return reply(await _Reader(request.app).take(request[TOKEN].sender, body))
+
+
+def _as_lines(body: bytes) -> tuple[bytes, int]:
+    """Return a body as JSON Lines in UTF-8, and about how many there are."""
+    body = as_json_lines(as_utf8(body))
+    num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
+    if num_lines > MAX_BODY_LINES:
+        raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
+    return body, num_lines
 
 
 async def _parse(lines: list[bytes], on_fault: OnFault) -> tuple[list[Report], list[int], list[Rejection]]:

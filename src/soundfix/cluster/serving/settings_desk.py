@@ -65,7 +65,11 @@ class SettingsDesk:
 
     def token_of(self, secret: str) -> Token | None:
         """Return the token, if it is in force by the records that this node has applied."""
-        return decode_token(self._replica.ledger.setting(TOKEN_PREFIX + hash_token(secret)).value)
+        return self.token_with(hash_token(secret))
+
+    def token_with(self, digest: str) -> Token | None:
+        """Like `token_of`, given the secret's `hash_token`."""
+        return decode_token(self._replica.ledger.setting(TOKEN_PREFIX + digest).value)
 
     async def catch_up(self) -> None:
         """Return once this node knows all that any node has answered with, and the service's time."""

@@ -1,0 +1,310 @@
+"""A short way through HTTP for devices' small requests, which are nearly all that a busy node gets.
+
+Every connection begins here. A request is served here if it is a plain POST of a short body, with a token
+that this node knows, to a call that has a `taker`. It then needs no task, and none of aiohttp's objects.
+At the first request of any other kind the connection goes to aiohttp, with all its unread bytes. So whatever
+is unusual or wrong about a request's head is judged there, and both ways give the same answers.
+"""
+
+import asyncio
+import contextlib
+import email.utils
+import functools
+import logging
+import re
+import time
+import weakref
+from collections.abc import Callable, Iterable, Mapping
+from http import HTTPStatus
+from typing import NamedTuple, cast
+
+import httptools
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from soundfix.cluster.connections import FIRST_PROTOCOL
+from soundfix.cluster.errors import Revoked
+from soundfix.store.senders import Sender
+from soundfix.store.settings import Token, hash_token
+from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, refusal_of, secret_in
+from soundfix.web.devices import FAULTS, note_refusal
+
+MAX_BODY_BYTES = 64 << 10
+_MAX_HEAD_BYTES = 2048
+_MAX_HEADERS = 32
+_OTHER_HEADERS = frozenset([b"transfer-encoding", b"content-encoding", b"expect", b"upgrade", b"origin"])
+_START = b"POST /v1/"
+_LENGTH = re.compile(rb"\r\ncontent-length: ([0-9]{1,6})\r\n", re.IGNORECASE)
+# A request that has not all come after this long goes to aiohttp, which has the limits for slow ones.
+_PATIENCE_S = 1.0
+# aiohttp cannot give a connection back, so it closes one after so many requests that belong here.
+_REQUESTS_UNTIL_CLOSED = 500
+_SHUTDOWN_S = 0.5
+
+_encode = msgspec.json.Encoder().encode
+_logger = logging.getLogger(__name__)
+
+
+class _Head(NamedTuple):
+    """A request's head, but for its body's length. A device sends the same one again and again."""
+
+    before_length: bytes
+    after_length: bytes
+    call: Call
+    taker: Taker
+    digest: str
+    """Of its token's secret."""
+    keeps_alive: bool
+
+
+class _Fields:
+    """What the parser finds in a head."""
+
+    def __init__(self, head: bytes) -> None:
+        self.target, self.keeps_alive, self.version = b"", False, ""
+        self.headers: list[tuple[bytes, bytes]] = []
+        self._parser = httptools.HttpRequestParser(self)
+        try:
+            self._parser.feed_data(head)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self.version = ""
+        del self._parser
+
+    def on_url(self, target: bytes) -> None:
+        self.target += target
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers.append((name.lower(), value))
+
+    def on_headers_complete(self) -> None:
+        self.version, self.keeps_alive = self._parser.get_http_version(), self._parser.should_keep_alive()
+
+
+class LeanPath:
+    """Joins an application, which must be served by a `Port`."""
+
+    def __init__(self, app: web.Application, calls: Iterable[Call]) -> None:
+        self.service, self.faults = app[SERVICE], app[FAULTS]
+        self.connections: set[_Connection] = set()
+        self._routes = [(_targets_of(call), call, call.taker(app)) for call in calls if call.taker]
+        self._num_missed = weakref.WeakKeyDictionary[object, int]()
+        """By the task of each of aiohttp's connections: its requests that could have come this way."""
+        app[FIRST_PROTOCOL] = self._connect
+        app.middlewares.append(self._closing_now_and_then)
+        app.on_shutdown.append(self._close)
+
+    def _connect(self, server: web.Server, tell_busy: Callable[[bool], None], /) -> asyncio.Protocol:
+        return _Connection(self, server, tell_busy)
+
+    def read_head(self, head: bytes) -> _Head | None:
+        """Return a head, if its request may come this way."""
+        fields, length = _Fields(head), _LENGTH.search(head)
+        headers = dict(fields.headers)
+        if fields.version != "1.1" or not length or not len(headers) == len(fields.headers) <= _MAX_HEADERS:
+            return None
+        secret = secret_in(headers.get(b"authorization", b"").decode("latin-1"))
+        if secret is None or (route := self._route(fields.target, headers)) is None:
+            return None
+        before, after = head[: length.start(1)], head[length.end(1) :]
+        return _Head(before, after, *route, hash_token(secret), fields.keeps_alive)
+
+    def _route(self, target: bytes, headers: Mapping[bytes, bytes]) -> tuple[Call, Taker] | None:
+        if b"host" in headers and _OTHER_HEADERS.isdisjoint(headers):
+            for targets, call, taker in self._routes:
+                if targets.fullmatch(target):
+                    return call, taker
+        return None
+
+    @web.middleware
+    async def _closing_now_and_then(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        response = await handler(request)
+        if request.method == "POST" and 0 < (request.content_length or 0) <= MAX_BODY_BYTES:
+            headers = {name.lower(): value for name, value in request.raw_headers}
+            if self._route(request.raw_path.encode(errors="replace"), headers):
+                self._num_missed[request.task] = count = self._num_missed.get(request.task, 0) + 1
+                if count >= _REQUESTS_UNTIL_CLOSED:
+                    response.force_close()
+        return response
+
+    async def _close(self, _: web.Application) -> None:
+        closed = [connection.close_when_idle() for connection in list(self.connections)]
+        if closed:
+            await asyncio.wait(closed, timeout=_SHUTDOWN_S)
+        for connection in list(self.connections):
+            connection.transport.abort()
+
+
+def _targets_of(call: Call) -> re.Pattern[bytes]:
+    queries = "".join(rf"|\?{name}=\w*" for name in call.query)
+    return re.compile(f"{re.escape(call.path)}({queries})".encode())
+
+
+class _Connection(asyncio.Protocol):
+    """Serves one request at a time. `tell_busy` hears when one begins and ends."""
+
+    transport: asyncio.Transport
+
+    def __init__(
+        self,
+        path: LeanPath,
+        other_protocol: Callable[[], asyncio.Protocol],
+        tell_busy: Callable[[bool], None],
+    ) -> None:
+        self._path, self._other_protocol, self._tell_busy = path, other_protocol, tell_busy
+        self._loop = asyncio.get_running_loop()
+        self._unread = b""
+        self._head: _Head | None = None
+        self._token: Token | None = None
+        self._sender = Sender()
+        self._is_busy = self._is_blocked = self._is_last = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._ended = self._loop.create_future()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._path.connections.add(self)
+
+    def connection_lost(self, _: Exception | None) -> None:
+        self._stop_timer()
+        self._unread = b""
+        self._path.connections.discard(self)
+        with contextlib.suppress(asyncio.InvalidStateError):
+            self._ended.set_result(None)
+
+    def data_received(self, data: bytes) -> None:
+        self._unread += data
+        if not (self._is_busy or self._is_blocked):
+            self._read_request()
+        elif len(self._unread) > MAX_BODY_BYTES:
+            self.transport.pause_reading()
+
+    def pause_writing(self) -> None:
+        self._is_blocked = True
+
+    def resume_writing(self) -> None:
+        self._is_blocked = False
+        self._loop.call_soon(self._go_on)
+
+    def close_when_idle(self) -> asyncio.Future[None]:
+        """Take no further request, and return what is done once the connection has ended."""
+        self._is_last = True
+        if not self._is_busy:
+            self._close()
+        return self._ended
+
+    def _close(self) -> None:
+        self.transport.close()
+        self.connection_lost(None)
+
+    def _go_on(self) -> None:
+        """Turn to a request that came before the last was answered."""
+        if self._unread and not (self._is_busy or self._is_blocked or self.transport.is_closing()):
+            self.transport.resume_reading()
+            self._read_request()
+
+    def _read_request(self) -> None:
+        data = self._unread
+        if (span := self._find_body()) is None:
+            if (size := data.find(b"\r\n\r\n", 0, _MAX_HEAD_BYTES)) < 0:
+                may_fit = _START.startswith(data[: len(_START)]) and data.count(b"\n") == data.count(b"\r\n")
+                return self._wait() if may_fit and len(data) < _MAX_HEAD_BYTES else self._hand_over()
+            self._head = self._path.read_head(data[: size + 4]) if data.startswith(_START) else None
+            span = self._find_body()
+        if span is None or (head := self._head) is None:
+            return self._hand_over()
+        token = self._path.service.token_with(head.digest)
+        if token is None or token.role not in (head.call.role, "admin"):
+            return self._hand_over()
+        return self._wait() if len(data) < span[1] else self._serve(head, token, *span)
+
+    def _find_body(self) -> tuple[int, int] | None:
+        """Return where the body begins and ends, if it is short, and the head is like the last."""
+        data, head = self._unread, self._head
+        if head is None or not data.startswith(head.before_length):
+            return None
+        first = len(head.before_length)
+        stop = data.find(b"\r", first, first + 7)
+        if (
+            stop < 0
+            or not (digits := data[first:stop]).isdigit()
+            or not data.startswith(head.after_length, stop)
+        ):
+            return None
+        start, length = stop + len(head.after_length), int(digits)
+        return (start, start + length) if length <= MAX_BODY_BYTES else None
+
+    def _serve(self, head: _Head, token: Token, start: int, stop: int) -> None:
+        self._stop_timer()
+        if token is not self._token:
+            self._token, self._sender = token, token.sender
+        data, self._unread = self._unread, self._unread[stop:]
+        self._is_busy, self._is_last = True, self._is_last or not head.keeps_alive
+        self._tell_busy(True)
+        try:
+            is_taken = head.taker(self._sender, data[start:stop], self._respond)
+        except Exception as error:
+            self._respond(error, 0)
+        else:
+            if not is_taken:
+                self._unread = data
+                self._hand_over()
+
+    def _respond(self, value: object, status: int) -> None:
+        extra = b"Connection: close\r\n" if self._is_last else b""
+        if (
+            not isinstance(value, Exception)
+            and self._head
+            and not self._path.service.token_with(self._head.digest)
+        ):
+            value = Revoked()  # The token was revoked while the request was on its way.
+        if isinstance(value, Exception):
+            status, headers, value = self._refusal(value)
+            extra += _header_lines(headers)
+        body = _encode(value)
+        if not self.transport.is_closing():
+            start = _start_of_answer(status, int(time.time()))
+            self.transport.write(b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body))
+        self._is_busy = False
+        self._tell_busy(False)
+        if self._is_last:
+            self._close()
+        elif self._unread:
+            self._loop.call_soon(self._go_on)
+
+    def _refusal(self, error: Exception) -> tuple[int, Mapping[str, str], object]:
+        if (refusal := refusal_of(error)) is None:
+            _logger.error("a request failed", exc_info=error)
+            return 500, {}, {"error": HTTPStatus(500).phrase}
+        remote, *_ = self.transport.get_extra_info("peername") or (None,)
+        note_refusal(self._path.faults, error, self._sender.name, remote)
+        return refusal
+
+    def _wait(self) -> None:
+        if self._timer is None:
+            self._timer = self._loop.call_later(_PATIENCE_S, self._hand_over)
+
+    def _stop_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _hand_over(self) -> None:
+        unread = self._unread
+        self.connection_lost(None)
+        if not self.transport.is_closing():
+            self.transport.set_protocol(protocol := self._other_protocol())
+            protocol.connection_made(self.transport)
+            protocol.data_received(unread)
+
+
+@functools.lru_cache(16)
+def _start_of_answer(status: int, second: int) -> bytes:
+    headers = {"Content-Type": "application/json", "Date": email.utils.formatdate(second, usegmt=True)}
+    return f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n".encode() + _header_lines(
+        headers | USUAL_HEADERS
+    )
+
+
+def _header_lines(headers: Mapping[str, str]) -> bytes:
+    return "".join(f"{name}: {value}\r\n" for name, value in headers.items()).encode()
