@@ -6,18 +6,20 @@ python -m bench.archive year --days 30
 
 import argparse
 import contextlib
+import itertools
 import sqlite3
 import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import zstandard
 
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
+from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.site.feed.packed.packing import pack
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_events import revisions_of
@@ -26,11 +28,10 @@ from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import pack_table
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
-from soundfix.store.records import Entry
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.repeats import Repeats
 from soundfix.store.segments.reports import CHUNK_REPORTS
-from soundfix.store.state import Changes, Committed, State
+from soundfix.store.state import Changes, State
 
 NUM_REPORTS = 50 * CHUNK_REPORTS
 BASE, START_S = 2**48, 1.8e9
@@ -101,7 +102,7 @@ def an_hour(state, draw):
     reports["received_s"] = START_S + reports["id"] // 20
     reports["array_time_s"] = reports["received_s"] + draw.uniform(-3, 3, len(reports))
     reports["array"], reports["seq"] = draw.integers(0, 800, len(reports)), reports["id"] // 800
-    lines, report_ids = [], msgspec.Raw(msgspec.msgpack.encode([]))
+    lines = []
     for time_s, (x, y) in zip(
         reports["received_s"][::20].tolist(), draw.uniform(0, 8000, (3600, 2)).round(1).tolist(), strict=True
     ):
@@ -124,9 +125,16 @@ def an_hour(state, draw):
                 ellipse=Ellipse(9.0, 5.0, 37.0),
                 cursor=str(state.cursor),
             )
-            lines.append(Committed(state.cursor, Entry(msgspec.json.encode(location), report_ids), location))
+            lines.append(location)
     state.next_report_id += len(reports)
-    return Changes(state, reports=reports, lines=lines)
+    return Changes(state, reports=reports, lines=packed(lines))
+
+
+def packed(lines):
+    batches = itertools.groupby(lines, lambda line: (line.epoch, line.published))
+    return PackedLines.join(
+        [pack(own := list(group), [[]] * len(own), {}, *stamps) for stamps, group in batches]
+    )
 
 
 def time_reads(path, days):

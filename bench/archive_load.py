@@ -22,9 +22,10 @@ from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
-from soundfix.store.records import LEADER, Beat, Claim, Feed, encode_steps
+from soundfix.store.records import LEADER, Beat, Claim, Feed
 from soundfix.store.segments.ground import pieces_of
 from soundfix.store.state import Changes
 

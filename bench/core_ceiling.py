@@ -30,7 +30,7 @@ from soundfix.site.parts.parts import MOST_PARTS, Parts
 from soundfix.site.site import Site
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
-from soundfix.store.records import encode_steps
+from soundfix.store.feed.steps import encode_steps
 
 STEP_S, BEHIND_STEP_S = 0.01, 0.5
 WARM_S = 10.0
@@ -64,7 +64,7 @@ def timed(work, *arguments):
 def step(site, reports, now_s):
     site.receive(reports)
     if batch := site.decide(now_s):
-        list(encode_steps(batch))
+        list(encode_steps(batch, site._roster))
     return batch
 
 

@@ -86,7 +86,7 @@ class Stopwatch:
         self.applied_s = {}
 
     def lines(self, lines):
-        self.applied_s.update(dict.fromkeys((line.cursor % 10**9 for line in lines), time.monotonic()))
+        self.applied_s.update(dict.fromkeys((lines.lines.heads["cursor"] % 10**9).tolist(), time.monotonic()))
 
     def regions(self, regions):
         pass

@@ -13,11 +13,10 @@ import time
 from pathlib import Path
 from unittest import mock
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from bench.archive import BASE, START_S, an_hour
+from bench.archive import BASE, START_S, an_hour, packed
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import Frame
@@ -33,8 +32,7 @@ from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
 from soundfix.store.queries import Query
-from soundfix.store.records import Entry
-from soundfix.store.state import Committed, State
+from soundfix.store.state import State
 
 DEGREES_PER_M = 1 / 111_320
 
@@ -177,13 +175,10 @@ def long_history(path, days, copies=1, epochs_an_hour=110):
     with contextlib.closing(ArchiveWriter(path)) as writer:
         for hour in range(24 * days):
             changes, first = an_hour(state, draw), state.epoch + 1
-            for row, line in enumerate(changes.lines):
-                at = replace(
-                    line.location, z=0.0, solved_epoch=first + row * epochs_an_hour // len(changes.lines)
-                )
-                changes.lines[row] = Committed(
-                    line.cursor, Entry(msgspec.json.encode(at), line.entry.report_ids), at
-                )
+            changes.lines = packed(
+                replace(line, z=0.0, solved_epoch=first + row * epochs_an_hour // len(changes.lines))
+                for row, line in enumerate(changes.lines.locations())
+            )
             for _ in range(epochs_an_hour):
                 placements = calibration.placements.copy()
                 placements["position_m"][draw.integers(0, len(placements), 40)] += draw.normal(

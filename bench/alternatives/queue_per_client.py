@@ -8,7 +8,7 @@ import asyncio
 from aiohttp import web
 
 from soundfix.web import params
-from soundfix.web.hub import location_event
+from soundfix.web.hub import location_events
 
 
 class Queues:
@@ -16,8 +16,7 @@ class Queues:
         self._clients = {}
 
     def lines(self, lines):
-        for line in lines:
-            event = location_event(line)
+        for line, event in zip(lines, location_events(lines, list(range(len(lines))), "viewer"), strict=True):
             places = [(revision.x, revision.y) for revision in (*line.earlier, line.location)]
             for queue, box in self._clients.items():
                 if box is None or any(box[0] <= x <= box[2] and box[1] <= y <= box[3] for x, y in places):

@@ -24,7 +24,7 @@ from soundfix.site.parts.parts import Parts
 from soundfix.site.site import Site
 from soundfix.site.speaker import Answer, Call
 from soundfix.site.storage.memory import MemoryHistory
-from soundfix.store.records import encode_steps
+from soundfix.store.feed.steps import encode_steps
 
 NAMES, STEP_S, SETTLED_S, LOST_S, DURATION_S = "abcde", 0.01, 12.0, 25.0, 40.0
 follow_one, parts_of_one = Arbiter.follow, Chair._parts_of

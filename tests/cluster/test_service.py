@@ -273,7 +273,7 @@ def test_a_restored_site_keeps_its_feed_and_knows_the_cursors_that_it_lost(new_c
         service = node.service
         lines = cluster.call(node, service.lines_after(cluster.call(node, service.resolve_cursor("0"))))
         assert [(line.cursor, len(line.earlier)) for line in lines] == [(BASE + 1, 0), (BASE + 2, 1)]
-        assert cluster.call(node, service.lines_after(BASE + 2)) == []
+        assert list(cluster.call(node, service.lines_after(BASE + 2))) == []
         assert cluster.call(node, service.event(name_of("e", first))).location.revision == 2
         assert cluster.call(node, service.calibration()).number >= jumped.epoch
         for cursor, cause in (

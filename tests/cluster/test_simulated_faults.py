@@ -20,9 +20,10 @@ from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving import feed
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.feed.packed.packing import decode_location
 from soundfix.site.parts.parts import Parts
 from soundfix.site.storage.history import Revision
-from soundfix.store.records import LEADER, decode_location
+from soundfix.store.records import LEADER
 from tests.cluster.simulation import Cluster
 from tests.site.feed_rules import check_order
 
@@ -178,7 +179,7 @@ def play(cluster, world, faults):
 async def read_everything(service):
     reports = b"".join([chunk async for chunk in service.reports(None, None)])
     lines, cursor = [], await service.resolve_cursor("0")
-    while more := await service.lines_after(cursor):
+    while more := list(await service.lines_after(cursor)):
         lines, cursor = lines + more, more[-1].cursor
     return [json.loads(line) for line in reports.splitlines()], lines
 

@@ -47,7 +47,7 @@ def all_pages(find, archive, **filters):
 def everything(archive):
     state = archive.state()
     reports = archive.reports_by_id(0, state.next_report_id)
-    lines = lines_between(archive, state.cursor_base, state.gaps[0][0] if state.gaps else state.cursor)
+    lines = list(lines_between(archive, state.cursor_base, state.gaps[0][0] if state.gaps else state.cursor))
     middle_s, frame = float(reports["received_s"][len(reports) // 2]), lines[-1].location.frame
     filters = ({}, {"newest_first": True, "until_s": middle_s}, {"frame": frame, "bbox": (0, -900, 50, 900)})
     return [
@@ -56,7 +56,7 @@ def everything(archive):
         archive.reports_around(middle_s - 6000, middle_s + 1, len(reports)).tobytes(),
         archive.first_id_since(middle_s, len(reports)),
         archive.holds(reports[::97]).tolist(),
-        archive.lines_before(lines[-1].cursor)[-1],
+        archive.lines_before(lines[-1].cursor).json(archive.array_names())[-1],
         revisions_between(archive, middle_s - DAY_S, middle_s),
         read_incidents(archive, {number_of(line.location.incident or "i1") for line in lines}),
         [all_pages(find, archive, **each) for find in (find_events, find_incidents) for each in filters],

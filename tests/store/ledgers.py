@@ -8,6 +8,7 @@ from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.epochs import pack_calibration
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.ledger import Ledger
 from soundfix.store.records import (
     CALIBRATOR,
@@ -19,7 +20,6 @@ from soundfix.store.records import (
     decode_entry,
     encode_entry,
     encode_record,
-    encode_steps,
 )
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.repeats import NEW, UNSURE
@@ -103,7 +103,7 @@ class Store:
     def feed_of(self, locations, epoch=None, published_s=START_S, regions=None):
         revisions = [Revision(line, [int(line.cursor) % 1000]) for line in locations]
         batch = Batch(self.state.epoch if epoch is None else epoch, published_s, revisions, regions)
-        return Feed(*self._fence(LEADER), list(encode_steps(batch)))
+        return Feed(*self._fence(LEADER), list(encode_steps(batch, self.ledger.roster)))
 
     def publish(self, *lines, **batch):
         """Each line is the fields of `location`. Return their cursors."""

@@ -290,7 +290,7 @@ def change_unseen(path, change):
         ("UPDATE epochs SET key_frame = 1 WHERE epoch = 2", lambda archive: archive.calibration(2)),
         ("UPDATE epochs SET published_s = published_s + 64", lambda archive: archive.epoch(1)),
         ("UPDATE marks SET stop_id = stop_id - 1", Ledger),
-        ("UPDATE open_lines SET place = -place", lambda archive: archive.entries([BASE + 2])),
+        ("UPDATE open_lines SET place = -place", lambda archive: archive.lines([BASE + 2])),
         (
             f"UPDATE open_lines SET block = {FIRST_OF_LINES}",
             lambda archive: find_events(archive, Query(), []),
@@ -315,7 +315,7 @@ def search_everything(path):
         return [
             *(find(archive, query, []) for find in (find_events, find_incidents) for query in queries),
             revisions_between(archive, START_S - 1, START_S + 1),
-            lines_between(archive, BASE, BASE + 2),
+            list(lines_between(archive, BASE, BASE + 2)),
             archive.reports_around(0, 20, 2).tobytes(),
             archive.holds(archive.reports_by_id(0, 2)).tolist(),
         ]

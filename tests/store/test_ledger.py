@@ -12,6 +12,7 @@ from soundfix.model.location import Ellipse
 from soundfix.model.report import REPORT
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.epochs import pack_calibration
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.log import MAX_RECORD_BYTES
 from soundfix.store.records import (
     CALIBRATOR,
@@ -23,7 +24,6 @@ from soundfix.store.records import (
     Put,
     Resign,
     decode_entry,
-    encode_steps,
 )
 from soundfix.store.reports import marks
 from soundfix.store.reports.repeats import NEW, Repeats

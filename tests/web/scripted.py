@@ -25,12 +25,14 @@ from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.location import Ellipse, Location, RegionState
+from soundfix.site.feed.packed.packing import warm_up_packing
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.epochs import pack_calibration
-from soundfix.store.records import encode_steps
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.settings import hash_token
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.web.app import create_app
+from soundfix.web.filters import warm_up_filters
 
 ROLES = ("device", "viewer", "admin")  # each role's token is its own name
 ORIGIN = (54.0, -2.0)
@@ -114,6 +116,8 @@ class Node(Author):
     async def serving(self):
         self._loop, self._stop = asyncio.get_running_loop(), asyncio.Event()
         self._core, self._calibrator = self.children()
+        warm_up_filters()
+        warm_up_packing()
 
         def start(module):
             return contextlib.nullcontext(self._core if module == "core_process" else self._calibrator)

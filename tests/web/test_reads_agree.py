@@ -18,8 +18,8 @@ from soundfix.site.feed.incidents import summarise
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_incidents
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.queries import Query
-from soundfix.store.records import encode_steps
 from soundfix.web import downloads
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import ARCHIVE_FILE, Author, Node, region, wait_for

@@ -12,6 +12,7 @@ import click
 from soundfix.cluster import children
 from soundfix.cluster.compiling import compile_locator
 from soundfix.simulator.truth import make_world
+from soundfix.web.filters import warm_up_filters
 
 # Long enough for the sample forest to calibrate itself, which calls on every solver.
 _SAMPLE_S = 200.0
@@ -21,6 +22,7 @@ _SAMPLE_S = 200.0
 def compile() -> None:
     """Compile the numerical code now, so that no start waits for it. Only what has changed is compiled."""
     compile_locator(click.echo)
+    warm_up_filters()
     click.echo("Replaying a small forest, to compile the calibrator.")
     with sample_replaying() as replay:
         if replay.wait():

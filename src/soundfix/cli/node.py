@@ -16,6 +16,7 @@ from soundfix.cluster.files.carried import check_added
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.node import run_node
 from soundfix.cluster.tasks import run_until_signalled
+from soundfix.web.filters import warm_up_filters
 from soundfix.web.front import WebFront
 
 
@@ -54,6 +55,7 @@ def node(
     )
     log_to_stderr(name)
     compile_locator(logging.getLogger(__name__).info)
+    warm_up_filters()
     # Array positions are sensitive, and so is every file that a node writes.
     os.umask(0o077)
     # Each feed client holds a socket, and the usual soft limit is 1,024.

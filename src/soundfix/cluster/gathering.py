@@ -20,6 +20,7 @@ from soundfix.model.noise import RANGE_KNOTS, with_defaults
 from soundfix.model.report import OTHER_KIND, REPORT, Report, Roster
 from soundfix.site.backfill.past_calibration import as_of
 from soundfix.site.epochs.calibration_lines import tie_line
+from soundfix.site.feed.packed.packing import decode_location
 from soundfix.site.storage.history import Head, is_deleted
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, restate, revisions_of
@@ -27,7 +28,6 @@ from soundfix.store.blocks import join
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.event_index import rows_of_incidents
 from soundfix.store.queries import Line, StoredIncident
-from soundfix.store.records import decode_location, decode_report_ids
 
 _MOST_TIES = 50  # of one epoch: a printed page of them
 
@@ -69,7 +69,7 @@ def gather(
         for line in wanted[epoch.number]:
             at = line.location
             history.until_s = max(at.published, epoch.published_s)
-            ids = decode_report_ids(archive.entries([line.cursor])[line.cursor].report_ids)
+            (ids,) = archive.lines([line.cursor]).report_id_lists()
             reports = join([_report_at(archive, kept, each) for each in ids], REPORT)
             calibration = as_of(history, epoch.calibration, at.time or 0.0)
             fixes[at.event, bool(at.as_published)] = _fix(at, epoch.number, calibration, reports, roster)

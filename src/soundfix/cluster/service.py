@@ -54,6 +54,7 @@ from soundfix.store.archive_writer import create_archive
 from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
+from soundfix.store.feed.stretch import Stretch
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
@@ -132,7 +133,7 @@ class Service(SendersDesk):
         )
         self.census = census = Census(replica, archive, presence.now_s)
         self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
-        self._feed = FeedTail(replica, presence, archive, metrics)
+        self._feed = FeedTail(replica, presence, metrics)
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
@@ -296,7 +297,7 @@ class Service(SendersDesk):
         await self.barrier()
         return self.cursor if text is None else self._feed.resolve(text)
 
-    async def lines_after(self, cursor: int, limit: int = 500) -> list[Line]:
+    async def lines_after(self, cursor: int, limit: int = 500) -> Stretch:
         """Return the next lines. A client that is given none joins the live ones with no gap."""
         return await self._feed.lines_after(cursor, limit)
 

@@ -22,7 +22,7 @@ from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records, page_of
+from soundfix.connectors.told import Place, Records, pages_of
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.settings import VALUE_PREFIX
 from soundfix.store.state import PAGE_PREFIX
@@ -138,11 +138,10 @@ class Courier:
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
             lines = await service.lines_after(outbox.place.cursor, _PAGE_LINES)
-            incidents = {at.incident for line in lines for at in (*line.earlier[-1:], line.location)}
-            fetched = await self._shelf.read(records, map(page_of, filter(None, incidents)))
+            fetched = await self._shelf.read(records, pages_of(lines.revisions.heads["incident"]))
             if outbox.unread_pages:
                 outbox.correct_also(fetched)
-            outbox.read(lines, service.now_s())
+            outbox.read_stretch(lines, service.now_s())
             if epoch != service.epoch:
                 epoch, has_moved = await service.restated_since(outbox.place.epoch)
                 if has_moved:

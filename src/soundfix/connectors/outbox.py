@@ -12,13 +12,16 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
+import numpy as np
+
 from soundfix.connectors.agenda import Agenda, Rank
 from soundfix.connectors.alert import Alert, Traits
-from soundfix.connectors.told import Place, Records, Summary, Told
+from soundfix.connectors.told import Place, Records, Summary, Told, pages_of
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.feed.stretch import Stretch
 from soundfix.store.queries import Line, StoredIncident
 
 RECENT_S = 86_400.0
@@ -85,6 +88,18 @@ class Outbox:
         """What a successor needs besides the records."""
         self._place.correcting = bool(self._correcting or self.unread_pages)
         return self._place
+
+    def read_stretch(self, stretch: Stretch, now_s: float) -> None:
+        """Do as `read` does, but unpack only the lines that may concern the tool."""
+        if not len(stretch):
+            return
+        place, heads, (outlines, words) = self._place, stretch.revisions.heads, stretch.outlines
+        is_wanted = np.array([kind_key(word) in place.since for word in words])[outlines["kind"]]
+        incidents = heads["incident"]
+        known = [*incidents[is_wanted].tolist(), *self.records.numbers_on(pages_of(incidents))]
+        is_wanted |= np.isin(incidents, known) | (outlines["published"] < place.resumed_s)
+        self.read(stretch.of_events(heads["event"][is_wanted]), now_s)
+        place.cursor = stretch.last_cursor
 
     def read(self, lines: Iterable[Line], now_s: float) -> None:
         """Take the next lines of the feed."""

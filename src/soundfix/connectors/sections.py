@@ -5,9 +5,11 @@ import unicodedata
 from collections import defaultdict
 from collections.abc import Sequence
 
+import numpy as np
 import shapely
 
 from soundfix.formats.outlines import read_polygons
+from soundfix.model.arrays import Floats, Mask
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
@@ -21,24 +23,29 @@ class Section:
     def __init__(self, name: str, outline: shapely.Geometry) -> None:
         self.name, self.outline = name, outline
         west, south, east, north = shapely.bounds(outline).tolist()
-        self._box: Box = west, south, east, north
+        self.box: Box = west, south, east, north
         """Most sounds are outside this, which is far quicker to ask than the outline."""
         # With longitudes shrunk by this, a degree is as long in every direction.
-        self._shrink = math.cos(math.radians((south + north) / 2))
-        self._shrunk = shapely.transform(outline, lambda points: points * (self._shrink, 1.0))
+        self.shrink = math.cos(math.radians((south + north) / 2))
+        self._shrunk = shapely.transform(outline, lambda points: points * (self.shrink, 1.0))
         shapely.prepare([outline, self._shrunk])
 
     def is_within(self, distance_m: float, lat: float, lon: float) -> bool:
         """Return whether a point is in it, or no further from it than this."""
-        (west, south, east, north), degrees = self._box, distance_m / METRES_A_DEGREE
-        if max(south - lat, lat - north, (west - lon) * self._shrink, (lon - east) * self._shrink) > degrees:
+        (west, south, east, north), degrees = self.box, distance_m / METRES_A_DEGREE
+        if max(south - lat, lat - north, (west - lon) * self.shrink, (lon - east) * self.shrink) > degrees:
             return False
-        return bool(shapely.dwithin(self._shrunk, shapely.Point(lon * self._shrink, lat), degrees))
+        return bool(self.are_within(*np.array([distance_m, lat, lon])))
+
+    def are_within(self, distances_m: Floats, lats: Floats, lons: Floats) -> Mask:
+        """Return `is_within` for many points."""
+        points = shapely.points(lons * self.shrink, lats)
+        return np.asarray(shapely.dwithin(self._shrunk, points, distances_m / METRES_A_DEGREE))
 
     def overlaps(self, box: Box) -> bool:
         """Return whether it has ground in a box of west, south, east and north."""
-        near = (half for half in halves(box) if half[1] <= self._box[3] and half[3] >= self._box[1])
-        return any(overlap(half, self._box) and self.outline.intersects(shapely.box(*half)) for half in near)
+        near = (half for half in halves(box) if half[1] <= self.box[3] and half[3] >= self.box[1])
+        return any(overlap(half, self.box) and self.outline.intersects(shapely.box(*half)) for half in near)
 
     def may_hold(self, sound: Location | Incident) -> bool:
         """Return whether a sound may be in it. One whose place on the Earth is not known may be in any."""

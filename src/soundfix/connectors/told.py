@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from soundfix.connectors.alert import Area
+from soundfix.model.arrays import Ints
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
 from soundfix.site.feed.incidents import Incident
@@ -161,6 +162,11 @@ def page_of(name: str) -> int:
     return number_of(name) // _PAGE_CURSORS
 
 
+def pages_of(incidents: Ints) -> set[int]:
+    """Return the same for many incidents, given by number. The number 0 stands for none."""
+    return set((incidents[incidents > 0] // _PAGE_CURSORS).tolist())
+
+
 class Records(dict[str, Told]):
     """Those of one tool's that are in memory, by incident. Whoever adds or changes one calls `touch`.
 
@@ -187,6 +193,10 @@ class Records(dict[str, Told]):
     def lacking(self, pages: Iterable[int]) -> list[int]:
         """Return those of these pages that may be stored, and are not in memory."""
         return sorted({page for page in pages if page <= self._last_stored and page not in self._names})
+
+    def numbers_on(self, pages: Iterable[int]) -> list[int]:
+        """Return the numbers of the incidents that have a record on these pages."""
+        return [number_of(name) for page in pages for name in self._names.get(page, ())]
 
     def add_page(self, page: int, data: bytes | None) -> list[str]:
         """Take a page that was lacking, or None if it was never stored. Return its incidents."""

@@ -10,13 +10,23 @@ from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.packed import packing, rendering
+from soundfix.site.feed.packed.lines import warm_up_reading
 from soundfix.site.health.reachability import Reachability
 
 ENTRY_POINTS = {
     entry.__name__: entry
-    for entry in (stream.advance, sweep.sweep, again._fit, batch._describe, stream.read_again)
+    for entry in (
+        stream.advance,
+        sweep.sweep,
+        again._fit,
+        batch._describe,
+        stream.read_again,
+        packing._pack,
+        rendering.render,
+    )
 }
-"""The locator's compiled functions, with the slowest to compile first."""
+"""The core's large compiled functions, with the slowest to compile first."""
 
 
 def warm_up() -> None:
@@ -29,6 +39,8 @@ def warm_up() -> None:
     )
     ClockIndex(calibration.clocks).read(reports)
     Signs().read(reports)
+    packing.warm_up_packing()
+    warm_up_reading()
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))

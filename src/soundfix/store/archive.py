@@ -7,7 +7,7 @@ reading last night. A read is complete or it raises, whichever segments the node
 import bisect
 import itertools
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,6 +18,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import recast
+from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.storage.history import showing
 from soundfix.site.storage.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
@@ -25,7 +26,7 @@ from soundfix.store.copies import COPY
 from soundfix.store.database import Database, as_json
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.mirrors import ESSENTIALS, check_mirror
-from soundfix.store.records import DeviceHints, Entry
+from soundfix.store.records import DeviceHints
 from soundfix.store.retention import HORIZON_KEY, KEPT_PREFIX, Horizon, decode_horizon
 from soundfix.store.segments import reports as report_blocks
 from soundfix.store.segments.directory import END, Column, Directory
@@ -39,7 +40,8 @@ from soundfix.store.state import PAGE_PREFIX, STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
-_CACHED_LINE_CHUNKS = 32  # 5 MB: a few minutes of an 800-array site at its peak
+_CACHED_LINE_CHUNKS = 128  # 5 MB: a few minutes of an 800-array site at its peak
+_CHUNKS_AT_ONCE = 32  # Looking blocks up costs as much as unpacking a few, so it is done for many together.
 
 _NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
@@ -68,7 +70,10 @@ class Archive(Database):
     def __init__(self, path: Path, patience_s: float = math.inf, segments_of: Path | None = None) -> None:
         super().__init__(path)
         self.blocks = BlockReader(self, SegmentFiles(segments_of or path, patience_s))
-        self._lines: LRUCache[int, dict[int, Entry]] = LRUCache(_CACHED_LINE_CHUNKS)
+        self._lines: LRUCache[int, dict[int, PackedLines]] = LRUCache(_CACHED_LINE_CHUNKS)
+        """By chunk, and by the cursor of its first line: each block that has been read."""
+        self._array_names: list[str] = []
+        self._names_row = 0
         self._unpacked: dict[tuple[str, ...], tuple[int, Tables]] = {}
         self._last_epoch = _NO_EPOCH
         self._may_be_frozen = True
@@ -286,38 +291,53 @@ class Archive(Database):
             old = frozen.numbers("lines", before)[-1:] if (frozen := self.frozen()) else ()
             return max([last_before(self.blocks, before), *old])
 
-    def lines_before(self, cursor: int) -> list[Entry]:
+    def lines_before(self, cursor: int) -> PackedLines:
         """Return the last lines before a cursor, in order: at most a chunk, and none only at the start."""
         last = self.last_cursor(cursor)
-        entries = self._lines_near(np.arange(last - last % CHUNK_LINES, last + 1))
-        return [entries[each] for each in sorted(entries) if each <= last]
+        blocks = self._read_lines(np.arange(last - last % CHUNK_LINES, last + 1))
+        return PackedLines.join(
+            [blocks[first][: last + 1 - first] for first in sorted(blocks) if first <= last]
+        )
 
-    def entries(self, cursors: Iterable[int]) -> dict[int, Entry]:
-        """Return the lines with these cursors, which must all have been stored."""
-        found, lacking = {}, []
-        for chunk, group in itertools.groupby(sorted(cursors), lambda cursor: cursor // CHUNK_LINES):
-            known = self._lines.get(chunk, {})
-            for cursor in group:
-                if cursor in known:
-                    found[cursor] = known[cursor]
-                else:
-                    lacking.append(cursor)
-        for start in range(0, len(lacking), CHUNK_LINES):
-            read = self._lines_near(np.array(wanted := lacking[start : start + CHUNK_LINES]))
-            if missing := set(wanted).difference(read):
-                raise ArchiveDamaged(f"line {min(missing)} is missing")
-            found |= {cursor: read[cursor] for cursor in wanted}
-        return found
+    def lines(self, cursors: Ints | Sequence[int]) -> PackedLines:
+        """Return the lines with these cursors, in the same order. They must all have been stored."""
+        wanted = left = np.unique(np.asarray(cursors, np.int64))
+        parts = []
+        while len(left):
+            if (lines := self._lines_from(cursor := int(left[0]))) is None:
+                self._read_lines(left[: left.searchsorted(cursor + _CHUNKS_AT_ONCE * CHUNK_LINES)])
+                if (lines := self._lines_from(cursor)) is None:
+                    raise ArchiveDamaged(f"line {cursor} is missing")
+            count = left.searchsorted(cursor + len(lines))
+            parts.append(lines.take(left[:count] - cursor))
+            left = left[count:]
+        return PackedLines.join(parts).take(wanted.searchsorted(cursors))
 
-    def _lines_near(self, cursors: Ints) -> dict[int, Entry]:
-        """Return by cursor all the lines of the blocks that have any of these, and remember them."""
-        found: dict[int, Entry] = {}
+    def array_names(self) -> Sequence[str]:
+        """Return the roster's names of arrays, by which lines are written out. Only new ones are read."""
+        sql = "SELECT rowid, block FROM names NOT INDEXED WHERE rowid > ? ORDER BY rowid"
+        for row, block in self.select(sql, self._names_row):
+            if row != self._names_row + 1:
+                raise ArchiveDamaged("some names of arrays are missing")
+            self._array_names += unseal(block, tuple[list[str], list[str]])[0]
+            self._names_row = row
+        return self._array_names
+
+    def _lines_from(self, cursor: int) -> PackedLines | None:
+        """Return a line and the rest of its block, if that is remembered."""
+        for first, lines in self._lines.get(cursor // CHUNK_LINES, {}).items():
+            if first <= cursor < first + len(lines):
+                return lines[cursor - first :]
+        return None
+
+    def _read_lines(self, cursors: Ints) -> dict[int, PackedLines]:
+        """Return by their first cursors the blocks that have any of these lines, and remember them."""
         with self.snapshot():
             old = frozen.lines(cursors) if (frozen := self.frozen()) else ()
-            for first, lines in itertools.chain(old, read_lines(self.blocks, cursors)):
-                found |= (own := dict(enumerate(lines, first)))
-                self._lines.setdefault(first // CHUNK_LINES, {}).update(own)
-        return found
+            blocks = dict(itertools.chain(old, read_lines(self.blocks, cursors)))
+        for first, lines in blocks.items():
+            self._lines.setdefault(first // CHUNK_LINES, {})[first] = lines
+        return blocks
 
     def epoch(self, number: int) -> StoredEpoch | None:
         """Return an epoch that has come into force, or was passed over. The caller must not change it."""

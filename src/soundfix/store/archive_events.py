@@ -12,8 +12,9 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.ids import number_of
-from soundfix.model.location import Location, Position
+from soundfix.model.location import Position
 from soundfix.site.feed.incidents import Incident, as_retracted, summarise
+from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.storage.history import Revision
 from soundfix.store.archive import Archive
 from soundfix.store.atlas import Atlas, atlas_of
@@ -26,20 +27,19 @@ from soundfix.store.event_index import (
     rows_of_incidents,
     standing,
 )
+from soundfix.store.feed.stretch import Stretch, unpack
 from soundfix.store.queries import Line, StoredIncident
-from soundfix.store.records import Entry, decode_outline, decode_report_ids
 from soundfix.store.segments.lines import LINE, kind_code, to_microseconds
 
 
-def as_revision(entry: Entry) -> Revision:
-    """Return a stored line as the core keeps it, without the names of its reports."""
-    return Revision(decode_outline(entry.json), decode_report_ids(entry.report_ids))
+def as_revisions(lines: PackedLines) -> list[Revision]:
+    """Return stored lines as the core keeps them, without the names of their reports."""
+    return list(map(Revision, lines.locations(), lines.report_id_lists()))
 
 
 def lines_at(archive: Archive, cursors: Sequence[int]) -> list[Line]:
     """Return the lines with these cursors, in the same order."""
-    entries = archive.entries(cursors)
-    return [Line.of(cursor, entries[cursor].json) for cursor in cursors]
+    return unpack(archive.lines(cursors), archive.array_names())
 
 
 def revisions_of(archive: Archive, events: Iterable[str]) -> dict[str, list[Line]]:
@@ -50,27 +50,20 @@ def revisions_of(archive: Archive, events: Iterable[str]) -> dict[str, list[Line
     return found
 
 
-def lines_between(archive: Archive, after: int, last: int) -> list[Line]:
-    """Return the lines with after < cursor <= last, each with its event's earlier revisions."""
-    lines = lines_at(archive, range(after + 1, last + 1))
-    revised = revisions_of(archive, {line.location.event for line in lines if line.location.revision > 1})
-    return [
-        msgspec.structs.replace(line, earlier=_before(revised.get(line.location.event, []), line.cursor))
-        for line in lines
-    ]
-
-
-def _before(revisions: list[Line], cursor: int) -> tuple[Location, ...]:
-    return tuple(line.location for line in revisions if line.cursor < cursor)
+def lines_between(archive: Archive, after: int, last: int) -> Stretch:
+    """Return the lines with after < cursor <= last. Nothing more is read from the archive for them."""
+    lines = archive.lines(np.arange(after, last) + 1)
+    events = lines.heads["event"]
+    earlier = rows_of_events(archive, events[events <= after], after)["cursor"]
+    revisions = PackedLines.join([archive.lines(np.sort(earlier)), lines])
+    return Stretch(lines, lambda _: revisions, archive.array_names())
 
 
 def revisions_between(archive: Archive, since_s: float, until_s: float) -> list[Revision]:
     """Return the newest revision of each event in the range, retracted too, in the feed's order."""
     with archive.snapshot():
         rows = join(list(TimeWalk(archive, to_microseconds(since_s), to_microseconds(until_s))), LINE)
-        cursors = sorted(standing(archive, rows)["cursor"].tolist())
-        entries = archive.entries(cursors)
-    return [as_revision(entries[cursor]) for cursor in cursors]
+        return as_revisions(archive.lines(np.sort(standing(archive, rows)["cursor"])))
 
 
 def restate(archive: Archive, line: Line) -> Line:

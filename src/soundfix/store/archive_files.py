@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from soundfix.model.errors import InputError
+from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive, damaged_segments
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
@@ -153,8 +154,8 @@ def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = (), patie
         last = max(then.next_report_id - 1, later.horizon().report_id), then.next_report_id
         own, other = ledger.reports.by_id(*last), later.reports_by_id(*last)
         own_lines, other_lines = (each.lines_before(then.cursor + 1) for each in (earlier, later))
-        own_lines += [line.entry for line in ledger.take_changes().lines]
-        lines = [[line.json for line in each[-1:]] for each in (own_lines, other_lines)]
+        own_lines = PackedLines.join([own_lines, ledger.take_changes().lines])
+        lines = own_lines[-1:].json(ledger.roster.arrays.names), other_lines[-1:].json(later.array_names())
         identity = ["boot", "seq", "received_s"]
         return (own[identity].tolist(), lines[0]) == (other[identity].tolist(), lines[1]) and all(
             settings.get(key) == setting or settings.get(key, Setting(key)).version > setting.version

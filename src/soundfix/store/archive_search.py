@@ -115,9 +115,11 @@ class _Search:
             lines = rows_of_events(self._archive, rows["event"])
             then = set(newest(lines.compress(lines["cursor"] <= self._cursor))["cursor"].tolist())
             now = {row.event: row for row in _listed(self._sifted(newest(lines)))}
-            for row in _listed(rows):
-                if row.cursor in then and row.event in now and (line := self._matching(now[row.event])):
-                    yield row, line
+            found = [row for row in _listed(rows) if row.cursor in then and row.event in now]
+            stored = lines_at(self._archive, [now[row.event].cursor for row in found])
+            yield from (
+                (row, line) for row, line in zip(found, map(self._matching, stored), strict=True) if line
+            )
 
     def incidents(self) -> Iterator[tuple[_Row, int]]:
         """Yield each incident with the first of its events that matched at the first page."""
@@ -128,9 +130,7 @@ class _Search:
                 events = self._sifted(newest(rows_of_incidents(self._archive, new, self._cursor)))
                 for row in _listed(in_order_of_time(events, self._query.newest_first)):
                     members[row.incident].append(row)
-                for incident in new:
-                    inside = (row for row in members[incident] if not self._sieve or self._matching(row))
-                    firsts[incident] = next(inside, None)
+                firsts |= dict.fromkeys(new) | self._first_matching([members[each] for each in new])
             yield from ((row, row.incident) for row in _listed(rows) if row == firsts[row.incident])
 
     def members(self) -> tuple[Table, str | None]:
@@ -158,6 +158,16 @@ class _Search:
     def _page_after(self, row: _Row) -> str:
         return f"{row.time_us}_{row.event}_{self._cursor}"
 
+    def _first_matching(self, incidents: list[list[_Row]]) -> dict[int, _Row]:
+        """Return by incident the first of its sifted lines that matches, if any does."""
+        firsts, lists = {}, [iter(rows) for rows in incidents]
+        while tried := {row: rest for rest in lists for row in itertools.islice(rest, 1)}:
+            stored = lines_at(self._archive, [row.cursor for row in tried]) if self._sieve else []
+            outside = {line.cursor for line in stored if not self._matching(line)}
+            firsts.update({row.incident: row for row in tried if row.cursor not in outside})
+            lists = [rest for row, rest in tried.items() if row.cursor in outside]
+        return firsts
+
     def _slices(self) -> Iterator[Table]:
         size = _LINES_AN_ITEM * (self._query.limit + 1)
         for rows in self.walk():
@@ -184,9 +194,9 @@ class _Search:
         rows = rows.compress(kept)
         return rows.compress(self._sieve.may_hold(rows, rows))
 
-    def _matching(self, row: _Row) -> Line | None:
+    def _matching(self, stored: Line) -> Line | None:
         """Return a sifted line restated, unless it is then outside the box."""
-        line, query = self._atlas.restate(*lines_at(self._archive, [row.cursor])), self._query
+        line, query = self._atlas.restate(stored), self._query
         at = line.location
         if self._sieve is None:
             is_inside = True

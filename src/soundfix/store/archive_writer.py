@@ -203,8 +203,7 @@ class ArchiveWriter:
         if changes.hints:
             execute("INSERT INTO hints VALUES (?)", [seal(changes.hints)])
         if changes.lines:
-            index = index_rows(changes.lines[0].cursor, [line.location for line in changes.lines])
-            add_lines(self._blocks, [line.entry for line in changes.lines], index)
+            add_lines(self._blocks, changes.lines, index_rows(changes.lines))
         for epoch, is_key_frame, block in changes.calibrations:
             execute("INSERT INTO epochs VALUES (?, ?, NULL, x'')", [epoch, is_key_frame])
             add_epoch(self._blocks, epoch, block, changes.state.active_s)

@@ -15,11 +15,11 @@ from cachetools import LRUCache
 from soundfix.model.location import Location
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage, has_moved
+from soundfix.site.feed.packed.packing import decode_location
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import unseal
 from soundfix.store.fix_sets import TIES, KeptSet
 from soundfix.store.queries import Line
-from soundfix.store.records import decode_location
 from soundfix.store.state import Setting
 
 _TABLES = ("placements", "regions")
@@ -84,7 +84,7 @@ class Atlas:
         whole = decode_location(line.json)
         if (restated := passage.restate(whole, self._heard_by(whole))) is whole:
             return line
-        return Line.of(line.cursor, msgspec.json.encode(restated))
+        return Line.of(line.cursor, restated)
 
     def is_lost(self, epoch: int) -> bool:
         """If an epoch was lost to damage, the one before it may have had other ties.

@@ -12,7 +12,7 @@ from soundfix.model.report import REPORT
 from soundfix.site.backfill.past_calibration import LATER_S
 from soundfix.site.epochs.restating import EpochPlacements, Passage
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import as_revision
+from soundfix.store.archive_events import as_revisions
 from soundfix.store.atlas import atlas_of
 from soundfix.store.blocks import join
 from soundfix.store.event_index import incidents_near, newest, rows_of_incidents
@@ -83,8 +83,8 @@ def _evidence(archive: Archive, marked: Sequence[str], since_s: float) -> tuple[
             map(number_of, holders(archive, make_id("e", event))) if is_retracted else [incident]
         )
     rows, ids, epochs, times_s = rows_of_incidents(archive, incidents - {0}), set(), set(), set()
-    for entry in archive.entries(rows["cursor"][rows["published_s"] >= since_s].tolist()).values():
-        line = (revision := as_revision(entry)).location
+    for revision in as_revisions(archive.lines(rows["cursor"][rows["published_s"] >= since_s])):
+        line = revision.location
         ids.update(revision.report_ids)
         epochs.add(line.solved_epoch or line.epoch)
         times_s.add(line.time or 0.0)

@@ -9,12 +9,14 @@ Whether a record counts is decided here and nowhere else. Invariants:
 """
 
 import copy
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS
+from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.store.archive import Archive
+from soundfix.store.feed.ledger import FeedLedger
 from soundfix.store.recent import RecentCopies
 from soundfix.store.records import (
     CALIBRATOR,
@@ -30,10 +32,7 @@ from soundfix.store.records import (
     Reports,
     Resign,
     SeatName,
-    Step,
     decode_entry,
-    decode_outline,
-    decode_step,
     format_of,
     needs_guard,
 )
@@ -42,7 +41,6 @@ from soundfix.store.settings import counter_of
 from soundfix.store.state import (
     NOBODY,
     Changes,
-    Committed,
     Seat,
     Setting,
     fingerprint,
@@ -56,7 +54,7 @@ class Outcome(ReportsOutcome):
 
     taken: bool = True
     """False if it was void."""
-    lines: list[Committed] = field(default_factory=list)
+    lines: PackedLines = NO_LINES
     regions: list[RegionState] | None = None
     replaced: Setting | None = None
 
@@ -68,6 +66,7 @@ class Ledger:
         self.state = archive.state()
         self.roster = archive.roster()
         self.settings = archive.settings()
+        self.feed = FeedLedger(archive, self.state)
         self._max_arrays = max_arrays
         self._changes = Changes()
         self.applier = ReportsApplier(archive, self.state, self.roster, self.settings, self._store)
@@ -124,6 +123,7 @@ class Ledger:
     def take_changes(self) -> Changes:
         """Return everything since the last call."""
         changes, self._changes = self._changes, Changes()
+        self.feed.give_changes(changes)
         changes.state = copy.copy(self.state)
         changes.state.seats = {name: copy.copy(seat) for name, seat in self.state.seats.items()}
         self.applier.take_changes(changes)
@@ -145,7 +145,7 @@ class Ledger:
     def _beat(self, beat: PlainBeat) -> bool:
         state = self.state
         if not state.cursor_base:
-            state.cursor_base = state.cursor = beat.cursor_base
+            self.feed.found(beat.cursor_base)
         for name, term in beat.holds.items():
             if state.seats[name].term == term:
                 state.seats[name].pulse += 1
@@ -176,34 +176,8 @@ class Ledger:
     def _add_steps(self, feed: Feed) -> Outcome:
         if not self._pass_fence(LEADER, feed):
             return Outcome(taken=False)
-        outcome = Outcome()
-        outcome.taken = all(self._add_step(decode_step(step), outcome) for step in feed.steps)
-        if not outcome.taken:
-            # The leader has lost track of the feed. A new term starts again from what is committed.
-            self.state.seats[LEADER].origin = NOBODY
-        self._changes.lines += outcome.lines
-        return outcome
-
-    def _add_step(self, step: Step, outcome: Outcome) -> bool:
-        state = self.state
-        lines = [
-            Committed(cursor, entry, decode_outline(entry.json))
-            for cursor, entry in enumerate(step.entries, state.cursor + 1)
-        ]
-        in_order = state.epoch <= step.epoch <= state.stored_epoch and step.published_s >= state.published_s
-        if not in_order or any(line.location.cursor != str(line.cursor) for line in lines):
-            return False
-        if step.epoch > state.epoch:
-            self._changes.in_force.append((state.epoch, step.epoch, step.published_s))
-        state.epoch, state.published_s = step.epoch, step.published_s
-        state.cursor += len(lines)
-        outcome.lines += lines
-        if step.regions is not None:
-            state.regions = outcome.regions = step.regions
-        if step.checkpoint is not None:
-            whole = state.seats[LEADER].gather(step.checkpoint, not step.checkpoint_continues)
-            state.checkpoint = whole or state.checkpoint
-        return True
+        added = self.feed.add_leaders(feed.steps)
+        return Outcome(added.in_order, lines=added.lines, regions=added.regions)
 
     def _add_part(self, part: CalibrationPart) -> bool:
         if not self._pass_fence(CALIBRATOR, part):

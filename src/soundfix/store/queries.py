@@ -8,7 +8,6 @@ import msgspec
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, Position, RegionState
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.records import REPORTS_FIELD, cut_at_reports, decode_location
 
 MAX_PAGE = 1000
 
@@ -35,18 +34,10 @@ class Line(msgspec.Struct, frozen=True, gc=False):
     """`json` without its `reports`."""
 
     @classmethod
-    def of(
-        cls, cursor: int, stored: bytes, outline: Location | None = None, earlier: tuple[Location, ...] = ()
-    ) -> "Line":
-        """Return a stored line. `outline` is its `decode_outline`, if the caller has that."""
-        before, reports, after = cut_at_reports(stored)
-        location = outline or decode_location(before + after)
-        if reports and location.heard_by is None:
-            # Releases up to 0.3.0 stored no count.
-            heard_by = len(msgspec.json.decode(reports.removeprefix(REPORTS_FIELD)))
-            before += b',"heard_by":%d' % heard_by
-            stored, location = before + reports + after, msgspec.structs.replace(location, heard_by=heard_by)
-        return cls(cursor, stored, location, earlier, before + after)
+    def of(cls, cursor: int, whole: Location) -> "Line":
+        """Return the line with these fields, `reports` among them."""
+        outline = msgspec.structs.replace(whole, reports=None)
+        return cls(cursor, msgspec.json.encode(whole), outline, (), msgspec.json.encode(outline))
 
     def json_for(self, role: str) -> bytes:
         """Return what a token of this role is shown."""

@@ -5,19 +5,16 @@ stale copy: reports their own identity, a claim the seat as it was seen, a seat 
 their term and sequence, and a setting the version that it replaces.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Literal, get_args
 
 import msgspec
 
-from soundfix.model.location import Location, RegionState
-from soundfix.site.storage.history import Batch
 from soundfix.store.versions import FORMAT, check_format
 
 # etcd refuses a request of over 1.5 MiB, and one long record delays all that queue behind it.
 PART_BYTES = 256 * 1024
 _LONG_LIST = 0xDC  # In MessagePack, this byte and two of length open a list of 16 items or more.
-REPORTS_FIELD = b',"reports":'
 
 SeatName = Literal["leader", "calibrator"]
 LEADER: SeatName = "leader"
@@ -191,27 +188,8 @@ class Resign(_Record, tag=4):
     term: int
 
 
-class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A line of the feed as it is published, and the ids of its reports."""
-
-    json: bytes
-    report_ids: msgspec.Raw
-
-
-class Step(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A `Batch` of the core's, or a piece of a large one."""
-
-    epoch: int
-    published_s: float
-    entries: list[Entry]
-    regions: list[RegionState] | None
-    checkpoint: bytes | None
-    checkpoint_continues: bool = False
-    """Whether the next step has more of it."""
-
-
 class Feed(_Record, tag=5):
-    """The leader's next steps, each a `Step` in MessagePack."""
+    """The leader's next steps, each a `feed.steps.Step` in MessagePack."""
 
     term: int
     sequence: int
@@ -266,11 +244,7 @@ Record = (
 _KINDS: dict[int, type[Record]] = {kind.__struct_config__.tag: kind for kind in get_args(Record)}
 
 _encode = msgspec.msgpack.Encoder().encode
-_encode_json = msgspec.json.Encoder().encode
 _decode_entry = msgspec.msgpack.Decoder(list[Record]).decode
-decode_step = msgspec.msgpack.Decoder(Step).decode
-decode_location = msgspec.json.Decoder(Location).decode
-decode_report_ids = msgspec.msgpack.Decoder(list[int]).decode
 
 
 def encode_record(record: Record) -> bytes:
@@ -302,49 +276,3 @@ def decode_entry(entry: bytes) -> list[Record]:
     """Return an entry's records."""
     check_format(format_of(entry), "an entry of the log")
     return _decode_entry(memoryview(entry)[1:])
-
-
-def cut_at_reports(line: bytes) -> tuple[bytes, bytes, bytes]:
-    """Return what comes before a line's `reports`, that field with its leading comma, and what follows."""
-    # No string can hold these quotes bare, and no list follows this one.
-    if (start := line.find(REPORTS_FIELD)) < 0:
-        return line, b"", b""
-    stop = line.rindex(b"]") + 1
-    return line[:start], line[start:stop], line[stop:]
-
-
-def decode_outline(line: bytes) -> Location:
-    """Return a line without its `reports`, which would be most of its memory and of its decoding."""
-    before, _, after = cut_at_reports(line)
-    return decode_location(before + after)
-
-
-def encode_steps(batch: Batch) -> Iterator[bytes]:
-    """Yield a batch in steps of about PART_BYTES. Regions and checkpoint take effect with the last.
-
-    Raises `msgspec.ValidationError` for what no node could read back, such as NaN in a line. In the log,
-    that would stop every node for good.
-    """
-    for step in _split(batch):
-        encoded = _encode(step)
-        for entry in decode_step(encoded).entries:
-            decode_location(entry.json)
-        yield encoded
-
-
-def _split(batch: Batch) -> Iterator[Step]:
-    entries: list[Entry] = []
-    size = 0
-    for revision in batch.revisions:
-        if size >= PART_BYTES:
-            yield Step(batch.epoch, batch.published_s, entries, None, None)
-            entries, size = [], 0
-        entry = Entry(_encode_json(revision.location), msgspec.Raw(_encode(revision.report_ids)))
-        entries.append(entry)
-        size += len(entry.json) + len(entry.report_ids)
-    checkpoint = batch.checkpoint
-    while checkpoint and size + len(checkpoint) > PART_BYTES:
-        room = max(PART_BYTES - size, 0)
-        yield Step(batch.epoch, batch.published_s, entries, None, checkpoint[:room], True)
-        entries, size, checkpoint = [], 0, checkpoint[room:]
-    yield Step(batch.epoch, batch.published_s, entries, batch.regions, checkpoint)

@@ -23,17 +23,17 @@ import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.report import REPORT
+from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.withdrawals import is_reserve
 from soundfix.store.archive import Archive, unpack_copies_block
 from soundfix.store.archive_files import keeping_segments, ledger_after
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.blocks import ArchiveDamaged, join, unseal
+from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.copies import COPY, succeeding
 from soundfix.store.damaged import DamagedArchive, read_if_sound
 from soundfix.store.database import Database
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import Entry as LogEntry
-from soundfix.store.records import Entry, decode_outline
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
 from soundfix.store.segments.epochs import add_epoch, read_epochs
 from soundfix.store.segments.lines import (
@@ -42,6 +42,7 @@ from soundfix.store.segments.lines import (
     read_index,
     unlist,
     unpack_index,
+    unpack_json_lines,
     unpack_lines,
 )
 from soundfix.store.segments.reader import Segment
@@ -187,18 +188,18 @@ def _copy_lines(source: DamagedArchive, writer: ArchiveWriter, state: State, los
     pass_over(cursor, state.cursor)
     lost.lines, state.lost_lines = sum(stop - start for start, stop in holes), [*state.lost_lines, *holes]
     outdated = _Outdated(source, state.lost_lines)
-    for first, lines in _sound_lines(source):
-        index = index_rows(first, [decode_outline(line.json) for line in lines])
+    for _, lines in _sound_lines(source):
+        index = index_rows(lines)
         unlist(index, outdated.among(index))
         with writer.transaction() as blocks:
             add_lines(blocks, lines, index)
         writer.seal_all()
 
 
-def _sound_lines(source: DamagedArchive) -> Iterator[tuple[int, list[Entry]]]:
+def _sound_lines(source: DamagedArchive) -> Iterator[tuple[int, PackedLines]]:
     for *_, block in filter(None, source.rows("lines", "first")):
-        lines = unseal(block, list[Entry])
-        yield int(decode_outline(lines[0].json).cursor), lines
+        lines = unpack_json_lines(block)
+        yield int(lines.heads["cursor"][0]), lines
     for unit, block in source.sound_blocks(Series.LINES, Role.ROWS):
         yield unit.first, unpack_lines(block)
 

@@ -7,10 +7,11 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.location import Location, RegionState
+from soundfix.model.location import RegionState
 from soundfix.model.tables import extended
+from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.storage.history import Head
-from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, Entry, SeatName
+from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, SeatName
 
 NOBODY = 0
 PAGE_PREFIX = "value/told/"
@@ -135,14 +136,6 @@ class Setting(msgspec.Struct, frozen=True):
     value: bytes | None = None
 
 
-class Committed(msgspec.Struct, frozen=True, gc=False):
-    """A line of the feed, both as it is stored and in outline."""
-
-    cursor: int
-    entry: Entry
-    location: Location
-
-
 @dataclass(slots=True)
 class Changes:
     """Everything between two positions of the log. The archive stores it whole or not at all."""
@@ -161,7 +154,7 @@ class Changes:
     """Those that have changed, and perhaps others."""
     hint_blocks_kept: int | None = None
     """If given, only so many of the blocks of hints before this one are still needed."""
-    lines: list[Committed] = field(default_factory=list)
+    lines: PackedLines = NO_LINES
     calibrations: list[tuple[int, bool, bytes]] = field(default_factory=list)
     """Epoch, whether it is a key frame, and block."""
     in_force: list[tuple[int, int, float]] = field(default_factory=list)

@@ -17,7 +17,6 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_events import revisions_between, revisions_of
 from soundfix.store.event_index import incidents_near, newest, rows_of_incidents
 from soundfix.store.queries import Line
-from soundfix.store.records import decode_report_ids
 from soundfix.store.segments.directory import Column
 
 _SAME_SOUND_S = 2.0  # two solutions from the same reports differ by less
@@ -72,8 +71,7 @@ def holders(archive: Archive, event: str) -> Iterator[str]:
     elif newest.status != "retracted":
         yield from filter(None, [newest.incident])
     elif newest.time is not None:
-        entries = archive.entries([line.cursor for line in lines]).values()
-        own = {number for entry in entries for number in decode_report_ids(entry.report_ids)}
+        own = set(archive.lines([line.cursor for line in lines]).report_ids()[1].tolist())
         for other in revisions_between(archive, newest.time - _SAME_SOUND_S, newest.time + _SAME_SOUND_S):
             shared = len(own.intersection(other.report_ids))
             is_same = 2 * shared > min(len(own), len(other.report_ids))

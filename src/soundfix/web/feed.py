@@ -13,7 +13,7 @@ from soundfix.model.errors import InputError
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
-from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_event
+from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
 
 MAX_STREAMS = 5000
@@ -130,10 +130,10 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
     hub.check_tokens()
     if stream.ended:
         return
-    stream.cursor = lines[-1].cursor if lines else service.cursor
+    stream.cursor = lines.last_cursor if lines else service.cursor
     hub.tell_regions(stream)
-    shortlist, now_s = hub.shortlists.of(lines, stream.wanted), asyncio.get_running_loop().time()
-    events = b"".join(location_event(line, stream.role) for line in shortlist if index.passed_by(line))
+    rows, now_s = index.shares(lines).get(stream.wanted), asyncio.get_running_loop().time()
+    events = b"".join(location_events(lines, rows, stream.role)) if rows else b""
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
         stream.write(events or stream.framing.keepalive(stream.cursor), now_s)
 

@@ -15,10 +15,10 @@ import msgspec
 
 from soundfix.cluster.service import Service
 from soundfix.model.location import RegionState
-from soundfix.store.queries import Line
+from soundfix.store.feed.stretch import Stretch
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import Role
-from soundfix.web.filters import FeedFilter, FilterIndex, Shortlists
+from soundfix.web.filters import FeedFilter, FilterIndex
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
@@ -76,9 +76,12 @@ class Stream:
             self.wrote_s = now_s
 
 
-def location_event(line: Line, role: Role) -> bytes:
-    """Return a line as an unnamed event."""
-    return b"id: %d\ndata: %b\n\n" % (line.cursor, line.json_for(role))
+def location_events(stretch: Stretch, rows: list[int], role: Role) -> list[bytes]:
+    """Return the lines in some rows of a stretch, each as an unnamed event."""
+    cursors = stretch.lines.heads["cursor"][rows].tolist()
+    return [
+        b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, stretch.json_for(role, rows), strict=True)
+    ]
 
 
 def region_events(before: dict[str, RegionState], after: dict[str, RegionState]) -> bytes:
@@ -109,7 +112,6 @@ class Hub:
         self.streams: set[Stream] = set()
         self.joined = asyncio.Event()
         """Set by whoever adds a stream."""
-        self.shortlists = Shortlists()
         self.turns = asyncio.Semaphore(_CATCHING_UP_AT_ONCE)
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
@@ -118,11 +120,24 @@ class Hub:
         self._marks_revision = service.marks.revision
         self.regions(service.regions)
 
-    def lines(self, lines: Sequence[Line]) -> None:
-        """Send the next lines. Those that were committed together share a write."""
+    def lines(self, lines: Stretch) -> None:
+        """Send the next lines. Each is written out once for each role that wants it, and for no other."""
         self.check_tokens()
-        for start in range(0, len(lines) if self._live else 0, BATCH_LINES):
-            self._send(lines[start : start + BATCH_LINES])
+        shares = self._index.shares(lines)
+        wanted_rows = defaultdict[Role, set[int]](set)
+        for wanted, rows in shares.items():
+            for role in {stream.role for stream in self._live[wanted]}:
+                wanted_rows[role].update(rows)
+        events = {
+            role: dict(zip(own, location_events(lines, list(own), role), strict=True))
+            for role, own in wanted_rows.items()
+        }
+        first, now_s = lines.last_cursor + 1 - len(lines), self._loop.time()
+        for wanted, rows in shares.items():
+            for start in range(0, len(rows), BATCH_LINES):
+                batch = rows[start : start + BATCH_LINES]
+                last = batch[-1] if start + BATCH_LINES < len(rows) else len(lines) - 1
+                self._send(wanted, batch, events, first + last, now_s)
 
     def regions(self, regions: Sequence[RegionState]) -> None:
         """Send the changes to every stream. One that is catching up hears of them ahead of its lines."""
@@ -212,22 +227,20 @@ class Hub:
             stream.ended = True
             self.release(stream)
 
-    def _send(self, lines: Sequence[Line]) -> None:
-        """Write each live stream's share of the lines in one piece, which like streams have in common."""
-        shares: dict[FeedFilter, list[int]] = defaultdict(list)
-        for row, line in enumerate(lines):
-            for wanted in self._index.passed_by(line):
-                shares[wanted].append(row)
-        events: dict[Role, list[bytes]] = {}
-        now_s, cursor = self._loop.time(), lines[-1].cursor
-        for wanted, rows in shares.items():
-            pieces: dict[Role, bytes] = {}
-            for stream in tuple(self._live[wanted]):
-                if (role := stream.role) not in events:
-                    events[role] = [location_event(line, role) for line in lines]
-                if role not in pieces:
-                    pieces[role] = b"".join([events[role][row] for row in rows])
-                self._offer(stream, pieces[role], cursor, now_s)
+    def _send(
+        self,
+        wanted: FeedFilter,
+        rows: list[int],
+        events: dict[Role, dict[int, bytes]],
+        cursor: int,
+        now_s: float,
+    ) -> None:
+        """Write some rows' events to a filter's live streams in one piece, which like streams share."""
+        pieces: dict[Role, bytes] = {}
+        for stream in tuple(self._live.get(wanted, ())):
+            if (role := stream.role) not in pieces:
+                pieces[role] = b"".join(map(events[role].__getitem__, rows))
+            self._offer(stream, pieces[role], cursor, now_s)
 
     def _offer(self, stream: Stream, events: bytes, cursor: int, now_s: float) -> None:
         stream.write(events, now_s)

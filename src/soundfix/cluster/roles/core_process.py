@@ -34,8 +34,8 @@ from soundfix.site.site import Prepared, Site
 from soundfix.site.speaker import Answer, Call
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.fix_sets import TIES
-from soundfix.store.records import encode_steps
 from soundfix.store.rest import LOOK_S
 
 _TICK_S = 0.01
@@ -109,7 +109,9 @@ class CoreHost:
         self._site.outbox.clear()
         if batch is not None:
             assert self._term is not None
-            replies.append(Decided(self._term, list(encode_steps(batch)), time.monotonic() - started_s))
+            replies.append(
+                Decided(self._term, list(encode_steps(batch, self._roster)), time.monotonic() - started_s)
+            )
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
             parts, next_id, num_held = self._parts, self._site.next_report_id, len(self._parts.whole_from_s)

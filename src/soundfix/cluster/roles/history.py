@@ -21,7 +21,7 @@ from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
 from soundfix.site.storage.history import Head, History, Revision, showing
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import as_revision, revisions_between
+from soundfix.store.archive_events import as_revisions, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.recent import RecentReports
 
@@ -73,11 +73,10 @@ class ArchiveHistory:
         return revisions_between(self._archive, since_s, until_s)
 
     def lines_between(self, after: int, last: int) -> list[Revision]:
-        entries = self._archive.entries(cursors := range(after + 1, last + 1))
-        return [as_revision(entries[cursor]) for cursor in cursors]
+        return as_revisions(self._archive.lines(np.arange(after, last) + 1))
 
     def lines_before(self, cursor: int) -> list[Revision]:
-        return [as_revision(entry) for entry in self._archive.lines_before(cursor)]
+        return as_revisions(self._archive.lines_before(cursor))
 
     def opener(self) -> Callable[[], History]:
         first_id = self.reports.first_id

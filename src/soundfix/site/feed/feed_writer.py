@@ -85,7 +85,8 @@ class FeedWriter:
         if fix is None:
             box_m, box = region_boxes(solved).get(proposal.region, (None, None))
         else:
-            x_m, y_m, z_m = round(fix.x_m, 2), round(fix.y_m, 2), round(fix.z_m, 2)
+            # Adding zero makes 0.0 of -0.0, which a whole number of centimetres cannot hold.
+            x_m, y_m, z_m = round(fix.x_m, 2) + 0.0, round(fix.y_m, 2) + 0.0, round(fix.z_m, 2) + 0.0
             lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
             ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
             if old and old.status == "located":

@@ -3,9 +3,9 @@
 import numpy as np
 
 from soundfix.model.report import REPORT
+from soundfix.site.feed.packed.packing import JsonLine, keep_json
 from soundfix.store.blocks import join, unseal, verify
 from soundfix.store.mirrors import add_mirrors
-from soundfix.store.records import Entry, decode_outline
 from soundfix.store.segments.directory import END
 from soundfix.store.segments.epochs import add_epoch
 from soundfix.store.segments.frozen import FROZEN_TABLES, OLD_CHUNK_REPORTS, Frozen
@@ -54,13 +54,13 @@ class Conversion:
 
     def _move_lines(self) -> bool:
         if cursors := self._frozen.numbers("lines"):
-            start, runs = cursors[-1] - cursors[-1] % CHUNK_INDEX, list[tuple[int, list[Entry]]]()
+            start, runs = cursors[-1] - cursors[-1] % CHUNK_INDEX, list[tuple[int, list[JsonLine]]]()
             for first, block in self._frozen.blocks("lines", start, cursors.stop):
                 if not runs or first != runs[-1][0] + len(runs[-1][1]):
                     runs.append((first, []))
-                runs[-1][1].extend(unseal(block, list[Entry]))
-            for first, lines in runs:
-                index = index_rows(first, [decode_outline(line.json) for line in lines])
+                runs[-1][1].extend(unseal(block, list[JsonLine]))
+            for _, stored in runs:
+                index = index_rows(lines := keep_json(stored))
                 # A salvage took out of `events` those whose newest line was lost.
                 unlist(index, ~np.isin(index["event"], list(self._frozen.last_cursors(index["event"]))))
                 add_lines(self._writer, lines, index)

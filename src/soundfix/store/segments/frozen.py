@@ -20,11 +20,11 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.report import REPORT
-from soundfix.store.blocks import ArchiveDamaged, join, unseal
+from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.database import Database, as_json
 from soundfix.store.mirrors import check_mirror
-from soundfix.store.records import Entry, decode_outline
-from soundfix.store.segments.lines import LINE, code_of, index_rows, kind_code
+from soundfix.store.segments.lines import LINE, code_of, index_rows, kind_code, unpack_json_lines
 from soundfix.store.segments.reader import BlockReader
 from soundfix.store.segments.reports import unpack_reports
 
@@ -90,11 +90,11 @@ class Frozen:
             if ids.start <= chunk * OLD_CHUNK_REPORTS < ids.stop:
                 yield self._report_chunk(chunk)
 
-    def lines(self, cursors: Ints) -> Iterator[tuple[int, list[Entry]]]:
+    def lines(self, cursors: Ints) -> Iterator[tuple[int, PackedLines]]:
         """Yield the first cursor and the lines of each block in the chunks of these cursors."""
         for start in np.unique(cursors - cursors % OLD_CHUNK_LINES).tolist():
             for first, block in self.blocks("lines", start, start + OLD_CHUNK_LINES):
-                yield first, unseal(block, list[Entry])
+                yield first, unpack_json_lines(block)
 
     def rows_of_events(self, events: Ints) -> Table:
         """Return the `LINE` rows of these events."""
@@ -172,9 +172,7 @@ class Frozen:
     def _rows_at(self, cursors: Ints) -> Table:
         def index_of(start: int) -> Table:
             def read() -> Table:
-                blocks = self.lines(np.array([start]))
-                outlines = ((first, [decode_outline(line.json) for line in own]) for first, own in blocks)
-                return join([index_rows(*each) for each in outlines], LINE)
+                return join([index_rows(lines) for _, lines in self.lines(np.array([start]))], LINE)
 
             return self._reader.cached(("frozen lines", start), read)
 

@@ -6,17 +6,18 @@ time, in tiles by ground, so that a search of a small area unpacks little of it.
 
 import functools
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
+import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
-from soundfix.model.location import Location
 from soundfix.model.tables import recast
+from soundfix.site.feed.packed.layout import RETRACTED
+from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.site.feed.packed.packing import JsonLine, keep_json
 from soundfix.store.blocks import join, pack_table, seal, unpack_table, unseal
-from soundfix.store.records import Entry
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,
@@ -70,6 +71,16 @@ BOUNDS = {"frame": Column.FRAME, "x": Column.X, "y": Column.Y, "lat": Column.LAT
 _TILE_LINES = 2048  # A full segment then has 128 tiles.
 _LEAST_TILED = 8 * _TILE_LINES  # A smaller index is read whole in a few milliseconds.
 _KEPT_CODES = 4096
+_STAMPS = {"epoch": "<i8", "published_s": "<f8", "restamped_s": "<i4"}
+"""The fields of a head that `PackedLines.encode` leaves out."""
+
+
+class _Block(msgspec.Struct, array_like=True):
+    first: int
+    stamps: list[bytes]
+    """A column for each of `_STAMPS`."""
+    heads: bytes
+    bodies: bytes
 
 
 def to_microseconds(time_s: float) -> int:
@@ -89,26 +100,21 @@ def kind_code(kind: str | None) -> int:
     return code_of(kind and kind_key(kind))
 
 
-def index_rows(first: int, lines: Sequence[Location]) -> Table:
-    """Return the `LINE` rows of consecutive lines, given the first one's cursor."""
-    rows = [
-        (
-            cursor,
-            number_of(at.event),
-            number_of(at.incident) if at.incident else 0,
-            NO_TIME if at.time is None else to_microseconds(at.time),
-            int(at.published),
-            at.solved_epoch or 0,
-            *(at.x, at.y, at.lat, at.lon, at.ellipse and at.ellipse.semi_major_m),
-            kind_code(at.kind),
-            code_of(at.kind),
-            code_of(at.frame),
-            at.status == "retracted",
-            at.sort is not None,
-        )
-        for cursor, at in enumerate(lines, first)
-    ]
-    return np.array(rows, LINE)
+def index_rows(lines: PackedLines) -> Table:
+    """Return the `LINE` rows of some lines."""
+    (outlines, words), rows = lines.outlines(), np.zeros(len(lines), LINE)
+    for field in ("cursor", "event", "incident"):
+        rows[field] = lines.heads[field]
+    for field in ("solved_epoch", "x", "y", "lat", "lon", "semi_major_m", "is_run"):
+        rows[field] = outlines[field]
+    times_us = np.rint(outlines["time"].clip(-FAR_S, FAR_S) * 1e6)
+    rows["time_us"] = np.where(np.isnan(times_us), NO_TIME, times_us)
+    rows["published_s"] = outlines["published"]
+    rows["kind"] = np.array(list(map(kind_code, words)))[outlines["kind"]]
+    codes = np.array(list(map(code_of, words)))
+    rows["spelling"], rows["frame"] = codes[outlines["kind"]], codes[outlines["frame"]]
+    rows["retracted"] = outlines["status"] == RETRACTED
+    return rows
 
 
 def unlist(index: Table, chosen: Mask) -> None:
@@ -117,9 +123,23 @@ def unlist(index: Table, chosen: Mask) -> None:
         index[field][chosen] = value
 
 
-def unpack_lines(block: bytes) -> list[Entry]:
+def unpack_lines(block: bytes) -> PackedLines:
     """Return a block's lines."""
-    return unseal(block, list[Entry])
+    stored = unseal(block, _Block)
+    lines = PackedLines.decode(stored.heads, stored.bodies, stored.first)
+    for field, column in zip(_STAMPS, stored.stamps, strict=True):
+        lines.heads[field] = np.frombuffer(column, _STAMPS[field])
+    return lines
+
+
+def unpack_json_lines(block: bytes) -> PackedLines:
+    """Return the lines of a block of format 1 or 2."""
+    return keep_json(unseal(block, list[JsonLine]))
+
+
+def _pack_lines(first: int, lines: PackedLines) -> NewBlock:
+    stamps = [lines.heads[field].astype(kind).tobytes() for field, kind in _STAMPS.items()]
+    return NewBlock(Role.ROWS, first, first + len(lines), seal(_Block(first, stamps, *lines.encode())), {})
 
 
 def unpack_index(block: bytes) -> Table:
@@ -127,7 +147,7 @@ def unpack_index(block: bytes) -> Table:
     return _toggle_ids(recast(unpack_table(block), LINE))
 
 
-def add_lines(writer: BlockWriter, lines: Sequence[Entry], index: Table) -> None:
+def add_lines(writer: BlockWriter, lines: PackedLines, index: Table) -> None:
     """Add lines with consecutive cursors, and their `LINE` rows."""
     segments = index["published_s"] // DAY_S + index["cursor"] // SEGMENT_LINES
     for start, stop in runs_of(segments):
@@ -169,8 +189,8 @@ _LINE_CHUNKS = Chunking(
     Series.LINES,
     Role.ROWS,
     CHUNK_LINES,
-    lambda first, lines: NewBlock(Role.ROWS, first, first + len(lines), seal(lines), {}),
-    lambda block, lines: unpack_lines(block) + lines,
+    _pack_lines,
+    lambda block, lines: PackedLines.join([unpack_lines(block), lines]),
 )
 _INDEX_CHUNKS = Chunking(
     Series.LINES,
@@ -207,7 +227,7 @@ def read_index(reader: BlockReader, test: Test) -> Iterator[Table]:
             yield reader.table(segment, unit, unpack_index)
 
 
-def read_lines(reader: BlockReader, cursors: Ints) -> Iterator[tuple[int, list[Entry]]]:
+def read_lines(reader: BlockReader, cursors: Ints) -> Iterator[tuple[int, PackedLines]]:
     """Yield the first cursor and the lines of each block that has any of these cursors, which rise."""
     for directory, read in reader.segments(Series.LINES, lambda each: each.holding(cursors)):
         for unit in directory.chosen(directory.holding(cursors) & directory.of_role(Role.ROWS)):

@@ -1,0 +1,206 @@
+"""Compiled code that reads bodies, and writes the JSON that they stand for.
+
+What it writes for a stored line must never change: see `layout.py`, and the golden lines in the tests.
+"""
+
+import math
+
+import numpy as np
+
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.jit import compiled
+from soundfix.site.feed.packed import layout
+from soundfix.site.feed.packed.integers import (
+    Bytes,
+    get_column,
+    get_signed,
+    get_varint,
+    put_bytes,
+    skip_column,
+)
+from soundfix.site.feed.packed.layout import (
+    DECIMALS,
+    EDGES,
+    FIXED_TEXT,
+    FORMS,
+    LABELS_PIECE,
+    MASKS,
+    MOST_GROWTH_BYTES,
+    NUM_PIECES,
+    SCALES,
+    STATUS_BITS,
+    USUAL_MASK,
+)
+
+LINE_END, MINUS, POINT, ZERO, LETTER_A = b"\n-.0a"
+_PUBLISHED_DECIMALS = 7  # These tell any two of this century's times apart that a float can.
+
+
+@kernel
+def is_spelt(head: Record, bodies: Bytes) -> bool:
+    """Return whether a line's body holds its JSON itself."""
+    return int(bodies[head["start"]]) >> STATUS_BITS == layout.SPELT
+
+
+@kernel
+def written_s(head: Record) -> int:
+    """Return the whole second from which a body counts its times."""
+    return int(math.floor(head["published_s"]) - int(head["restamped_s"]))
+
+
+@kernel
+def skip_ids(head: Record, bodies: Bytes) -> tuple[int, int]:
+    """Return the number of a line's reports, and the place after their ids."""
+    count, at = get_varint(bodies, head["start"] + 1)
+    if count:
+        at = skip_column(bodies, get_signed(bodies, at)[1], count - 1)
+    return count, at
+
+
+@kernel
+def read_pieces(head: Record, bodies: Bytes, values: Ints) -> int:
+    """Return a `PIECED` body's mask, and fill in each piece's number, or the place of its text or labels."""
+    mask, at = get_varint(bodies, skip_ids(head, bodies)[1])
+    mask ^= USUAL_MASK
+    for piece in range(NUM_PIECES):
+        form = FORMS[piece] if mask & MASKS[piece] else layout.NOTHING
+        if form in (layout.NUMBER, layout.TIME):
+            value, at = get_signed(bodies, at)
+            values[piece] = value + (written_s(head) * SCALES[piece] if form == layout.TIME else 0)
+        elif form in (layout.TEXT, layout.LABELS):
+            values[piece] = at
+            size, at = get_varint(bodies, at)
+            at += size
+    return mask
+
+
+@kernel
+def _put_digits(text: Bytes, at: int, value: int, base: int, least: int) -> int:
+    """Write a number that is not negative, in base 10 or 36 and with at least so many digits."""
+    stop = at
+    while value > 0 or stop < at + least:
+        rest = value // 10 if base == 10 else value // 36  # A division by a constant is much quicker.
+        digit = value - rest * base
+        text[stop] = ZERO + digit if digit < 10 else LETTER_A + digit - 10
+        stop, value = stop + 1, rest
+    for step in range((stop - at) // 2):
+        text[at + step], text[stop - 1 - step] = text[stop - 1 - step], text[at + step]
+    return stop
+
+
+@kernel
+def _put_number(text: Bytes, at: int, value: int, decimals: int) -> int:
+    """Write value / 10**decimals. With any decimals, at least one follows the point."""
+    if value < 0:
+        text[at], at, value = MINUS, at + 1, -value
+    while decimals > 1 and value % 10 == 0:
+        value, decimals = value // 10, decimals - 1
+    at = _put_digits(text, at, value, 10, decimals + 1)
+    if decimals == 0:
+        return at
+    for place in range(at, at - decimals, -1):
+        text[place] = text[place - 1]
+    text[at - decimals] = POINT
+    return at + 1
+
+
+@kernel
+def _put_published(text: Bytes, at: int, time_s: float) -> int:
+    """Write a time with the fewest decimals that give the same float back."""
+    whole, decimals, scale = math.floor(time_s), 1, 10
+    while decimals < _PUBLISHED_DECIMALS and whole + round((time_s - whole) * scale) / scale != time_s:
+        decimals, scale = decimals + 1, scale * 10
+    return _put_number(text, at, whole * scale + round((time_s - whole) * scale), decimals)
+
+
+@kernel
+def _put_from_head(text: Bytes, at: int, head: Record, form: int) -> int:
+    if form == layout.PUBLISHED:
+        return _put_published(text, at, head["published_s"])
+    values = head["event"], head["incident"], head["merged_into"], head["epoch"]
+    value = head["cursor"] if form == layout.CURSOR else values[form - layout.EVENT]
+    return _put_digits(text, at, value, 36 if form <= layout.MERGED_INTO else 10, 1)
+
+
+@kernel
+def put_pieces(text: Bytes, at: int, head: Record, bodies: Bytes, values: Ints, whole: bool) -> int:
+    """Write a `PIECED` line. If it is to be `whole`, the byte `LABELS` marks the place for its `reports`."""
+    mask = read_pieces(head, bodies, values)
+    for piece in range(NUM_PIECES):
+        if not mask & MASKS[piece]:
+            continue
+        at, form = put_bytes(text, at, FIXED_TEXT, EDGES[2 * piece], EDGES[2 * piece + 1]), FORMS[piece]
+        if form <= layout.CURSOR:
+            at = _put_from_head(text, at, head, form)
+        elif form in (layout.NUMBER, layout.TIME, layout.COUNT):
+            value = skip_ids(head, bodies)[0] if form == layout.COUNT else values[piece]
+            at = _put_number(text, at, value, DECIMALS[piece])
+        elif form == layout.TEXT:
+            size, start = get_varint(bodies, values[piece])
+            at = put_bytes(text, at, bodies, start, start + size)
+        elif form == layout.LABELS and whole:
+            text[at], at = layout.LABELS, at + 1
+        at = put_bytes(text, at, FIXED_TEXT, EDGES[2 * piece + 1], EDGES[2 * piece + 2])
+    return at
+
+
+@kernel
+def _put_spelt(text: Bytes, at: int, head: Record, bodies: Bytes, whole: bool) -> int:
+    is_shown = True
+    for place in range(skip_ids(head, bodies)[1], head["start"] + head["size"]):
+        byte = int(bodies[place])
+        if byte <= layout.CURSOR:
+            at = _put_from_head(text, at, head, byte)
+        elif byte == layout.LABELS:
+            is_shown = whole or not is_shown
+        elif is_shown:
+            text[at], at = byte, at + 1
+    return at
+
+
+@compiled
+def render(heads: Table, bodies: Bytes, whole: bool) -> Bytes:
+    """Return the lines' JSON, each with a line end. See `put_pieces` for `whole`."""
+    size = at = 0
+    for head in heads:
+        size += int(head["size"]) + MOST_GROWTH_BYTES
+    text, values = np.empty(size, np.uint8), np.empty(NUM_PIECES, np.int64)
+    for head in heads:
+        if is_spelt(head, bodies):
+            at = _put_spelt(text, at, head, bodies, whole)
+        else:
+            at = put_pieces(text, at, head, bodies, values, whole)
+        text[at], at = LINE_END, at + 1
+    return text[:at]
+
+
+@compiled
+def read_reports(heads: Table, bodies: Bytes, labels: bool) -> tuple[Ints, Ints]:
+    """Return where each line's reports begin among all, with one edge more for the end, and columns of them.
+
+    The one column is their ids. With `labels` the three are arrays, boots and seqs, and only the lines
+    that have that piece are counted.
+    """
+    total = 0
+    for head in heads:
+        total += skip_ids(head, bodies)[0]
+    edges, columns = np.empty(len(heads) + 1, np.int64), np.empty((3 if labels else 1, total), np.int64)
+    values, edges[0], row = np.empty(NUM_PIECES, np.int64), 0, 0
+    for head in heads:
+        count, at = get_varint(bodies, head["start"] + 1)
+        first, stop = edges[row], edges[row] + count
+        if labels:
+            if is_spelt(head, bodies) or not read_pieces(head, bodies, values) & MASKS[LABELS_PIECE]:
+                continue
+            at = get_varint(bodies, values[LABELS_PIECE])[1]
+            for column in range(3):
+                at = get_column(bodies, at, columns[column, first:stop])
+        elif count:
+            columns[0, first], at = get_signed(bodies, at)
+            get_column(bodies, at, columns[0, first + 1 : stop])
+            for place in range(first + 1, stop):
+                columns[0, place] += columns[0, place - 1]
+        row += 1
+        edges[row] = stop
+    return edges[: row + 1], columns

@@ -1,0 +1,78 @@
+"""Applies the steps of the feed.
+
+Invariant: cursors rise by one, and neither the epoch nor `published` falls, from each line to the next.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from soundfix.model.location import RegionState
+from soundfix.site.feed.packed.lines import PackedLines, warm_up_reading
+from soundfix.store.archive import Archive
+from soundfix.store.feed.recent import RecentLines
+from soundfix.store.feed.steps import Step, decode_step
+from soundfix.store.records import LEADER
+from soundfix.store.state import NOBODY, Changes, State
+
+
+class Added(NamedTuple):
+    """What the steps of one record did."""
+
+    in_order: bool
+    """False if one of them would have broken the invariant. Those before it count."""
+    lines: PackedLines
+    regions: list[RegionState] | None
+
+
+class FeedLedger:
+    """It changes the feed's fields of the ledger's state. Fencing the records is the caller's business."""
+
+    def __init__(self, archive: Archive, state: State) -> None:
+        self._state = state
+        self.lines = RecentLines(archive, state.cursor)
+        self._taken_cursor = state.cursor
+        self._in_force: list[tuple[int, int, float]] = []
+        warm_up_reading()
+
+    def found(self, cursor_base: int) -> None:
+        """Begin a new site's feed, whose first line will have the next cursor."""
+        self._state.cursor_base = self._state.cursor = self._taken_cursor = self.lines.forgotten = cursor_base
+
+    def add_leaders(self, steps: Sequence[bytes]) -> Added:
+        """Apply some of the leader's steps, which it has numbered as the feed's only writer."""
+        after, in_order, regions = self._state.cursor, True, None
+        for step in map(decode_step, steps):
+            if not (in_order := self._add_in_order(step)):
+                # The leader has lost track of the feed. A new term starts again from what is committed.
+                self._state.seats[LEADER].origin = NOBODY
+                break
+            regions = regions if step.regions is None else step.regions
+        return Added(in_order, self.lines.between(after, self._state.cursor), regions)
+
+    def give_changes(self, changes: Changes) -> None:
+        """Add everything since the last call to some changes."""
+        changes.lines = self.lines.between(self._taken_cursor, self._state.cursor)
+        changes.in_force, self._in_force, self._taken_cursor = self._in_force, [], self._state.cursor
+
+    def _add_in_order(self, step: Step) -> bool:
+        state, lines = self._state, step.lines_after(self._state.cursor)
+        if lines is None or not self._is_current(step) or step.published_s < state.published_s:
+            return False
+        self._commit(lines, step.epoch, step.published_s)
+        if step.regions is not None:
+            state.regions = step.regions
+        if step.checkpoint is not None:
+            whole = state.seats[LEADER].gather(step.checkpoint, not step.checkpoint_continues)
+            state.checkpoint = whole or state.checkpoint
+        return True
+
+    def _is_current(self, step: Step) -> bool:
+        return self._state.epoch <= step.epoch <= self._state.stored_epoch
+
+    def _commit(self, lines: PackedLines, epoch: int, published_s: float) -> None:
+        state = self._state
+        if epoch > state.epoch:
+            self._in_force.append((state.epoch, epoch, published_s))
+        state.epoch, state.published_s = epoch, published_s
+        state.cursor += len(lines)
+        self.lines.add(lines)

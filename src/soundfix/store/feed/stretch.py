@@ -1,0 +1,74 @@
+"""A stretch of the feed, as those who follow it are given it."""
+
+import functools
+from collections.abc import Callable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from soundfix.model.arrays import Ints
+from soundfix.model.location import Location
+from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.site.feed.packed.outlines import Outlines
+from soundfix.site.feed.packed.packing import decode_location
+from soundfix.store.queries import Line
+
+
+def unpack(lines: PackedLines, array_names: Sequence[str]) -> list[Line]:
+    """Return each of some lines as an object, without its earlier revisions."""
+    shown = lines.viewer_json()
+    texts = zip(lines.heads["cursor"].tolist(), lines.json(array_names), shown, strict=True)
+    return [Line(cursor, whole, decode_location(text), (), text) for cursor, whole, text in texts]
+
+
+class Stretch:
+    """Consecutive lines. Choose among them by their columns, since a `Line` costs far more than those."""
+
+    def __init__(
+        self,
+        lines: PackedLines,
+        with_earlier: Callable[[PackedLines], PackedLines],
+        array_names: Sequence[str],
+    ) -> None:
+        self.lines = lines
+        self._with_earlier = with_earlier
+        self._array_names = array_names
+
+    def __len__(self) -> int:
+        return len(self.lines)
+
+    def __iter__(self) -> Iterator[Line]:
+        return iter(self.of_events(self.lines.heads["event"]))
+
+    @property
+    def last_cursor(self) -> int:
+        """That of its last line. It must have one."""
+        return int(self.lines.heads["cursor"][-1])
+
+    @functools.cached_property
+    def revisions(self) -> PackedLines:
+        """The earlier lines of its events, and then its own."""
+        return self._with_earlier(self.lines)
+
+    @functools.cached_property
+    def outlines(self) -> Outlines:
+        """Those of the `revisions`."""
+        return self.revisions.outlines()
+
+    def json_for(self, role: str, rows: list[int]) -> list[bytes]:
+        """Return the lines in some rows as a token of this role is shown them."""
+        lines = self.lines.take(rows)
+        return lines.json(self._array_names) if role == "admin" else lines.viewer_json()
+
+    def of_events(self, events: Ints) -> list[Line]:
+        """Return its lines of some events, each with its earlier revisions."""
+        revisions = self.revisions
+        rows = np.flatnonzero(np.isin(revisions.heads["event"], events))
+        before, own = np.split(rows, [rows.searchsorted(len(revisions) - len(self))])
+        known, lines = dict[str, tuple[Location, ...]](), []
+        for at in revisions.take(before).locations():
+            known[at.event] = (*known.get(at.event, ()), at)
+        for line in unpack(revisions.take(own), self._array_names):
+            lines.append(msgspec.structs.replace(line, earlier=known.get(line.location.event, ())))
+            known[line.location.event] = (*lines[-1].earlier, line.location)
+        return lines
