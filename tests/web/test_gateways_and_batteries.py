@@ -14,7 +14,7 @@ from soundfix.cluster.roles.shortlist import Shortlist
 from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.state_times import with_state_times
-from soundfix.site.replay import _Cursor
+from soundfix.site.replaying.cursor import Cursor
 from soundfix.store.archive import Archive
 from soundfix.store.records import DeviceHints
 from soundfix.store.reports import last_heard
@@ -137,7 +137,7 @@ def test_the_core_is_told_of_gateways_as_they_change_and_when_it_starts(tmp_path
 def test_a_replay_and_a_calibrator_have_the_gateways_in_their_own_numbers():
     named = [("once", "g0"), ("a1", "g1"), ("a1", "g2"), ("later", "g3")]
     lines = [heartbeat(seq, name, gateway=gateway, received=seq) for seq, (name, gateway) in enumerate(named)]
-    cursor = _Cursor(read_recording(line.encode() for line in lines))
+    cursor = Cursor(read_recording(line.encode() for line in lines))
     listed = Shortlist(cursor.roster, Calibration())
     listed.take(cursor.receive_until(2.5))
     assert (cursor.roster.gateways, listed.roster.gateways) == ({0: "g0", 1: "g1"}, {0: "g1"})

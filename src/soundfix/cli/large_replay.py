@@ -3,6 +3,7 @@
 Neither changes the output.
 """
 
+import math
 import mmap
 import os
 import tempfile
@@ -10,6 +11,7 @@ from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import IO, TypeVar
 
@@ -18,17 +20,19 @@ import numpy as np
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.helpers import Stream
-from soundfix.cluster.roles.pool import SiteWorkers
+from soundfix.cluster.roles.pool import ProcessPool, SiteWorkers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import REPORT
 from soundfix.model.tie import Tie
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
+from soundfix.site.replaying.calibration_run import Hosting, MakePlanner
 from soundfix.site.storage.history import Batch
 from soundfix.site.storage.memory import Shelf
 
 _LARGE_REPORTS = 100_000  # with fewer, a second process takes as long to start as it saves
 _ARRAYS_AHEAD = 200_000  # in the calibrations that wait for the core, at 0.5 kB each
+_ARRAYS_A_HOST = 2000  # A site that is cut gets a process for each district, if there are cores for them.
 _LINE_BYTES = 1 << 32  # more than any line has
 
 _Item = TypeVar("_Item")
@@ -77,9 +81,10 @@ def replay_alone(
     options: CalibratorOptions,
     executor: Inline,
     test_sounds: Sequence[KnownSound] = (),
+    make_planner: MakePlanner | None = None,
 ) -> Generator[Batch | Adopted, None, None]:
     """Yield what `replay` does, on this thread alone."""
-    rounds = calibrate(spool.recording, ties, options, InProcess(), test_sounds)
+    rounds = calibrate(spool.recording, ties, options, InProcess(), test_sounds, make_planner)
     with tempfile.TemporaryFile() as feed:
         yield from spool.paged_out(
             replay(spool.recording, rounds, executor, InProcess(), map, _FileShelf(feed), ties)
@@ -93,13 +98,16 @@ def replay_shared(
     executor: Inline,
     num_workers: int | None,
     test_sounds: Sequence[KnownSound] = (),
+    make_planner: MakePlanner | None = None,
 ) -> Generator[Batch | Adopted, None, None]:
     """Yield what `replay` does, while another process works on the calibrator's next rounds."""
     roster = spool.rest.roster
     ahead = _ARRAYS_AHEAD // len(roster.arrays)
     with (
         closing(
-            Stream(ahead, _rounds, spool.path, spool.rest, ties, options, num_workers, test_sounds)
+            Stream(
+                ahead, _rounds, spool.path, spool.rest, ties, options, num_workers, test_sounds, make_planner
+            )
         ) as rounds,
         closing(SiteWorkers(roster, num_workers)) as workers,
         ThreadPoolExecutor(num_workers) as threads,
@@ -116,7 +124,20 @@ def _rounds(
     options: CalibratorOptions,
     num_workers: int | None,
     test_sounds: Sequence[KnownSound],
+    make_planner: MakePlanner | None,
 ) -> Iterator[Adopted]:
     spool = Spool(path, rest)
-    with closing(SiteWorkers(rest.roster, num_workers)) as workers:
-        yield from spool.paged_out(calibrate(spool.recording, ties, options, workers, test_sounds))
+    worth = math.ceil(len(rest.roster.arrays) / _ARRAYS_A_HOST)
+    num_hosts = num_workers or min(worth, len(os.sched_getaffinity(0)))
+    with (
+        closing(SiteWorkers(rest.roster, num_workers)) as workers,
+        closing(ProcessPool(num_hosts, math.inf)) as hosts,
+    ):
+        hosting = Hosting(hosts, num_hosts, partial(mapped_recording, path, rest))
+        rounds = calibrate(spool.recording, ties, options, workers, test_sounds, make_planner, hosting)
+        yield from spool.paged_out(rounds)
+
+
+def mapped_recording(path: Path, rest: Recording) -> Recording:
+    """Return a spool's recording. The file stays mapped for as long as its reports are held."""
+    return Spool(path, rest).recording

@@ -39,7 +39,13 @@ class Plan:
 
     def homes(self, num_arrays: int) -> Ints:
         """Return `home` for a roster of this length."""
-        return np.append(self.home, self.default_home).take(np.arange(num_arrays), mode="clip")
+        return self.home_of(np.arange(num_arrays))
+
+    def home_of(self, arrays: Ints) -> Ints:
+        """Return the homes of some arrays."""
+        homes, listed = np.full(len(arrays), self.default_home), arrays < len(self.home)
+        homes[listed] = self.home[arrays[listed]]
+        return homes
 
     def own(self, district: int, num_arrays: int) -> Ints:
         """Return, rising, the arrays whose home a district is."""

@@ -1,0 +1,106 @@
+"""The site's epochs. Each is one number that names a plan, a stitch, and one version of each district.
+
+A stitch is fitted to exactly the versions that its epoch names, so no solve or restart can race with it.
+An epoch never waits for a district: it comes at a deadline, with the newest version that each has made.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.sim3 import Sim3
+from soundfix.districts.assignment import assign
+from soundfix.districts.plan import WHOLE_SITE
+from soundfix.districts.stitching.pieces import Piece, condense
+from soundfix.districts.stitching.stitch import Alignment, Stitch
+from soundfix.districts.stitching.stitcher import stitch
+from soundfix.districts.version import Version
+from soundfix.model.calibration import last_numbers
+
+_GATHER_S = 0.5  # A new version waits this long for others, which one cause may bring together.
+_LEAST_GAP_S = 4.0  # Every reader works on every epoch, and a reboot must still be mended within 20 s.
+_PLAN_WAIT_S = (
+    10.0  # A new plan waits this long for its districts, whose arrays are unused until they answer.
+)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class SiteEpoch:
+    """Immutable. The default is epoch 0, in which nothing is known."""
+
+    number: int = 0
+    plan: int = 0
+    """The plan's number."""
+    versions: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By district: its version's `serial`."""
+    stitch: Stitch = field(default_factory=Stitch)
+
+
+class EpochMaker:
+    """The stitcher's role. All that it holds can be read again from the log. No I/O and no clock."""
+
+    def __init__(self, options: CalibratorOptions, epoch: SiteEpoch, versions: Iterable[Version]) -> None:
+        """Carry on from an epoch, given the versions that it names. Then say which plan is in force."""
+        self._options, self.epoch = options, epoch
+        self.versions = {version.district: version for version in versions}
+        """Those that `epoch` names, by district."""
+        self.newest = dict(self.versions)
+        """Each district's newest version."""
+        self._plan, self._districts = epoch.plan, set(self.versions)
+        self._made_s = self._planned_s = -math.inf
+        self._changed_s = math.inf
+        """When the first news came that no epoch has yet."""
+
+    @property
+    def due_s(self) -> float:
+        """When the next epoch should be made, unless more versions come."""
+        if self._plan == 0:
+            return self._changed_s
+        due_s = max(self._changed_s + _GATHER_S, self._made_s + _LEAST_GAP_S)
+        answered = {district for district, version in self.newest.items() if version.plan == self._plan}
+        return due_s if answered == self._districts else max(due_s, self._planned_s + _PLAN_WAIT_S)
+
+    def follow(self, plan: int, districts: Iterable[int], now_s: float) -> None:
+        """Take the number of the plan in force, and its districts."""
+        self._districts = set(districts)
+        if plan != self._plan:
+            self._plan, self._planned_s = plan, now_s
+            self._changed_s = min(self._changed_s, now_s if self.epoch.number else math.inf)
+            # A version of the uncut site has no pieces, and cannot be stitched.
+            kept = (each for each in self.newest.values() if each.district in self._districts and each.plan)
+            self.newest = {version.district: version for version in kept}
+
+    def offer(self, version: Version, now_s: float) -> None:
+        """Take a district's version. One that comes twice, late or after its district's end is ignored."""
+        newest = self.newest.get(version.district)
+        is_current = version.district in self._districts and (version.plan == 0) == (self._plan == 0)
+        if is_current and (newest is None or version.serial > newest.serial):
+            self.newest[version.district] = version
+            if self.epoch.number or self._plan == 0 or version.pieces:
+                self._changed_s = min(self._changed_s, now_s)
+
+    def advance(self, now_s: float) -> SiteEpoch:
+        """Make the next epoch."""
+        found, versions = Stitch(), dict(sorted(self.newest.items()))
+        if self._plan:
+            earlier = self.epoch.stitch, _pieces(self.versions)
+            if self.epoch.plan == 0 and self.versions:
+                earlier = _as_stitched(self.versions[0])
+            found = stitch(_pieces(versions), *earlier, self._options, now_s)
+        serials = {district: version.serial for district, version in versions.items()}
+        self.epoch, self.versions = SiteEpoch(self.epoch.number + 1, self._plan, serials, found), versions
+        self._made_s, self._changed_s = now_s, math.inf
+        return self.epoch
+
+
+def _pieces(versions: Mapping[int, Version]) -> list[Piece]:
+    return [piece for _, version in sorted(versions.items()) for piece in version.pieces]
+
+
+def _as_stitched(whole: Version) -> tuple[Stitch, list[Piece]]:
+    """Return the stitch and the pieces that give an uncut site's map, so that its frames outlive the cut."""
+    found = whole.calibration
+    _, pieces = condense(found, whole.arrays, assign(WHOLE_SITE, 0)[0], ())
+    alignments = {piece.key: Alignment(piece.index, Sim3()) for piece in pieces}
+    return Stitch(found.frames, alignments, last_numbers(found), found.strayed_m), list(pieces)

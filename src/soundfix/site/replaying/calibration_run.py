@@ -1,0 +1,178 @@
+"""Makes a recording's epochs: the planner cuts districts, they calibrate, and the stitcher joins them.
+
+Time passes in steps. Within one, districts do not hear from each other or from the planner, so they can run
+side by side in other processes. The output is the same for any number of those.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from soundfix.calibrate.calibrator import CalibratorOptions, Round
+from soundfix.calibrate.workers import InProcess, Workers
+from soundfix.districts.assignment import assign
+from soundfix.districts.compose import compose
+from soundfix.districts.epochs import EpochMaker, SiteEpoch
+from soundfix.districts.handover import Order, hand_over, with_homes_kept
+from soundfix.districts.plan import WHOLE_SITE, Plan, Planner
+from soundfix.districts.version import Version
+from soundfix.model.calibration import Calibration
+from soundfix.model.known_sound import KnownSound
+from soundfix.model.report import Roster
+from soundfix.model.tie import Tie
+from soundfix.site.recording import Recording
+from soundfix.site.replaying.cursor import Cursor
+from soundfix.site.replaying.district_runs import Finished, Host, Step
+
+_STEP_S = 2.0  # The planner looks this often, while anything happens.
+_STITCH_PIECE_S = 0.015  # One piece costs the stitcher this much, with the margin of `effort.Task`.
+
+MakePlanner = Callable[[Roster], Planner]
+
+
+@dataclass(frozen=True, slots=True)
+class Adopted:
+    """A round of a calibrator or of the stitcher has taken effect. Any calibration in it is this epoch."""
+
+    epoch: int
+    published_s: float
+    round: Round
+    failure: Exception | None = None
+
+
+class Hosting(NamedTuple):
+    """Where the districts of a site that has been cut are run."""
+
+    workers: Workers
+    num_hosts: int
+    open_recording: Callable[[], Recording]
+    """It is sent to the workers."""
+
+
+class CalibrationRun:
+    """Yields the rounds that a live service would have finished. The recording must not be empty."""
+
+    def __init__(
+        self,
+        recording: Recording,
+        options: CalibratorOptions,
+        workers: Workers,
+        make_planner: MakePlanner | None,
+        test_sounds: Sequence[KnownSound] = (),
+        hosting: Hosting | None = None,
+    ) -> None:
+        """`workers` share the work of a site that is one district. Without a planner it stays so."""
+        self._cursor = Cursor(recording)
+        self._planner = make_planner(self._cursor.roster) if make_planner else None
+        self._hosting = hosting or Hosting(InProcess(), 1, lambda: recording)
+        self._spare_hosts = [
+            Host(self._hosting.open_recording, options, test_sounds) for _ in range(self._hosting.num_hosts)
+        ]
+        self._workers: Workers = InProcess()
+        self._workers.host([Host(lambda: recording, options, test_sounds, workers)])
+        self._orders: Sequence[Sequence[Order] | None] = [[Order(assign(WHOLE_SITE, 0)[0], Version(0))]]
+        """By host: what its next step will bring it."""
+        self._host_of: dict[int, int] = {}
+        self._new_ties: Sequence[Tie] | None = None
+        self.plans = [WHOLE_SITE]
+        """By number."""
+        self._next_plan: Plan | None = None
+        self._planned_s = -math.inf
+        """When the planner's last look ends."""
+        self.epochs = EpochMaker(options, SiteEpoch(), ())
+        self.epochs.follow(0, WHOLE_SITE.districts, self._cursor.start_s)
+        self._site = Calibration()
+        self._finished: list[Finished] = []
+        self._stitched: Adopted | None = None
+        """These two hold what has been worked out, and has yet to take effect."""
+
+    def set_ties(self, ties: Sequence[Tie]) -> None:
+        """Replace the ties, from the next step on."""
+        self._new_ties = ties
+        if self._planner:
+            self._planner.set_ties(ties)
+
+    def __iter__(self) -> Iterator[Adopted]:
+        cursor = self._cursor
+        now_s = due_s = cursor.start_s
+        while now_s <= cursor.end_s or due_s < math.inf:
+            self._plan(now_s)
+            cursor.signs_until(now_s)
+            has_news = self._new_ties is not None or any(self._orders) or self._next_plan
+            until_s = max(now_s, min(due_s, cursor.next_sign_s()) * (not has_news)) + _STEP_S
+            steps = [(Step(now_s, until_s, orders, self._new_ties),) for orders in self._orders]
+            self._orders, self._new_ties = [None] * len(steps), None
+            replies = self._workers.call(Host.step, steps)
+            self._finished += [each for finished, _ in replies for each in finished]
+            now_s, due_s = until_s, min(next_s for _, next_s in replies)
+            yield from self._take_effect(now_s)
+        yield from self._take_effect(math.inf)
+
+    def _plan(self, now_s: float) -> None:
+        """Let the planner look, and put a plan that it has finished into force."""
+        if self._planner is None or now_s > self._cursor.end_s:
+            return
+        self._planner.observe(self._cursor.receive_until(now_s))
+        if self._next_plan is None and now_s >= self._planned_s:
+            self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._site)
+            self._planned_s = now_s + delay_s
+        # Seeds are cut from the newest epoch, which must be of the plan that they replace.
+        is_settled = self.epochs.epoch.plan == len(self.plans) - 1 or not self.epochs.epoch.number
+        if self._next_plan and now_s >= self._planned_s and is_settled:
+            # A map may have come while the planner was deciding that the site should wait for its first cut.
+            if self._next_plan.districts or not len(self._site.placements):
+                self._follow(with_homes_kept(self._next_plan, self.plans[-1], self._site), now_s)
+            self._next_plan = None
+
+    def _follow(self, plan: Plan, now_s: float) -> None:
+        number, num_arrays = len(self.plans), len(self._cursor.roster.arrays)
+        orders = hand_over(plan, number, self.plans[-1], self.epochs.newest, self._site, num_arrays)
+        self.plans.append(plan)
+        self.epochs.follow(number, plan.districts, now_s)
+        if self._workers is not self._hosting.workers:
+            self._workers = self._hosting.workers
+            self._workers.host(self._spare_hosts)
+        hosted: list[list[Order]] = [[] for _ in self._spare_hosts]
+        for order in sorted(orders, key=lambda order: order.seed is not None):
+            if order.seed is not None:
+                self._host_of[order.assignment.district] = min(
+                    range(len(hosted)), key=lambda at: len(hosted[at])
+                )
+            hosted[self._host_of[order.assignment.district]].append(order)
+        self._orders = hosted
+
+    def _take_effect(self, until_s: float) -> Iterator[Adopted]:
+        """Yield the rounds that end before this time, and make the epochs that fall due among them."""
+        self._finished.sort(key=lambda each: (each.published_s, each.district))
+        while True:
+            round_s = self._finished[0].published_s if self._finished else math.inf
+            stitch_s = self._stitched.published_s if self._stitched else self.epochs.due_s
+            if min(round_s, stitch_s) >= until_s:
+                return
+            if round_s < stitch_s:
+                yield self._offer(self._finished.pop(0))
+            elif self._stitched:
+                adopted, self._stitched = self._stitched, None
+                yield adopted
+            else:
+                calibration = self._make_epoch(stitch_s)
+                delay_s = _STITCH_PIECE_S * len(self.epochs.epoch.stitch.alignments)
+                self._stitched = Adopted(
+                    self.epochs.epoch.number, stitch_s + delay_s, Round(calibration, delay_s, 0.0)
+                )
+
+    def _offer(self, finished: Finished) -> Adopted:
+        now_s, calibration = finished.published_s, None
+        if finished.version:
+            self.epochs.offer(finished.version, now_s)
+        # A site that is one district has nothing to stitch, so its version is an epoch at once.
+        if len(self.plans) == 1 and finished.version:
+            calibration = self._make_epoch(now_s)
+        in_force = self.epochs.epoch.number - (self._stitched is not None)
+        return Adopted(in_force, now_s, replace(finished.round, calibration=calibration), finished.failure)
+
+    def _make_epoch(self, now_s: float) -> Calibration:
+        epoch = self.epochs.advance(now_s)
+        self._site = compose(self.plans[epoch.plan], epoch.stitch, list(self.epochs.versions.values()))
+        return self._site

@@ -1,0 +1,177 @@
+"""Runs districts over a recording, each as if it had a core of its own.
+
+A round sees only the reports received by its start, and takes effect after the delay that it states. What a
+district does depends neither on the process that holds it, nor on how time is cut into steps.
+"""
+
+import bisect
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
+from soundfix.calibrate.pace import Pace
+from soundfix.calibrate.signs import SIGN, Sign, Signs
+from soundfix.calibrate.workers import Workers
+from soundfix.districts.district import District
+from soundfix.districts.handover import Order
+from soundfix.districts.version import Version
+from soundfix.model.arrays import Table
+from soundfix.model.known_sound import KnownSound
+from soundfix.model.tie import Tie
+from soundfix.site.recording import Recording
+from soundfix.site.replaying.cursor import LAST_WAIT_S
+
+_LEAST_PAUSE_S = 0.01  # between a calibrator's rounds
+_RESTART = Round(None, delay_s=10.0, pause_s=0.1)  # This stands for a round that failed.
+_HANDOVER = Round(None, delay_s=0.2, pause_s=0.0)  # This stands for the making of a plan's first version.
+
+
+class Finished(NamedTuple):
+    """A round of one district, and when it takes effect."""
+
+    published_s: float
+    district: int
+    round: Round
+    version: Version | None
+    failure: Exception | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """What a host is told, to bring its districts from one time to the next."""
+
+    from_s: float
+    until_s: float
+    orders: Sequence[Order] | None = None
+    """With a new plan: one for each district that it is to hold."""
+    ties: Sequence[Tie] | None = None
+    """The site's, if they have changed."""
+
+
+class Host:
+    """Holds some districts. It can be sent to another process until its first step."""
+
+    def __init__(
+        self,
+        open_recording: Callable[[], Recording],
+        options: CalibratorOptions,
+        test_sounds: Sequence[KnownSound],
+        workers: Workers | None = None,
+    ) -> None:
+        """The recording is opened for each step, so that a mapped file's pages are given back after it."""
+        self._open, self._options, self._test_sounds, self._workers = (
+            open_recording,
+            options,
+            test_sounds,
+            workers,
+        )
+        self._runs: dict[int, _Run] = {}
+        self._ties: Sequence[Tie] = ()
+
+    def step(self, step: Step) -> tuple[list[Finished], float]:
+        """Return the rounds that begin in this step, and when the next is due if no report shows anything."""
+        recording, finished = self._open(), []
+        if step.ties is not None:
+            self._ties = step.ties
+            for run in self._runs.values():
+                run.district.set_ties(step.ties)
+                run.wake(step.from_s)
+        if step.orders is not None:
+            self._runs = {
+                each.assignment.district: self._follow(each, recording, step.from_s) for each in step.orders
+            }
+            for number, run in self._runs.items():
+                if run.district.version.plan:
+                    finished.append(Finished(run.free_s, number, _HANDOVER, run.district.version))
+        for run in self._runs.values():
+            finished += run.advance(recording.reports, step.until_s)
+        return finished, min((run.next_s for run in self._runs.values()), default=math.inf)
+
+    def _follow(self, order: Order, recording: Recording, now_s: float) -> "_Run":
+        if order.seed is None:
+            run = self._runs[order.assignment.district]
+        else:
+            district = District(recording.roster, order.assignment, order.seed, self._options, self._workers)
+            district.set_ties(self._ties)
+            district.set_test_sounds(self._test_sounds)
+            run = _Run(district, recording.reports, now_s)
+        if not order.assignment.is_whole_site:
+            run.district.follow(order.assignment)
+            run.free_s = max(run.free_s, now_s) + _HANDOVER.delay_s
+            run.wake(run.free_s)
+        return run
+
+
+class _Run:
+    """One district on the recording's clock. Its rounds come when a node's would."""
+
+    def __init__(self, district: District, reports: Table, now_s: float) -> None:
+        self.district, self._end_s = district, float(reports["received_s"][-1])
+        self._pace, self._signs, self._coming = Pace(), Signs(), np.zeros(0, SIGN)
+        self._unread = bisect.bisect_left(reports["received_s"], now_s - district.memory_s(now_s))
+        self._unsigned = self._unread
+        """The first rows that the calibrator, and the search for signs, have yet to be given."""
+        self.free_s = self.next_s = self._look_s = now_s
+        """When its last round ends, when the next is due, and when it next looks whether one is."""
+        self._pause_s, self._heard_s, self._failed_s = _LEAST_PAUSE_S, now_s, -math.inf
+
+    def wake(self, now_s: float) -> None:
+        """Have a round soon, since it has been told something that no report shows."""
+        self._pace.wake()
+        self._look_s = max(self._look_s, now_s)
+
+    def advance(self, reports: Table, until_s: float) -> list[Finished]:
+        """Run the rounds that begin before this time."""
+        if (stop := bisect.bisect_left(reports["received_s"], until_s, self._unsigned)) > self._unsigned:
+            signs = self._signs.find(self.district.select(reports[self._unsigned : stop]))
+            # The last report counts as a sound, so that all is read.
+            last = np.array([(self._end_s, Sign.SOUND, self._end_s)] * (stop == len(reports)), SIGN)
+            self._coming, self._unsigned = np.concatenate([self._coming, signs, last]), stop
+        finished = []
+        while self._wait(until_s):
+            finished.append(self._run_round(reports, self._look_s))
+        return finished
+
+    def _wait(self, until_s: float) -> bool:
+        """Return whether a node, which looks after each pause, finds a round due before this time."""
+        self.next_s = self._look_s
+        while (due_s := min(self._pace.due_s, self._end_s + LAST_WAIT_S)) > self.next_s:
+            if (first_s := float(self._coming["received_s"][:1].min(initial=due_s))) > self.next_s:
+                self.next_s = first_s + (self.next_s - first_s) % self._pause_s
+            if self.next_s >= until_s:
+                break
+            self._note_signs(self.next_s)
+        return self.next_s < until_s
+
+    def _note_signs(self, now_s: float) -> None:
+        count = bisect.bisect_right(self._coming["received_s"], now_s)
+        self._pace.note(self._coming[:count], len(self.district.roster.arrays))
+        self._coming, self._look_s = self._coming[count:], now_s
+
+    def _run_round(self, reports: Table, now_s: float) -> Finished:
+        """As on a node, a calibrator that fails starts again from its newest version.
+
+        It reads the recent reports again, unless it has failed on them twice.
+        """
+        district, failure = self.district, None
+        first, self._unread = self._unread, bisect.bisect_right(reports["received_s"], now_s, self._unread)
+        self._heard_s = now_s if self._unread > first else self._heard_s
+        district.observe(district.select(reports[first : self._unread]))
+        self._note_signs(now_s)
+        try:
+            done, version = district.run(now_s)
+        except Exception as error:
+            done, version, failure = _RESTART, None, error
+            memory_s = district.memory_s(now_s) if now_s - self._failed_s > Calibrator.MEMORY_S else 0.0
+            first, self._failed_s = bisect.bisect_left(reports["received_s"], self._heard_s - memory_s), now_s
+            district.restart()
+            district.observe(district.select(reports[first : self._unread]))
+        self._pace.ran(now_s, done)
+        self.free_s, self._pause_s = now_s + float(done.delay_s), max(float(done.pause_s), _LEAST_PAUSE_S)
+        is_over = now_s >= self._end_s + LAST_WAIT_S and done.pause_s
+        self._look_s = math.inf if is_over else self.free_s + self._pause_s
+        return Finished(self.free_s, district.version.district, done, version, failure)

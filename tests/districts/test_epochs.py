@@ -1,0 +1,196 @@
+"""Epochs, versions and stitches: their deadlines, their storage, and what readers make of them."""
+
+from contextlib import closing
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.sim3 import Sim3, tied_axes
+from soundfix.calibrate.state.working_map import site_time_s
+from soundfix.cluster.roles.pool import ProcessPool
+from soundfix.districts.assignment import Assignment, assign
+from soundfix.districts.compose import compose
+from soundfix.districts.district import District
+from soundfix.districts.epochs import EpochMaker, SiteEpoch
+from soundfix.districts.handover import with_homes_kept
+from soundfix.districts.plan import NO_DISTRICT, Plan
+from soundfix.model.calibration import NO_ROW
+from soundfix.simulator.truth import make_world
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.replaying.calibration_run import Hosting
+from soundfix.store.district_epochs import pack_message, pack_version, unpack_message, unpack_version
+from soundfix.store.epochs import pack_calibration
+from tests.districts.sites import calibrated, cut, recording_of, start
+
+OPTIONS = CalibratorOptions()
+STOPPED_S = 100.0
+
+
+class Site:
+    """Four districts, stopped soon after they have made one map."""
+
+    def __init__(self):
+        self.world = world = make_world("fernmoor", 7, num_arrays=200, duration_s=170)
+        self.plan, self.now_s = cut(world, 4), world.header.start + STOPPED_S
+        self.assignments = {each.district: each for each in assign(self.plan, 1)}
+        run = start(world, {0: self.plan})
+        self.epochs = calibrated(world, self.until_stopped(run)).epochs
+        self.epoch, self.versions = run.epochs.epoch, run.epochs.versions
+        self.whole = compose(self.plan, self.epoch.stitch, list(self.versions.values()))
+
+    def until_stopped(self, run):
+        for adopted in run:
+            if adopted.published_s > self.now_s:
+                return
+            yield adopted
+
+    def maker(self):
+        return EpochMaker(OPTIONS, self.epoch, self.versions.values())
+
+    def altered(self, district, **tables):
+        """Return a district's next version, with some of its tables replaced."""
+        last = self.versions[district]
+        seed = replace(last, calibration=replace(last.calibration, **tables))
+        version = District(self.world.roster, self.assignments[district], seed, OPTIONS).follow(
+            self.assignments[district]
+        )
+        return replace(version, number=last.number + 1)
+
+    def composed(self, maker, version):
+        maker.offer(version, self.now_s)
+        return compose(self.plan, maker.advance(self.now_s).stitch, list(maker.versions.values()))
+
+
+@pytest.fixture(scope="module")
+def site():
+    return Site()
+
+
+def readings(calibration, arrays, shown_s):
+    """Return where some arrays stand, and the site time at which their clocks show a time."""
+    rows = calibration.arrays[arrays]
+    return calibration.placements["position_m"][rows["placement"]], site_time_s(
+        calibration.clocks[rows["clock"]], shown_s
+    )
+
+
+def timed(calibration):
+    return np.flatnonzero(calibration.arrays["clock"] != NO_ROW)
+
+
+def test_a_districts_own_axes_and_time_make_no_difference(site):
+    found, turn = (
+        site.versions[2].calibration,
+        Sim3(1.0, tied_axes((0, 0), 2.0, False), np.array([9e3, -4e3, 70])),
+    )
+    clocks = found.clocks.copy()
+    clocks["offset_s"] += 40.0 + 5e-6 * (clocks["reference_array_time_s"] - site.now_s)
+    clocks["drift"] += 5e-6
+    version = site.altered(
+        2, placements=turn.placements(found.placements), regions=turn.air(found.regions), clocks=clocks
+    )
+    after = site.composed(site.maker(), version)
+    (then_m, then_s), (now_m, now_s) = (
+        readings(each, timed(after), site.now_s + 3600) for each in (site.whole, after)
+    )
+    assert after.frames == site.whole.frames and np.abs(now_m - then_m).max() < 0.1
+    assert np.ptp(now_s - then_s) < 1e-3 and abs(np.mean(now_s - then_s)) < 0.1
+
+
+def test_a_district_that_does_not_fit_is_a_frame_of_its_own_until_it_does(site):
+    placements, maker = site.versions[3].calibration.placements.copy(), site.maker()
+    placements["position_m"][:, 0] += 150 * np.sin(placements["position_m"][:, 1] / 300)
+    apart = site.composed(maker, bent := site.altered(3, placements=placements))
+    frames = apart.regions["frame"][apart.placements["region"]]
+    assert (frames == (site.plan.home[apart.placements["array"]] == 3)).all()
+    assert apart.frames[0].name == site.whole.frames[0].name != apart.frames[1].name
+    joined = site.composed(maker, replace(site.versions[3], number=bent.number + 1))
+    assert [frame.name for frame in joined.frames] == [site.whole.frames[0].name]
+    assert set(Epoch(2, joined).absorbed_since(Epoch(1, apart))) == set(
+        apart.placements["array"][frames == 1]
+    )
+
+
+def test_a_reader_of_one_district_gets_the_same_places_and_clocks(site):
+    part = compose(site.plan, site.epoch.stitch, [site.versions[2]])
+    assert set(timed(part)) == set(timed(site.whole)) & set(site.assignments[2].own) != set()
+    for some, all_of_them in zip(
+        *(readings(each, timed(part), site.now_s) for each in (part, site.whole)), strict=True
+    ):
+        assert np.array_equal(some, all_of_them)
+
+
+def test_a_silent_district_holds_no_epoch_up_and_an_old_version_changes_nothing(site):
+    maker = site.maker()
+    maker.offer(replace(site.versions[1], number=1), site.now_s)
+    assert maker.due_s == np.inf
+    maker.follow(2, site.plan.districts, site.now_s)
+    for district in 1, 2, 3:
+        maker.offer(replace(site.versions[district], plan=2, number=1), site.now_s)
+    assert site.now_s + 5 < maker.due_s <= site.now_s + 10
+    epoch = maker.advance(maker.due_s)
+    assert epoch.versions == {1: (2, 1), 2: (2, 1), 3: (2, 1), 4: site.epoch.versions[4]}
+    assert (epoch.number, epoch.plan, epoch.stitch.frames) == (site.epoch.number + 1, 2, site.whole.frames)
+
+
+def test_an_array_that_a_plan_leaves_out_keeps_its_home(site):
+    home, array = site.plan.home.copy(), timed(site.whole)[0]
+    home[array] = NO_DISTRICT
+    kept = with_homes_kept(replace(site.plan, home=home), site.plan, site.whole)
+    assert np.array_equal(kept.home, site.plan.home)
+
+
+def test_an_epoch_is_read_back_from_its_blocks_and_another_stitcher_carries_on(site):
+    plan, epoch = (
+        unpack_message(pack_message(site.plan), Plan),
+        unpack_message(pack_message(site.epoch), SiteEpoch),
+    )
+    versions = [unpack_version(pack_version(version, None), None) for version in site.versions.values()]
+    assert pack_calibration(compose(plan, epoch.stitch, versions), None) == pack_calibration(site.whole, None)
+    placements = site.versions[1].calibration.placements.copy()
+    placements["position_m"][::9] += 0.5
+    version = site.altered(1, placements=placements)
+    block = pack_version(version, site.versions[1])
+    assert len(block) < len(pack_version(version, None)) / 2
+    taken_over = site.composed(EpochMaker(OPTIONS, epoch, versions), unpack_version(block, versions[0]))
+    assert pack_calibration(taken_over, None) == pack_calibration(site.composed(site.maker(), version), None)
+
+
+def test_a_district_carries_on_from_its_stored_version(site):
+    stored = unpack_version(pack_version(site.versions[2], None), None)
+    assignment = unpack_message(pack_message(site.assignments[2]), Assignment)
+    district, reports, maker = (
+        District(site.world.roster, assignment, stored, OPTIONS),
+        site.world.reports,
+        site.maker(),
+    )
+    times_s = np.arange(site.now_s, site.world.header.end, 5.0)
+    for now_s, new in zip(
+        times_s, np.split(reports, reports["received_s"].searchsorted(times_s)), strict=False
+    ):
+        district.observe(district.select(new))
+        if version := district.run(now_s)[1]:
+            after = site.composed(maker, version)
+    assert district.version.serial > stored.serial
+    assert [frame.name for frame in after.frames] == [site.whole.frames[0].name]
+    assert set(after.regions["number"]) == set(site.whole.regions["number"])
+    assert set(timed(after)) >= set(timed(site.whole))
+    (then_m, then_s), (now_m, now_s) = (
+        readings(each, timed(site.whole), site.now_s) for each in (site.whole, after)
+    )
+    assert np.median(np.abs(now_m - then_m)) < 2 and np.median(np.abs(now_s - then_s)) < 0.01
+
+
+def test_worker_processes_make_the_same_epochs(site):
+    with closing(ProcessPool(2)) as pool:
+        hosting = Hosting(pool, 2, partial(replace, recording_of(site.world)))
+        shared = calibrated(
+            site.world, site.until_stopped(start(site.world, {0: site.plan}, hosting=hosting))
+        )
+    alone, together = (
+        [(at_s, pack_calibration(found, None)) for at_s, found in each.epochs] for each in (site, shared)
+    )
+    assert len(alone) > 3 and alone == together
