@@ -47,8 +47,11 @@ class Refused(Exception):
     """The request is wrong, and no other node would take it."""
 
     def __init__(self, status: int, cause: str) -> None:
-        super().__init__(f"{cause} (HTTP {status})")
+        super().__init__(status, cause)
         self.status = status
+
+    def __str__(self) -> str:
+        return f"{self.args[1]} (HTTP {self.status})"
 
 
 class Unreachable(OSError):

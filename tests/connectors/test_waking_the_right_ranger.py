@@ -244,6 +244,14 @@ def test_a_shot_with_no_position_yet_says_so_and_is_followed_by_its_position(sit
     assert (site.event["location"]["latitude"], site.event["state"]) == (line.lat, "new")
 
 
+def test_an_alert_says_when_its_place_rests_on_unchecked_ties(site, phone):  # noqa: F811
+    with site.node() as node:
+        until_placed(node)
+        node.publish(node.line(unconfirmed=True))
+        until_served(node)
+    assert phone.titles == ["Gunshot, within 21 m (map not yet checked)"]
+
+
 def test_a_viewer_of_one_section_is_shown_nothing_of_another(site, phone):  # noqa: F811
     with site.node() as node:
         words = ["token", "issue", "viewer", "--url", node.url, "--token", "admin", "--section"]

@@ -1,5 +1,6 @@
 import asyncio
 import json
+import pickle
 import socket
 
 import pytest
@@ -204,3 +205,8 @@ def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
     run([node.url, relay.url], "device", send_each, ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S))
     assert asked.count(0) == 2
     assert min(asked.count(seq) for seq in range(8, 12)) == 1
+
+
+def test_a_refusal_can_pass_from_a_worker_process_to_its_parent():
+    passed = pickle.loads(pickle.dumps(Refused(401, "no token")))
+    assert (passed.status, str(passed)) == (401, "no token (HTTP 401)")

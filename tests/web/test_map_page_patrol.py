@@ -135,9 +135,11 @@ def test_a_shot_with_no_place_yet_rings_and_gives_its_area_and_then_its_place(no
     expect(page.locator("#detail-when")).to_contain_text("Its place is not known yet")
     bounds = {"time_earliest": heard.time - 600, "time_latest": heard.time, "region_bbox": None}
     node.publish(
-        node.line(revises=heard, frame="f1", region="r1", **bounds), regions=[region(state="unconfirmed")]
+        node.line(revises=heard, frame="f1", region="r1", unconfirmed=True, **bounds),
+        regions=[region(state="unconfirmed")],
     )
     expect(page.locator("#facts")).to_contain_text("Not sure: between")
+    expect(page.locator("#facts")).to_contain_text("sounds have not checked yet")
     expect(page.locator("#degraded")).to_contain_text("r1")
 
 

@@ -90,6 +90,8 @@ class Alert:
                 words += f" (within about {area.ellipse.semi_major_m / 1000:.1f} km of here)"
         elif incident.delayed:
             words += " (reported late)"
+        if incident.unconfirmed:
+            words += " (map not yet checked)"
         if self.time_doubt:
             words += " (time uncertain)"
         return f"TEST, not a real sound: {words}" if self.news == "test" else words

@@ -317,6 +317,7 @@ function facts({ id, place, count, firstS, lastS, earliestS, latestS, delayed, s
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
     Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
+    Place: place.unconfirmed && "It rests on phone fixes of arrays that sounds have not checked yet",
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
     Corrected:
