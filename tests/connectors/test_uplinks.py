@@ -1,6 +1,5 @@
 """Uplinks by webhook and by MQTT, into a real node. The envelopes follow each server's own definitions."""
 
-import asyncio
 import base64
 import contextlib
 import getpass
@@ -14,11 +13,9 @@ import subprocess
 import threading
 import time
 
-import aiomqtt
 import paho.mqtt.publish
 import pytest
 from msgspec.structs import replace
-from paho.mqtt.client import Client as PahoClient
 
 from bench.replicas import tools_path
 from soundfix.cluster.errors import Unavailable
@@ -308,17 +305,14 @@ def test_more_uplinks_are_held_than_the_broker_may_send_unacknowledged(broker, t
         wait_for(lambda: len(stored(node)) == 30)
 
 
-def test_a_subscription_ends_even_if_its_library_swallows_a_cancellation(broker, tmp_path, monkeypatch):
-    subscribing, subscribe = threading.Event(), aiomqtt.Client.subscribe
+def test_a_subscription_ends_even_while_the_broker_owes_an_answer(broker, tmp_path, monkeypatch):
+    subscribing = threading.Event()
 
-    async def swallowing(*arguments, **options):
-        with contextlib.suppress(asyncio.CancelledError):
-            subscribing.set()
-            await asyncio.Event().wait()
-        return await subscribe(*arguments, **options)
+    async def unanswered(link, *_):
+        subscribing.set()
+        await link._answers.get()
 
-    monkeypatch.setattr(aiomqtt.Client, "subscribe", swallowing)
-    monkeypatch.setattr(mqtt, "_STOP_S", 2 * DEADLINE_S)
+    monkeypatch.setattr(mqtt.Link, "subscribe", unanswered)
     with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
         assert subscribing.wait(DEADLINE_S)
     assert not node._thread.is_alive()
@@ -377,9 +371,7 @@ def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, m
     # So that nothing but the reset can end the first connection.
     monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 3600)
     monkeypatch.setattr(mqtt, "_PING_EVERY_S", 3600)
-    reading, loop_read = threading.Event(), PahoClient.loop_read
-    reading.set()
-    monkeypatch.setattr(PahoClient, "loop_read", lambda client: reading.wait() and loop_read(client))
+    stopped, reading = threading.Event(), threading.Event()
     topic = b"v3/forest/devices/oak/up"
     uplinks = [len(topic).to_bytes(2) + topic + things_stack(frame(seq)).encode() for seq in range(50)]
     with socket.create_server(("127.0.0.1", 0)) as server:
@@ -392,7 +384,8 @@ def test_a_connection_that_is_reset_behind_unread_uplinks_is_noticed(tmp_path, m
                 link.sendall(b"\x20\x02\x00\x00")
                 link.sendall(b"\x90\x03" + link.recv(1024)[2:4] + b"\x00")
                 until_connected(node, "raw")
-                reading.clear()
+                node.on_loop(lambda: stopped.set() or reading.wait(DEADLINE_S))
+                assert stopped.wait(DEADLINE_S)
                 link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 link.sendall(b"".join(packet(0x30, uplink) for uplink in uplinks))

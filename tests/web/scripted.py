@@ -104,9 +104,12 @@ class _Child:
 class Node(Author):
     """Use it with `with`, or `async with node.serving()` on a loop of the caller's."""
 
-    def __init__(self, folder, basemap_path=None, log_base=0, brokers=(), **connectors):
+    def __init__(
+        self, folder, basemap_path=None, log_base=0, brokers=(), name="n1", place=None, **connectors
+    ):
         super().__init__()
         self._log_base, self._brokers = log_base, brokers
+        self._name, self._place = name, place
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def children(self):
@@ -127,7 +130,7 @@ class Node(Author):
             log = SqliteLog(self._folder / EMBEDDED_LOG_FILE, self._log_base)
             stack.push_async_callback(log.close)
             self.service = Service("n1", log, self._folder / ARCHIVE_FILE, options)
-            self.radios = Radios("n1", self._folder, self._brokers)
+            self.radios = Radios(self._name, self._folder, self._brokers, self._place)
             await stack.enter_async_context(self.radios.running())
             self.app = create_app(self.service, self.radios, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))

@@ -20,7 +20,7 @@ from soundfix.connectors.cot import CotTool
 from soundfix.connectors.dispatch import Dispatch
 from soundfix.connectors.earthranger import EarthRangerTool
 from soundfix.connectors.locale import Locale
-from soundfix.connectors.mqtt import Subscription, sender_of
+from soundfix.connectors.mqtt import Place, Subscription, sender_of
 from soundfix.connectors.tables import Table, destinations_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
@@ -63,7 +63,9 @@ def add_couriers(
 class Radios:
     """All that takes uplinks. It outlives the node's services, each of which shows its `registry`."""
 
-    def __init__(self, node: str, folder: Path, brokers: Sequence[MqttSettings]) -> None:
+    def __init__(
+        self, node: str, folder: Path, brokers: Sequence[MqttSettings], place: Place | None = None
+    ) -> None:
         self.registry = CollectorRegistry()
         senders = {sender.name: sender for sender in map(sender_of, brokers)}
         self.uplinks = Uplinks(folder, senders, self.registry)
@@ -71,7 +73,8 @@ class Radios:
             "soundfix_mqtt_connected", "Whether a broker is subscribed to", ["name"], registry=self.registry
         )
         self._subscriptions = [
-            Subscription(broker, node, self.uplinks, connected.labels(broker.name)) for broker in brokers
+            Subscription(broker, node, place or Place(), self.uplinks, connected.labels(broker.name))
+            for broker in brokers
         ]
 
     def silent_brokers(self) -> list[str]:

@@ -1,10 +1,10 @@
 """Subscribes to a LoRaWAN server's uplinks. Every node does, and the log counts each report once.
 
+On a large site the nodes form groups, and the broker gives each uplink to one node of each group. A node that
+is dead or paused swallows its share, so there is one more group than the failures that the site survives.
+
 A message at QoS 1 is acknowledged only once it is in the log or on the node's disk, so the broker sends it
 again to a node that stopped first. Acknowledgements go in the order of the messages, as MQTT demands.
-
-The connection has a thread and an event loop of its own. After a socket's error uvloop reads it only once
-more, and aiomqtt, which reads a message at a time, would never learn that the connection is lost.
 
 A connection that falls silent may be stalled, and then TCP still brings its uplinks, or it may be dead. So it
 is kept for minutes, and meanwhile a spare connection takes the new uplinks.
@@ -13,18 +13,15 @@ is kept for minutes, and meanwhile a spare connection takes the new uplinks.
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import math
-import threading
 import time
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import Future
-from typing import Any, NoReturn
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple, NoReturn
 
-import aiomqtt
 from cachetools import TTLCache
-from paho.mqtt.packettypes import PacketTypes
-from paho.mqtt.properties import Properties
 from prometheus_client import Gauge
 
 from soundfix.cluster.errors import Overloaded
@@ -34,7 +31,8 @@ from soundfix.cluster.serving.flood_gate import BURST_REPORTS
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.hold import Held
-from soundfix.connectors.uplinks import Uplinks
+from soundfix.connectors.mqtt_link import BrokerError, Link, Message, pattern_of
+from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
 
@@ -53,8 +51,9 @@ _COMPLAIN_EVERY_S = 300.0
 _MAX_UNACKNOWLEDGED = 65_535
 _NEVER_EXPIRES = 0xFFFFFFFF
 _FULL_RETRY_S = 0.2
-_CANCEL_EVERY_S = 0.1
-_STOP_S = 1.0
+_CONNECT_S = 10.0
+_SLICE_MESSAGES = 100  # About 2 ms of work, after which the node's other work has its turn.
+_FEW_NODES = 3  # With no more, one node would take every uplink in any case, so by default all do.
 
 _logger = logging.getLogger(__name__)
 
@@ -65,195 +64,190 @@ def sender_of(settings: MqttSettings) -> Sender:
     return Sender(BROKER_PREFIX + settings.name, arrays, settings.max_unplaced)
 
 
-class Subscription:
-    """One broker, for one node. It runs on the node's loop."""
+class Place(NamedTuple):
+    """A node's place among those of its site."""
 
-    def __init__(self, settings: MqttSettings, node: str, uplinks: Uplinks, connected: Gauge) -> None:
+    number: int = 0
+    num_nodes: int = 1
+    num_replicas: int = 1
+
+    def group(self, settings: MqttSettings) -> int | None:
+        """Return the group with which it shares a broker's uplinks, or None if it takes them all."""
+        num_groups = settings.copies or self.num_nodes
+        # Only ChirpStack's broker is sure to speak MQTT 5, which defines shared subscriptions.
+        if not settings.copies and settings.server == "chirpstack" and self.num_nodes > _FEW_NODES:
+            num_groups = max(2, (self.num_replicas + 1) // 2)
+        group = self.number % num_groups
+        return group if group + num_groups < self.num_nodes else None
+
+
+class Subscription:
+    """One broker, for one node."""
+
+    def __init__(
+        self, settings: MqttSettings, node: str, place: Place, uplinks: Uplinks, connected: Gauge
+    ) -> None:
         self._settings, self._sender = settings, sender_of(settings)
         self._uplinks = uplinks
-        self._connection = _Connection(settings, node, connected)
-        self._messages = asyncio.Queue[tuple[aiomqtt.Message, _Link]]()
-        self._owed = asyncio.Queue[tuple[Held | None, aiomqtt.Message, _Link]]()
+        self._batches = asyncio.Queue[list[Message]]()
+        self._connection = _Connection(settings, node, place, self._batches.put_nowait, connected)
+        self._topics = pattern_of(self._connection.topic)
+        self._owed, self._is_owing = deque[tuple[Held | None, Message]](), asyncio.Event()
 
-    @contextlib.asynccontextmanager
-    async def running(self) -> AsyncIterator[None]:
+    def running(self) -> contextlib.AbstractAsyncContextManager[None]:
         """Listen until the block ends, connecting again whenever the broker is lost."""
-        loop, stop = asyncio.get_running_loop(), Future[None]()
-
-        def receive(message: aiomqtt.Message, link: _Link) -> None:
-            loop.call_soon_threadsafe(self._messages.put_nowait, (message, link))
-
-        thread = threading.Thread(target=self._connection.run, args=(receive, stop), daemon=True)
-        thread.start()
-        async with running(keep_running(self._take), self._acknowledge()):
-            try:
-                yield
-            finally:
-                stop.set_result(None)
-                await asyncio.to_thread(thread.join, _STOP_S)
+        works = (functools.partial(self._connection.keep_listening, is_spare) for is_spare in (False, True))
+        return running(keep_running(self._take), self._acknowledge(), *map(keep_running, works))
 
     async def _take(self) -> NoReturn:
+        count = 0
         while True:
-            message, link = await self._messages.get()
-            try:
-                held = await self._hold(message, link)
-            except (InputError, Overloaded) as error:
+            for message in await self._batches.get():
                 held = None
-                array = error.array if isinstance(error, DeviceError) else None
-                self._uplinks.faults.note(self._sender.name, array, f"{error} (on {message.topic})")
-            if message.qos:
-                self._owed.put_nowait((held, message, link))
+                try:
+                    arrival = self._read(message)
+                    while arrival and not (held := self._hold(arrival, message)) and not message.link.lost:
+                        await asyncio.sleep(_FULL_RETRY_S)
+                except (InputError, Overloaded) as error:
+                    array = error.array if isinstance(error, DeviceError) else None
+                    cause = f"{error} (on {message.topic.decode(errors='replace')})"
+                    self._uplinks.faults.note(self._sender.name, array, cause)
+                if message.packet_id:
+                    self._owed.append((held, message))
+                    self._is_owing.set()
+                if not (count := (count + 1) % _SLICE_MESSAGES):
+                    await asyncio.sleep(0)
 
-    async def _hold(self, message: aiomqtt.Message, link: "_Link") -> Held | None:
+    def _read(self, message: Message) -> Arrival | None:
         # A lasting session keeps every earlier subscription, and MQTT cannot list them.
-        if not message.topic.matches(self._connection.topic):
+        if not self._topics.fullmatch(message.topic):
             return None
-        uplinks = self._uplinks
-        arrival = uplinks.read(self._settings.server, message.payload, self._sender)
-        while arrival is not None:
-            uplink = arrival.uplink
-            try:
-                return uplinks.take(arrival, self._sender)
-            except Overloaded:
-                # At QoS 1 the broker keeps it, and those behind it. But none should wait for a flood.
-                if not message.qos or uplinks.hold.reports_of(uplink.sender, uplink.array) > BURST_REPORTS:
-                    uplinks.outcomes.labels("dropped").inc()
-                    raise
-            if link.lost:
-                break
-            await asyncio.sleep(_FULL_RETRY_S)
+        return self._uplinks.read(self._settings.server, message.payload, self._sender)
+
+    def _hold(self, arrival: Arrival, message: Message) -> Held | None:
+        """Return None if the uplink should wait for room."""
+        uplinks, uplink = self._uplinks, arrival.uplink
+        try:
+            return uplinks.take(arrival, self._sender)
+        except Overloaded:
+            # At QoS 1 the broker keeps it, and those behind it. But none should wait for a flood.
+            if not message.packet_id or uplinks.hold.reports_of(uplink.sender, uplink.array) > BURST_REPORTS:
+                uplinks.outcomes.labels("dropped").inc()
+                raise
         return None
 
     async def _acknowledge(self) -> NoReturn:
         while True:
-            await self._acknowledge_one(*await self._owed.get())
+            await self._is_owing.wait()
+            await self._uplinks.hold.until(self._may_acknowledge)
+            due = []
+            while self._owed and self._may_acknowledge():
+                due.append(self._owed.popleft()[1])
+            for link, messages in itertools.groupby(due, lambda message: message.link):
+                link.acknowledge(messages)
+            if not self._owed:
+                self._is_owing.clear()
 
-    async def _acknowledge_one(self, held: Held | None, message: aiomqtt.Message, link: "_Link") -> None:
-        await self._uplinks.hold.until(lambda: held is None or held.safe or link.lost)
-        link.acknowledge(message)
-
-
-class _Link:
-    """One connection, as the node's loop sees it. Once it is lost, the broker sends again what is owed."""
-
-    def __init__(self, client: aiomqtt.Client) -> None:
-        self.lost = False
-        self.has_brought = False
-        """Whether a message has come since the last ping."""
-        self._loop = asyncio.get_running_loop()
-        # aiomqtt 2 does not pass on the late acknowledgements of the library under it.
-        self._paho = client._client
-        self._paho.manual_ack_set(True)
-
-    def ping(self) -> bool:
-        """Ask for a sign of life, and return whether one has come since the last call."""
-        is_alive, self.has_brought = self.has_brought or not self._paho._ping_t, False
-        if not self._paho._ping_t:
-            self._paho._send_pingreq()
-        return is_alive
-
-    def acknowledge(self, message: aiomqtt.Message) -> None:
-        # The loop is closed once the subscription has ended.
-        with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(lambda: self.lost or self._paho.ack(message.mid, message.qos))
-
-
-_Receive = Callable[[aiomqtt.Message, _Link], None]
+    def _may_acknowledge(self) -> bool:
+        held, message = self._owed[0]
+        return held is None or held.safe or message.link.lost
 
 
 class _Connection:
-    """Keeps a subscription open. It runs on a thread of its own."""
+    """Keeps a subscription open."""
 
-    def __init__(self, settings: MqttSettings, node: str, connected: Gauge) -> None:
+    def __init__(
+        self,
+        settings: MqttSettings,
+        node: str,
+        place: Place,
+        receive: Callable[[list[Message]], None],
+        connected: Gauge,
+    ) -> None:
         self.topic = settings.topic or _TOPICS[settings.server]
-        self._settings = settings
+        self._settings, self._place, self._receive = settings, place, receive
         self._identifier = f"soundfix-{settings.name}-{node}"
         self._connected = connected
-        self._working: set[_Link] = set()
+        self._working: set[Link] = set()
         """The connections that are subscribed, and not silent."""
         self._spare_until_s = -math.inf
         """Until when a spare is wanted, by the monotonic clock."""
+        self._spare_is_wanted = asyncio.Event()
         path = settings.password_file
         self._password = renewable_secret(path, "mqtt.password_file") if path else None
         self._tls = client_tls(settings) if settings.tls else None
         self._complaints = _Complaints(settings.name)
 
-    def run(self, receive: _Receive, stop: Future[None]) -> None:
-        with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
-            runner.run(self._run(receive, stop))
-
-    async def _run(self, receive: _Receive, stop: Future[None]) -> None:
-        works = (functools.partial(self._keep_listening, receive, is_spare) for is_spare in (False, True))
-        listening = [asyncio.create_task(keep_running(work)) for work in works]
-        await asyncio.wrap_future(stop)
-        # aiomqtt can swallow a cancellation that comes together with the broker's answer.
-        while sum(task.cancel() for task in listening):
-            await asyncio.wait(listening, timeout=_CANCEL_EVERY_S)
-
-    async def _keep_listening(self, receive: _Receive, is_spare: bool) -> NoReturn:
+    async def keep_listening(self, is_spare: bool) -> NoReturn:
+        """Keep the usual connection open, or the spare one for as long as it is wanted."""
         while True:
+            if is_spare and time.monotonic() >= self._spare_until_s:
+                self._spare_is_wanted.clear()
+                await self._spare_is_wanted.wait()
             try:
-                if not is_spare or time.monotonic() < self._spare_until_s:
-                    await self._listen(receive, is_spare)
-            except aiomqtt.MqttError as error:
+                await self._listen(is_spare)
+            except (BrokerError, OSError) as error:
                 self._complaints.make(str(error), f"no connection to the broker: {explain(error)}")
             await asyncio.sleep(_RECONNECT_S)
 
-    async def _listen(self, receive: _Receive, is_spare: bool) -> None:
+    async def _listen(self, is_spare: bool) -> None:
         """Return only when a spare is no longer wanted."""
         settings = self._settings
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         lasting = settings.server == "chirpstack" and not is_spare
-        client = aiomqtt.Client(
-            settings.host,
-            settings.port or (8883 if settings.tls else 1883),
-            username=settings.username,
-            password=self._password() if self._password else None,
-            # A broker would close the first connection for another with the same id.
-            identifier=self._identifier + ".spare" * is_spare,
-            keepalive=_KEEPALIVE_S,
-            tls_context=self._tls() if self._tls else None,
-            **(_lasting_session() if lasting else {"clean_session": True}),
-        )
-        link = _Link(client)
-
-        async def read() -> None:
-            async for message in client.messages:
-                link.has_brought = True
-                receive(message, link)
-
+        async with asyncio.timeout(_CONNECT_S):
+            _, link = await asyncio.get_running_loop().create_connection(
+                lambda: Link(self._receive, _MAX_UNACKNOWLEDGED if lasting else None),
+                settings.host,
+                settings.port or (8883 if settings.tls else 1883),
+                ssl=self._tls() if self._tls else None,
+            )
         try:
-            # A broker first sends all that it has kept, and only then answers a subscription.
-            async with client, running(read()):
-                await self._subscribe(client, lasting)
+            async with running(link.keep_reading()):
+                async with asyncio.timeout(_CONNECT_S):
+                    # A broker would close the first connection for another with the same id.
+                    identifier, password = (
+                        self._identifier + ".spare" * is_spare,
+                        self._password() if self._password else None,
+                    )
+                    await link.connect(identifier, settings.username, password, _KEEPALIVE_S)
+                async with asyncio.timeout(_SUBSCRIBE_S):
+                    await self._subscribe(link, lasting, None if is_spare else self._place.group(settings))
                 await self._watch(link, is_spare)
         finally:
-            link.lost = True
+            link.close()
             self._note(link, is_working=False)
 
-    async def _subscribe(self, client: aiomqtt.Client, lasting: bool) -> None:
-        usual = _TOPICS[self._settings.server]
-        (granted,) = await client.subscribe(self.topic, qos=int(lasting), timeout=_SUBSCRIBE_S)
-        if granted not in (0, 1):
-            raise aiomqtt.MqttError(f"it refuses the topic {self.topic}")
-        if lasting and self.topic != usual:
-            await client.unsubscribe(usual, timeout=_SUBSCRIBE_S)
-        _logger.info("%s: subscribed to %s", self._settings.name, self.topic)
-        self._complaints = _Complaints(self._settings.name)
+    async def _subscribe(self, link: Link, lasting: bool, group: int | None) -> None:
+        settings, chosen = self._settings, self.topic
+        shared = [f"$share/soundfix-{settings.name}-{each}/{chosen}" for each in range(self._place.num_nodes)]
+        if group is not None and await link.subscribe(shared[group], int(lasting)):
+            chosen = shared[group]
+        elif not await link.subscribe(chosen, int(lasting)):
+            raise BrokerError(f"it refuses the topic {chosen}")
+        if lasting:
+            await link.unsubscribe(sorted({_TOPICS[settings.server], self.topic, *shared} - {chosen}))
+        _logger.info("%s: subscribed to %s", settings.name, chosen)
+        self._complaints = _Complaints(settings.name)
 
-    async def _watch(self, link: _Link, is_spare: bool) -> None:
+    async def _watch(self, link: Link, is_spare: bool) -> None:
         is_working = True
         while not is_spare or time.monotonic() < self._spare_until_s:
             self._note(link, is_working)
             if not (is_spare or is_working):
                 self._spare_until_s = math.inf
+                self._spare_is_wanted.set()
                 self._complaints.make("silent", "the broker is silent, so a spare connection is opened")
             elif not is_spare:
                 self._spare_until_s = min(self._spare_until_s, time.monotonic() + _SPARE_LINGER_S)
+            link.ping()
+            pinged_s = time.monotonic()
             await asyncio.sleep(_PING_EVERY_S)
-            is_working = link.ping()
+            is_working = link.heard_s >= pinged_s
+            if pinged_s > link.heard_s + _KEEPALIVE_S:
+                raise BrokerError(f"it has been silent for {_KEEPALIVE_S} s")
 
-    def _note(self, link: _Link, is_working: bool) -> None:
+    def _note(self, link: Link, is_working: bool) -> None:
         (self._working.add if is_working else self._working.discard)(link)
         self._connected.set(bool(self._working))
 
@@ -267,11 +261,3 @@ class _Complaints:
         if about not in self._made:
             self._made[about] = True
             _logger.warning("%s: %s", self._broker, text)
-
-
-def _lasting_session() -> dict[str, Any]:
-    """Return the client's options for ChirpStack's broker, which speaks MQTT 5."""
-    properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
-    properties.SessionExpiryInterval = _NEVER_EXPIRES
-    properties.ReceiveMaximum = _MAX_UNACKNOWLEDGED
-    return {"protocol": aiomqtt.ProtocolVersion.V5, "clean_start": False, "properties": properties}

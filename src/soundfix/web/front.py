@@ -16,6 +16,7 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Radios
+from soundfix.connectors.mqtt import Place
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
@@ -33,7 +34,9 @@ class WebFront:
         """`urls` are those of all the nodes, if they are not as the settings give them."""
         self._urls = urls or [settings.http.url(each.host, each.port) for each in settings.nodes]
         self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
-        self._radios = Radios(node.name, node.dir, settings.mqtt)
+        names = sorted(each.name for each in settings.nodes)
+        place = Place(names.index(node.name), len(names), len(settings.replicas))
+        self._radios = Radios(node.name, node.dir, settings.mqtt, place)
         self._checks = NodeChecks(settings, node, self._radios.silent_brokers)
         self._archived: Mapping[str, Setting] = {}
 

@@ -143,6 +143,8 @@ class MqttSettings(TlsSettings, frozen=True, kw_only=True):
     password_file: Path | None = None
     arrays: ArrayNames | None = None
     max_unplaced: Quota = MAX_UNPLACED
+    copies: Annotated[int, Meta(ge=2)] | None = None
+    """How many nodes get each uplink."""
 
 
 Names = Annotated[tuple[str, ...], Meta(min_length=1)]
