@@ -74,7 +74,9 @@ class CalibrationRun:
         self._orders: Sequence[Sequence[Order] | None] = [[Order(assign(WHOLE_SITE, 0)[0], Version(0))]]
         """By host: what its next step will bring it."""
         self._host_of: dict[int, int] = {}
+        self._ties: Sequence[Tie] = ()
         self._new_ties: Sequence[Tie] | None = None
+        """The ties, while the hosts have yet to be given them."""
         self.plans = [WHOLE_SITE]
         """By number."""
         self._next_plan: Plan | None = None
@@ -89,7 +91,7 @@ class CalibrationRun:
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties, from the next step on."""
-        self._new_ties = ties
+        self._ties = self._new_ties = ties
         if self._planner:
             self._planner.set_ties(ties)
 
@@ -131,7 +133,7 @@ class CalibrationRun:
         self.plans.append(plan)
         self.epochs.follow(number, plan.districts, now_s)
         if self._workers is not self._hosting.workers:
-            self._workers = self._hosting.workers
+            self._workers, self._new_ties = self._hosting.workers, self._ties
             self._workers.host(self._spare_hosts)
         hosted: list[list[Order]] = [[] for _ in self._spare_hosts]
         for order in sorted(orders, key=lambda order: order.seed is not None):
