@@ -95,7 +95,7 @@ class Load:
                     cursor=str(first + revision - 1),
                 )
                 revisions.append(Revision(line, ids[:count]))
-        steps = list(encode_steps(Batch(0, now_s, revisions)))
+        steps = list(encode_steps(Batch(0, now_s, revisions), self.ledger.roster))
         assert self.ledger.apply(1, Feed(1, state.seats[LEADER].sequence, steps, origin=1)).taken
         return self.ledger.take_changes()
 
