@@ -11,7 +11,7 @@ Whether a record counts is decided here and nowhere else. Invariants:
 import copy
 from dataclasses import dataclass
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
@@ -55,6 +55,8 @@ class Outcome(ReportsOutcome):
     taken: bool = True
     """False if it was void."""
     lines: PackedLines = NO_LINES
+    cursors: list[Ints] | None = None
+    """As `Added.cursors`."""
     regions: list[RegionState] | None = None
     replaced: Setting | None = None
 
@@ -176,8 +178,8 @@ class Ledger:
     def _add_steps(self, feed: Feed) -> Outcome:
         if not self._pass_fence(LEADER, feed):
             return Outcome(taken=False)
-        added = self.feed.add_leaders(feed.steps)
-        return Outcome(added.in_order, lines=added.lines, regions=added.regions)
+        added = self.feed.add(feed.steps)
+        return Outcome(added.in_order, lines=added.lines, regions=added.regions, cursors=added.cursors)
 
     def _add_part(self, part: CalibrationPart) -> bool:
         if not self._pass_fence(CALIBRATOR, part):

@@ -8,15 +8,18 @@ import numpy as np
 
 from soundfix.cluster.serving import flood_gate
 from soundfix.model.report import REPORT
+from soundfix.site.feed.packed import outlines
 from soundfix.store import copies
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import create_archive
+from soundfix.store.feed import recent
 from soundfix.store.ledger import Ledger
 from soundfix.store.reports import index, last_heard, packing, permits, repeats
 
 KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, repeats._sift, last_heard._note),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
+    *(recent._link, recent._follow_links, outlines._read),  # A new ledger runs these on no lines.
 )
 
 

@@ -6,11 +6,15 @@ Invariant: cursors rise by one, and neither the epoch nor `published` falls, fro
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
+from soundfix.model.arrays import Ints
 from soundfix.model.location import RegionState
 from soundfix.site.feed.packed.lines import PackedLines, warm_up_reading
 from soundfix.store.archive import Archive
+from soundfix.store.feed import races
 from soundfix.store.feed.recent import RecentLines
-from soundfix.store.feed.steps import Step, decode_step
+from soundfix.store.feed.steps import NewLines, Step, decode_step
 from soundfix.store.records import LEADER
 from soundfix.store.state import NOBODY, Changes, State
 
@@ -22,6 +26,8 @@ class Added(NamedTuple):
     """False if one of them would have broken the invariant. Those before it count."""
     lines: PackedLines
     regions: list[RegionState] | None
+    cursors: list[Ints]
+    """For each step with deals: the cursor that each of its lines was given, or 0 if it is void."""
 
 
 class FeedLedger:
@@ -38,16 +44,18 @@ class FeedLedger:
         """Begin a new site's feed, whose first line will have the next cursor."""
         self._state.cursor_base = self._state.cursor = self._taken_cursor = self.lines.forgotten = cursor_base
 
-    def add_leaders(self, steps: Sequence[bytes]) -> Added:
-        """Apply some of the leader's steps, which it has numbered as the feed's only writer."""
-        after, in_order, regions = self._state.cursor, True, None
+    def add(self, steps: Sequence[bytes]) -> Added:
+        """Apply the steps of a record."""
+        after, in_order, regions, cursors = self._state.cursor, True, None, []
         for step in map(decode_step, steps):
-            if not (in_order := self._add_in_order(step)):
+            if step.lines is not None and step.lines.deals is not None:
+                cursors.append(self._add_deals(step, step.lines, step.lines.deals))
+            elif not (in_order := self._add_in_order(step)):
                 # The leader has lost track of the feed. A new term starts again from what is committed.
                 self._state.seats[LEADER].origin = NOBODY
                 break
             regions = regions if step.regions is None else step.regions
-        return Added(in_order, self.lines.between(after, self._state.cursor), regions)
+        return Added(in_order, self.lines.between(after, self._state.cursor), regions, cursors)
 
     def give_changes(self, changes: Changes) -> None:
         """Add everything since the last call to some changes."""
@@ -65,6 +73,20 @@ class FeedLedger:
             whole = state.seats[LEADER].gather(step.checkpoint, not step.checkpoint_continues)
             state.checkpoint = whole or state.checkpoint
         return True
+
+    def _add_deals(self, step: Step, new: NewLines, deals: races.Deals) -> Ints:
+        """The verdict rests on the state and on committed lines alone, so a restart cannot change it."""
+        state, lines = self._state, step.as_written(new)
+        after, cursors = state.cursor, np.zeros(len(lines), np.int64)
+        oldest = max(after - races.MOST_UNSEEN_LINES, state.cursor_base, *(stop for _, stop in state.holes))
+        if oldest <= new.seen <= after and self._is_current(step):
+            stands = races.standing(lines, deals, new.seen, self.lines.between(new.seen, after))
+            published_s = max(step.published_s, state.published_s)
+            self._commit(
+                races.renumbered(lines, stands, new.seen, after, published_s), step.epoch, published_s
+            )
+            cursors[stands] = np.arange(after, state.cursor) + 1
+        return cursors
 
     def _is_current(self, step: Step) -> bool:
         return self._state.epoch <= step.epoch <= self._state.stored_epoch

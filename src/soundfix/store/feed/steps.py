@@ -10,6 +10,7 @@ from soundfix.model.report import Roster
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.feed.packed.packing import JsonLine, keep_json, pack
 from soundfix.site.storage.history import Batch
+from soundfix.store.feed.races import Deals
 from soundfix.store.records import PART_BYTES
 
 
@@ -20,6 +21,8 @@ class NewLines(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Their writer knew the feed up to this cursor, and numbered them from the next."""
     heads: bytes
     bodies: bytes
+    deals: Deals | None = None
+    """They are given by a writer that others may overtake. Without them, `seen` must be the feed's end."""
 
 
 class Step(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -41,11 +44,13 @@ class Step(msgspec.Struct, array_like=True, frozen=True, gc=False):
             lines = keep_json(self.json_lines)
             follow = lines.heads["cursor"].tolist() == list(range(cursor + 1, cursor + 1 + len(lines)))
             return lines if follow else None
-        if (new := self.lines) is None:
+        if self.lines is None:
             return NO_LINES
-        if new.seen != cursor:
-            return None
-        return PackedLines.decode(new.heads, new.bodies, cursor + 1, self.epoch, self.published_s)
+        return self.as_written(self.lines) if self.lines.seen == cursor else None
+
+    def as_written(self, lines: NewLines) -> PackedLines:
+        """Return its `lines` with their writer's own numbers."""
+        return PackedLines.decode(lines.heads, lines.bodies, lines.seen + 1, self.epoch, self.published_s)
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -60,17 +65,32 @@ def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
     Raises `msgspec.ValidationError` for what no node could read back, such as NaN in a line. In the log,
     that would stop every node for good.
     """
+    for step in _split(batch, _packed(batch, roster)):
+        decode_step(encoded := _encode(step))
+        yield encoded
+
+
+def encode_deals(batch: Batch, deals: Deals, roster: Roster) -> bytes:
+    """Return the lines of a writer that others may overtake, as one step. See `races.py`.
+
+    They must be numbered from the cursor after the last committed line that the writer has read. So it learns
+    what became of one such batch before it writes the next, and it keeps each small enough for a record.
+    """
+    assert batch.regions is None and batch.checkpoint is None, "these would count even if lines were void"
+    lines = _packed(batch, roster)
+    new = NewLines(int(lines.heads["cursor"][0]) - 1, *lines.encode(), deals)
+    return _encode(Step(batch.epoch, batch.published_s, lines=new))
+
+
+def _packed(batch: Batch, roster: Roster | None) -> PackedLines:
     assert math.isfinite(batch.published_s), "a batch has no time"
-    lines = pack(
+    return pack(
         [revision.location for revision in batch.revisions],
         [revision.report_ids for revision in batch.revisions],
         roster.arrays.index if roster else {},
         batch.epoch,
         batch.published_s,
     )
-    for step in _split(batch, lines):
-        decode_step(encoded := _encode(step))
-        yield encoded
 
 
 def _split(batch: Batch, lines: PackedLines) -> Iterator[Step]:
