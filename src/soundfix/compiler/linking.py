@@ -21,6 +21,28 @@ class KernelCompiler(compiler.Compiler):  # type: ignore[misc]
         return super().compile_extra(function)
 
 
+class WholeTreeCompiler(compiler.Compiler):  # type: ignore[misc]
+    """Numba's usual pipeline, for an entry point that shares no machine code with any other.
+
+    Otherwise a kernel's calls go to whichever entry point's copy of it was loaded first. LLVM can then assume
+    nothing of a kernel, not even that it returns no error, and copies may round differently.
+    """
+
+    def compile_extra(self, function: Any) -> Any:
+        self.state.library = _WholeTreeLibrary(self.state.targetctx.codegen(), function.__qualname__)
+        self.state.library.enable_object_caching()
+        return super().compile_extra(function)
+
+
+class _WholeTreeLibrary(codegen.JITCodeLibrary):  # type: ignore[misc]
+    def _optimize_final_module(self) -> None:
+        for function in self._final_module.functions:
+            if function.linkage == binding.Linkage.linkonce_odr:
+                function.linkage = "internal"
+        passes, builder = self._codegen._module_pass_manager(slp_vectorize=False, loop_vectorize=True)
+        passes.run(self._final_module, builder)
+
+
 def _short_symbol(name: str, argument_types: Any, *, abi_tags: Any = (), uid: int | None = None) -> str:
     """Numba's own symbols spell out every field of every argument, which takes up to 100 kB."""
     digest = hashlib.sha256(" ".join(map(str, (*argument_types, *abi_tags))).encode()).hexdigest()[:16]
@@ -29,6 +51,17 @@ def _short_symbol(name: str, argument_types: Any, *, abi_tags: Any = (), uid: in
 
 class _KernelLibrary(codegen.JITCodeLibrary):  # type: ignore[misc]
     _final_module: Any
+
+    def add_ir_module(self, module: Any) -> None:
+        # Nothing writes to a tuple that is passed by reference, so its fields need not be read twice.
+        for function in module.functions:
+            for argument in function.args:
+                target = getattr(argument.type, "pointee", None)
+                if argument.name.startswith("arg.") and isinstance(target, ir.LiteralStructType):
+                    argument.add_attribute("noalias")
+                    argument.attributes.dereferenceable = target.get_abi_size(self._codegen.target_data)
+                    argument.attributes.align = target.get_abi_alignment(self._codegen.target_data)
+        super().add_ir_module(module)
 
     def finalize(self) -> None:
         # Numba writes to the variable that holds a function's environment, so that alone is made to exist.

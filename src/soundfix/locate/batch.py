@@ -18,7 +18,7 @@ from soundfix.locate.sustained.handover import NO_RUNS, resume, sounding
 from soundfix.locate.sustained.workspace import Workspace
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_whole
 
 SOUND = np.dtype(
     [
@@ -165,7 +165,7 @@ def _standing_runs(proposed: list[Proposal], matches: Table) -> list[Proposal]:
     ]
 
 
-@compiled
+@compiled_whole
 def _describe(scene: Scene, memory: Memory, serials: Ints, sounds: Table, matches: Table) -> None:
     for serial in range(1, memory.scratch["last_heard"] + 1):
         heard, match = at(memory.heard, serial), matches[at(memory.reports, serial)["id"]]

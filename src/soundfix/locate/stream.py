@@ -28,13 +28,13 @@ from soundfix.locate.state.memory import (
 from soundfix.locate.state.scene import Scene
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_whole
 
 # A track may have moved this far, in time of travel, since it told its witnesses when to expect it.
 _ANNOUNCED_SLACK_S = 0.6
 
 
-@compiled
+@compiled_whole
 def advance(
     scene: Scene, memory: Memory, reports: Table, clock_rows: Ints, times_s: Floats, first: int, now_s: float
 ) -> int:
@@ -121,7 +121,7 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
     return best, best_gain
 
 
-@compiled
+@compiled_whole
 def read_again(scene: Scene, memory: Memory, slots: Ints, clock_rows: Ints, times_s: Floats) -> None:
     """Read the reports in these slots with a new calibration, and set aside any with no clock."""
     _read_again(by_reference(scene), by_reference(memory), slots, clock_rows, times_s)

@@ -1,20 +1,34 @@
 """The ways in which hot loops are compiled."""
 
 from collections.abc import Callable
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import numba
 from numba.extending import register_jitable
 
 from soundfix.compiler.cache import DigestCache
-from soundfix.compiler.linking import KernelCompiler
+from soundfix.compiler.linking import KernelCompiler, WholeTreeCompiler
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
 
 
 def compiled(function: _Function) -> _Function:
     """Compile on first use and cache on disk. Division by zero gives inf or NaN, as in NumPy."""
-    dispatcher = numba.njit(nogil=True, error_model="numpy")(function)
+    return _cached(function)
+
+
+def compiled_whole(function: _Function) -> _Function:
+    """The same for the root of a large tree of kernels, which gets its own faster copy of each.
+
+    There a product and a sum may round as one, and a division may multiply by a reciprocal. Sums keep their
+    order, and NaN and inf their meaning.
+    """
+    liberties = dict.fromkeys(("contract", "arcp", "nsz"), True)
+    return _cached(function, fastmath=liberties, pipeline_class=WholeTreeCompiler)
+
+
+def _cached(function: _Function, **options: Any) -> _Function:
+    dispatcher = numba.njit(nogil=True, error_model="numpy", **options)(function)
     dispatcher._cache = DigestCache(dispatcher)
     return cast(_Function, dispatcher)
 
@@ -29,7 +43,6 @@ def inlined(function: _Function) -> _Function:
 
 def link_into_callers(function: _Function, *, forceinline: bool) -> _Function:
     """Let compiled code call the function, with no reference counts."""
-    # With `fastmath`, freshly compiled code and its cached copy round differently, and replays differ.
     options = {"_nrt": False, "no_cfunc_wrapper": True, "error_model": "numpy", "forceinline": forceinline}
     function.jit_options = options  # type: ignore[attr-defined]  # for the cache's digest
     return cast(_Function, register_jitable(pipeline_class=KernelCompiler, **options)(function))

@@ -24,7 +24,7 @@ from soundfix.locate.sustained.lines import STILL_SLOT_S, fit_line
 from soundfix.locate.sustained.workspace import MOVING, Workspace
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, has_heading
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_whole
 
 _SPAN_S = 2 * STILL_SLOT_S  # the reports of one line were heard within this, their ways included
 _GUESS_SIGMA_M = 100.0
@@ -55,7 +55,7 @@ def fit_again(reports: Table, calibration: Calibration, sort: Sort) -> Proposal 
     return Proposal(0, 0.0, report_ids, kind, time_s, region, Fix(x_m, y_m, z_m, covariance), sort=sort)
 
 
-@compiled
+@compiled_whole
 def _fit(
     scene: Scene, memory: Memory, work: Record, drafts: Table, reports: Table, rows: Ints, times_s: Floats
 ) -> tuple[float, float, float]:

@@ -16,7 +16,7 @@ from soundfix.locate.sustained.listen import chance_hz, is_loose
 from soundfix.locate.sustained.trial import try_again, try_seed
 from soundfix.locate.sustained.workspace import ON_TRIAL
 from soundfix.model.arrays import Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_whole
 
 # Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
 _OFF_BEAM_HZ = 1.5
@@ -24,7 +24,7 @@ _OFF_BEAM_HZ = 1.5
 _TRACKS_REMEMBERED = 20_000.0
 
 
-@compiled
+@compiled_whole
 def sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
     """Follow the runs that are due, and try new seeds. If the proposals need emptying, it remains due."""
     _sweep(by_reference(scene), by_reference(memory), work, drafts)
