@@ -46,7 +46,7 @@ _WINDOW_S, _WINDOW_SIGMAS = 0.2, 4
 
 @kernel
 def is_readable(heard: Record, serial: int, frame: int) -> bool:
-    return bool(heard["serial"] == serial and heard["usable"] and heard["frame"] == frame)
+    return bool((heard["serial"] == serial) & heard["usable"] & (heard["frame"] == frame))
 
 
 @kernel

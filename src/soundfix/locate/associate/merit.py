@@ -68,12 +68,11 @@ def weigh_start(
     for k in range(3):
         heard, sight = triple[k], sights[k]
         relative_range = sight.range_m / (laws["half_range_m"][family] * heard["range_scale"])
-        merit *= detection(laws, relative_range / heard["reach"]) / (heard["clutter_hz"] + heard["echo_hz"])
-        merit *= cue_density(laws, heard, relative_range) / heard["cue_chance"]
-        merit *= label_odds(laws, family, heard["family"])
+        direct = detection(laws, relative_range / heard["reach"]) * label_odds(laws, family, heard["family"])
+        chance_hz = heard["clutter_hz"] + heard["echo_hz"] + heard["lasting_hz"] / _USUAL_CUES
         # Nearer arrays would have spoken first.
-        merit /= 1 + 4 * relative_range**2
-        merit /= 1 + heard["lasting_hz"] / (_USUAL_CUES * (heard["clutter_hz"] + heard["echo_hz"]))
+        direct /= chance_hz * heard["cue_chance"] * (1 + 4 * relative_range**2)
+        merit *= direct * cue_density(laws, heard, relative_range)
         if heard["aimed"]:
             q = (sight.across_m + sight.y * east_m - sight.x * north_m) ** 2 / sight.across_var
             merit *= WILD_DIRECTION_SHARE + bearing_odds(q, sight.across_var / sight.range_m**2)

@@ -29,6 +29,7 @@ from soundfix.locate.kernels.ahead import (
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import (
+    MAX_CANDIDATES,
     MAX_PARTNERS,
     MAX_STARTS,
     NOBODY,
@@ -38,6 +39,7 @@ from soundfix.locate.state.memory import (
     heard_between,
 )
 from soundfix.locate.state.scene import REACH, Scene, find_near
+from soundfix.model.jit import inlined
 
 # The first three arrays to deliver are nearly always among each other's this many nearest.
 _NEIGHBOURS = 40
@@ -108,9 +110,8 @@ def _begin(scratch: Record, draft: Record, new: Record, first: int, second: int)
 
 @kernel
 def _is_open(scene: Scene, memory: Memory, heard: Record) -> bool:
-    if heard["track"] == NOBODY or heard["gain"] < scene.options["firm_odds"]:
-        return True
-    return bool(at(memory.tracks, heard["track"])["count"] <= YOUNG)
+    holder = heard["track"] * (not heard["gain"] < scene.options["firm_odds"])
+    return bool((holder == NOBODY) | (at(memory.tracks, holder)["count"] <= YOUNG))
 
 
 @kernel
@@ -124,31 +125,39 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
     most = _CROWD_PARTNERS if crowded else MAX_PARTNERS - 1
     # In a crowd a pair that disagrees gets no second chance, so there the test must allow for slopes.
     slant_m2 = pair_slant_var_m2(laws) if crowded else 0.0
-    num_windows, close_m = _find_windows(scene, memory, new, new["track"] == NOBODY and not crowded)
-    for index in range(num_windows):
-        window = scratch["windows"][index]
-        listener, apart_m = memory.listeners[window["array"]], window["apart_m"]
-        for place in range(window["first"], window["stop"]):
-            scratch["work"] += 1
-            serial = listener["heard"][place % RECENT]
-            other = at(memory.heard, serial)
-            if not is_readable(other, serial, new["frame"]) or not _is_open(scene, memory, other):
-                continue
-            var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
-            agrees = _may_agree(new, other, var_m2 + slant_m2, speed_mps)
-            wanted = agrees or (apart_m < close_m and other["track"] == NOBODY)
-            if wanted and can_share_sound(new, other, var_m2, speed_mps):
-                fetch(other, WHOLE_LINES)
-                rank = -weigh_pair(laws, new, other, var_m2 + slant_m2, speed_mps) if crowded else apart_m
-                count = min(_add_partner(scratch, count, serial, rank, agrees), most)
+    num_timely, close_m = _find_candidates(scene, memory, new, new["track"] == NOBODY and not crowded)
+    candidates, num_open, num_fitting = scratch["candidates"], 0, 0
+    # Each sieve moves its survivors to the front with no branch, since none here could be foretold.
+    for index in range(num_timely):
+        serial = candidates[index]["serial"]
+        other, candidates[num_open] = at(memory.heard, serial), candidates[index]
+        num_open += is_readable(other, serial, new["frame"]) & _is_open(scene, memory, other)
+    for index in range(num_open):
+        candidate, kept = candidates[index], candidates[num_fitting]
+        other = at(memory.heard, candidate["serial"])
+        var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
+        agrees = _may_agree(new, other, var_m2 + slant_m2, speed_mps)
+        wanted = agrees | (candidate["rank"] < close_m) & (other["track"] == NOBODY)
+        kept["serial"], kept["rank"], kept["agrees"] = candidate["serial"], candidate["rank"], agrees
+        num_fitting += wanted & can_share_sound(new, other, var_m2, speed_mps)
+    for index in range(num_fitting):
+        fetch(at(memory.heard, candidates[index]["serial"]), WHOLE_LINES)
+    for index in range(num_fitting if crowded else 0):
+        other = at(memory.heard, candidates[index]["serial"])
+        var_m2 = timing_var_m2(new, other, onset_sigma_s, speed_mps)
+        candidates[index]["rank"] = -weigh_pair(laws, new, other, var_m2 + slant_m2, speed_mps)
+    for index in range(num_fitting):
+        candidate = candidates[index]
+        count = _add_partner(scratch, count, candidate["serial"], candidate["rank"], candidate["agrees"])
+        count = min(count, most)
     return count
 
 
 @kernel
-def _find_windows(scene: Scene, memory: Memory, new: Record, lenient: bool) -> tuple[int, float]:
+def _find_candidates(scene: Scene, memory: Memory, new: Record, lenient: bool) -> tuple[int, float]:
     """Put in `scratch` each near array's reports whose times suit the report's, and start to fetch them.
 
-    Return the number of arrays that may have any, and the distance within which one is close.
+    Return their number, and the distance within which an array is close.
     """
     scratch, laws, point = memory.scratch, scene.laws, memory.scratch["point"]
     point[0], point[1], point[3] = new["x_m"], new["y_m"], new["time_s"]
@@ -172,14 +181,17 @@ def _find_windows(scene: Scene, memory: Memory, new: Record, lenient: bool) -> t
         count += (post["array"] != new["array"]) & (listener["newest_s"] >= window["from_s"])
     for index in range(count):
         fetch_heard(memory.listeners[scratch["windows"][index]["array"]], NEWEST_REPORTS)
+    num_found = 0
     for index in range(count):
         window = scratch["windows"][index]
         listener = memory.listeners[window["array"]]
-        places = heard_between(listener, window["from_s"], window["until_s"])
-        window["first"], window["stop"] = places.start, places.stop
-        for place in places:
-            fetch(at(memory.heard, listener["heard"][place % RECENT]), PAIRED_LINES)
-    return count, close_m
+        for place in heard_between(listener, window["from_s"], window["until_s"]):
+            candidate, serial = scratch["candidates"][num_found], listener["heard"][place % RECENT]
+            candidate["serial"], candidate["rank"] = serial, window["apart_m"]
+            num_found = min(num_found + 1, MAX_CANDIDATES - 1)
+            fetch(at(memory.heard, serial), PAIRED_LINES)
+    scratch["work"] += num_found
+    return num_found, close_m
 
 
 @kernel
@@ -191,9 +203,9 @@ def _farthest_m(scene: Scene, scratch: Record, new: Record, num_near: int) -> fl
     return math.sqrt(farthest_m2)
 
 
-@kernel
+@inlined
 def _may_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
-    return not (a["aimed"] and b["aimed"]) or directions_agree(a, b, var_m2, speed_mps)
+    return (not a["aimed"] & b["aimed"]) | directions_agree(a, b, var_m2, speed_mps)
 
 
 @kernel

@@ -3,6 +3,7 @@
 import math
 
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.model.jit import inlined
 
 Point = tuple[float, float]
 
@@ -29,10 +30,10 @@ def can_share_sound(a: Record, b: Record, var_m2: float, speed_mps: float) -> bo
     """Return whether sound needs as long between the two arrays as lies between their reports."""
     # Five per cent allows for wind and for a stale speed.
     excess_m = 0.95 * speed_mps * abs(a["time_s"] - b["time_s"]) - distance_m(a, b)
-    return bool(excess_m <= 0 or excess_m**2 <= _GATE_SIGMAS**2 * var_m2)
+    return bool(max(excess_m, 0.0) ** 2 <= _GATE_SIGMAS**2 * var_m2)
 
 
-@kernel
+@inlined
 def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
     """Return whether two aimed reports can point at one sound.
 
@@ -41,10 +42,11 @@ def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> b
     ux, uy, vx, vy = a["east"], a["north"], b["east"], b["north"]
     parallax = ux * vy - uy * vx
     side = (b["x_m"] - a["x_m"]) * (uy + vy) - (b["y_m"] - a["y_m"]) * (ux + vx)
-    if parallax * side < 0 and parallax**2 > _GATE_SIGMAS**2 * (a["bearing_var"] + b["bearing_var"]):
-        return False
+    converge = (parallax * side >= 0) | (
+        parallax**2 <= _GATE_SIGMAS**2 * (a["bearing_var"] + b["bearing_var"])
+    )
     error_m, error_var, _ = _disagreement(a, b, var_m2, speed_mps)
-    return bool(error_m**2 <= _GATE_SIGMAS**2 * error_var)
+    return bool(converge & (error_m**2 <= _GATE_SIGMAS**2 * error_var))
 
 
 @kernel
@@ -54,7 +56,7 @@ def mismatch(a: Record, b: Record, var_m2: float, speed_mps: float) -> tuple[flo
     return error_m**2 / error_var, min(math.sqrt(error_var) / (opening + 1e-6), distance_m(a, b) / 2 + 1.0)
 
 
-@kernel
+@inlined
 def _disagreement(a: Record, b: Record, var_m2: float, speed_mps: float) -> tuple[float, float, float]:
     """Return the error of this equation, its variance, and the factor 1 + u·v.
 
@@ -102,10 +104,9 @@ def count_astray(
         ahead_m = heard["east"] * east_m + heard["north"] * north_m
         range_m2 = east_m**2 + north_m**2
         wide_m2 = range_m2 - max(ahead_m, 0.0) ** 2
-        if range_m2 > reach_m**2:
-            return 3
+        astray += 3 * (range_m2 > reach_m**2)
         astray += heard["aimed"] & (wide_m2 > _ASTRAY_SIGMAS**2 * (heard["bearing_var"] * range_m2 + var_m2))
-    return astray
+    return min(astray, 3)
 
 
 @kernel

@@ -26,6 +26,7 @@ from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import FAMILIES, Scene
 from soundfix.model.arrays import Floats
 from soundfix.model.ground import HEIGHT_SIGMA_M, gradient_covariance, plane_weight
+from soundfix.model.jit import inlined
 
 _MAX_ITERATIONS = 10
 # A step shorter than this, in squared sigmas, is not taken. A few reports need a much finer fit than many,
@@ -254,7 +255,7 @@ def _linearise(scene: Scene, memory: Memory, track: Record, trust_times: bool) -
     for k in range(track["count"]):
         seen = compare(scene.laws, track, at(memory.heard, track["members"][k]))
         time_weight, direction_weight = robust_weights(scene.laws, seen)
-        _accumulate(information, gradient, seen, time_weight if trust_times else 1.0, direction_weight)
+        accumulate(information, gradient, seen, time_weight if trust_times else 1.0, direction_weight)
     track["log_volume"] = 2 * math.log(2 * math.pi) - math.log(invert(information, 4)) / 2
     return spread(track["covariance"], _as_row(gradient))
 
@@ -275,18 +276,35 @@ def _step(gradient: Floats, track: Record) -> None:
 
 
 @kernel
-def _accumulate(
+def accumulate(
     information: Floats, gradient: Floats, seen: Comparison, time_weight: float, direction_weight: float
 ) -> None:
-    time, azimuth, elevation = seen.time, seen.azimuth, seen.elevation
-    for i in range(4):
-        by_time = time.slopes[i] * (time_weight / time.variance)
-        by_azimuth = azimuth.slopes[i] * (direction_weight / azimuth.variance)
-        by_elevation = elevation.slopes[i] * (direction_weight / elevation.variance)
+    """Add one report to the sums of a fit, whose first unknowns are the source's."""
+    slopes = seen.time.slopes, seen.azimuth.slopes, seen.elevation.slopes
+    accumulate_by(slopes, information, gradient, seen, time_weight, direction_weight)
+
+
+@inlined
+def accumulate_by(
+    slopes: tuple[tuple[float, ...], ...],
+    information: Floats,
+    gradient: Floats,
+    seen: Comparison,
+    time_weight: float,
+    direction_weight: float,
+) -> None:
+    """Do the same given the slopes of its time, azimuth and elevation by any unknowns."""
+    time, azimuth, elevation = slopes
+    time_precision = time_weight / seen.time.variance
+    azimuth_precision = direction_weight / seen.azimuth.variance
+    elevation_precision = direction_weight / seen.elevation.variance
+    for i in range(len(time)):
+        by_time, by_azimuth = time[i] * time_precision, azimuth[i] * azimuth_precision
+        by_elevation = elevation[i] * elevation_precision
         gradient[i] += (
-            by_time * time.residual + by_azimuth * azimuth.residual + by_elevation * elevation.residual
+            by_time * seen.time.residual
+            + by_azimuth * seen.azimuth.residual
+            + by_elevation * seen.elevation.residual
         )
-        for j in range(4):
-            information[i, j] += (
-                by_time * time.slopes[j] + by_azimuth * azimuth.slopes[j] + by_elevation * elevation.slopes[j]
-            )
+        for j in range(len(time)):
+            information[i, j] += by_time * time[j] + by_azimuth * azimuth[j] + by_elevation * elevation[j]

@@ -237,7 +237,7 @@ def bearing_odds(q: float, variance: float) -> float:
 @kernel
 def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
     """Return the density, up to a constant, of the report's cues at this range, or by chance if it is NaN."""
-    density = 1.0
+    above = below = 1.0
     for cue in range(2):
         if math.isnan(heard["cues"][cue]):
             continue
@@ -246,9 +246,10 @@ def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
         if not math.isnan(relative_range):
             seeming = relative_range * heard["cue_stretch"][cue]
             mean, sigma = by_range(means, seeming), by_range(sigmas, seeming)
-        # Heavy tails, because a loud or a faint sound moves all its reports' cues together.
-        density /= sigma * (1 + ((heard["cues"][cue] - mean) / sigma) ** 2 / 5) ** 3
-    return density
+        # A Student-t law with five degrees of freedom, since a loud or a faint sound moves all its cues.
+        above *= 125 * sigma**5
+        below *= (5 * sigma**2 + (heard["cues"][cue] - mean) ** 2) ** 3
+    return above / below
 
 
 @kernel

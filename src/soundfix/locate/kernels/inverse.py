@@ -1,21 +1,21 @@
 """The inverse of a small matrix, for kernels, which may not allocate."""
 
-from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats
+from soundfix.model.jit import inlined
 
 
-@kernel
+@inlined
 def invert(matrix: Floats, size: int) -> float:
     """Invert a positive definite matrix in place by Gauss-Jordan, and return its determinant."""
     determinant = 1.0
     for pivot in range(size):
         determinant *= matrix[pivot, pivot]
-        scale, matrix[pivot, pivot] = 1 / matrix[pivot, pivot], 1.0
+        scale = 1 / matrix[pivot, pivot]
         for j in range(size):
-            matrix[pivot, j] *= scale
+            matrix[pivot, j] = scale * (1.0 if j == pivot else matrix[pivot, j])
         for i in range(size):
             if i != pivot:
-                factor, matrix[i, pivot] = matrix[i, pivot], 0.0
+                factor = matrix[i, pivot]
                 for j in range(size):
-                    matrix[i, j] -= factor * matrix[pivot, j]
+                    matrix[i, j] = (0.0 if j == pivot else matrix[i, j]) - factor * matrix[pivot, j]
     return determinant

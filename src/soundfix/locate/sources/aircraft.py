@@ -11,11 +11,20 @@ from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.beams import USUAL_HZ
 from soundfix.locate.clutter.singers import chorus
 from soundfix.locate.fit.measure import arrival, bearing_odds
-from soundfix.locate.kernels.ahead import PAIRED_LINES, fetch_reports, fetch_rings
+from soundfix.locate.kernels.ahead import fetch_reports, fetch_rings
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between, is_listening
+from soundfix.locate.state.memory import (
+    MAX_CANDIDATES,
+    NOBODY,
+    RECENT,
+    Memory,
+    at,
+    heard_between,
+    is_listening,
+)
 from soundfix.locate.state.scene import Scene, find_district
 from soundfix.locate.sustained.listen import chance_hz
+from soundfix.model.jit import inlined
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import OTHER_KIND
 from soundfix.model.vectors import Vector
@@ -51,9 +60,7 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
         anchor = at(memory.heard, track["members"][k])
         if not anchor["aimed"]:
             continue
-        find_district(scene, memory.scratch, anchor, _DISTRICT_ARRAYS)
-        fetch_rings(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S)
-        fetch_reports(scene, memory, memory.scratch["num_near"], anchor["time_s"] - _SPAN_S, PAIRED_LINES)
+        num_rays, num_arrays = _gather_rays(scene, memory, track, anchor)
         if anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
             least = max(least, _YOUNG_MARGIN)
         least_m = _BEYOND * arrival(track, anchor)[0]
@@ -64,7 +71,7 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
                 anchor["z_m"] + range_m * anchor["toward_z"],
             )
             if range_m > least_m or place_m[2] > track["ground_m"] + ALOFT_M:
-                hint = _odds_of_neighbours(scene, memory, track, anchor, place_m)
+                hint = _odds_of_neighbours(memory, num_rays, num_arrays, anchor, place_m)
                 margin = young * max(min(hint - scene.options["aircraft_hint"], _YOUNG_MARGIN), least)
                 best = max(best, _odds_of_members(scene, memory, track, anchor, place_m) + hint + margin)
     return float(best - scene.options["aircraft_odds"])
@@ -86,29 +93,48 @@ def _odds_of_members(scene: Scene, memory: Memory, track: Record, anchor: Record
 
 
 @kernel
-def _odds_of_neighbours(
-    scene: Scene, memory: Memory, track: Record, anchor: Record, place_m: Vector
-) -> float:
-    """Return the log odds on a source there from the reports of no event, at the arrays in `scratch`."""
-    scratch, seldom, often = memory.scratch, 0.5, 0.5
-    span_s = min(max(_listened_s(memory, anchor), _LEAST_SPAN_S), _SPAN_S)
+def _gather_rays(scene: Scene, memory: Memory, track: Record, anchor: Record) -> tuple[int, int]:
+    """Put in `scratch` the aimed reports of no event round an anchor, array by array.
+
+    Return their number, and that of the arrays that are listening.
+    """
+    scratch, count, num_arrays, from_s = memory.scratch, 0, 0, anchor["time_s"] - _SPAN_S
+    find_district(scene, scratch, anchor, _DISTRICT_ARRAYS)
+    fetch_rings(scene, memory, scratch["num_near"], from_s)
+    fetch_reports(scene, memory, scratch["num_near"], from_s, 1)
     for index in range(scratch["num_near"]):
-        listener, odds = memory.listeners[scene.posts[scratch["near"][index]]["array"]], 0.0
+        listener = memory.listeners[scene.posts[scratch["near"][index]]["array"]]
         if not is_listening(listener):
             continue
-        for place in heard_between(listener, anchor["time_s"] - _SPAN_S, math.inf):
-            serial = listener["heard"][place % RECENT]
+        num_arrays += 1
+        for place in heard_between(listener, from_s, math.inf):
+            serial = scratch["rays"][count]["serial"] = listener["heard"][place % RECENT]
             heard = at(memory.heard, serial)
-            if (
-                is_readable(heard, serial, anchor["frame"])
-                and heard["aimed"]
-                and _is_free(memory, track, heard)
-            ):
-                other_hz = chance_hz(scene.laws, heard) + heard["lasting_hz"]
-                odds += _likeness(heard, anchor, place_m) / (other_hz * span_s)
-        odds = min(odds, _MOST_ODDS)
-        seldom, often = seldom * (1 + _HEARING[0] * (odds - 1)), often * (1 + _HEARING[1] * (odds - 1))
-    return math.log(seldom + often)
+            wanted = is_readable(heard, serial, anchor["frame"]) & heard["aimed"]
+            count = min(count + (wanted & _is_free(memory, track, heard)), MAX_CANDIDATES - 1)
+    span_s = min(max(_listened_s(memory, anchor), _LEAST_SPAN_S), _SPAN_S)
+    for index in range(count):
+        heard = at(memory.heard, scratch["rays"][index]["serial"])
+        scratch["rays"][index]["weight"] = 1 / ((chance_hz(scene.laws, heard) + heard["lasting_hz"]) * span_s)
+    return count, num_arrays
+
+
+@kernel
+def _odds_of_neighbours(
+    memory: Memory, num_rays: int, num_arrays: int, anchor: Record, place_m: Vector
+) -> float:
+    """Return the log odds on a source there from the rays in `scratch`."""
+    rays, seldom, often, odds = memory.scratch["rays"], 0.5, 0.5, 0.0
+    for index in range(num_rays):
+        heard = at(memory.heard, rays[index]["serial"])
+        odds = min(odds + _likeness(heard, anchor, place_m) * rays[index]["weight"], _MOST_ODDS)
+        following = at(memory.heard, rays[index + 1]["serial"])
+        # An array's odds count at its last ray. They are against its silence.
+        whole = odds * ((index + 1 == num_rays) | (following["array"] != heard["array"]))
+        seldom *= 1 + whole * (_HEARING[0] / (1 - _HEARING[0]))
+        often *= 1 + whole * (_HEARING[1] / (1 - _HEARING[1]))
+        odds -= whole
+    return math.log(seldom * (1 - _HEARING[0]) ** num_arrays + often * (1 - _HEARING[1]) ** num_arrays)
 
 
 @kernel
@@ -116,20 +142,20 @@ def _is_free(memory: Memory, track: Record, heard: Record) -> bool:
     """Return whether a report is neither this track's nor that of one with an event."""
     holder = heard["track"]
     return bool(
-        holder == NOBODY or (holder != track["serial"] and at(memory.tracks, holder)["number"] == NOBODY)
+        (holder == NOBODY) | (holder != track["serial"]) & (at(memory.tracks, holder)["number"] == NOBODY)
     )
 
 
-@kernel
+@inlined
 def _likeness(heard: Record, anchor: Record, place_m: Vector) -> float:
     """Return how much likelier a direction is from a place on the anchor's ray than by chance."""
     x_m, y_m, z_m = place_m[0] - heard["x_m"], place_m[1] - heard["y_m"], place_m[2] - heard["z_m"]
-    level_m = math.sqrt(x_m * x_m + y_m * y_m + 1.0)
-    range_m = math.hypot(level_m, z_m)
-    variance = heard["bearing_var"] + anchor["bearing_var"] + (_ASTRAY_M / range_m) ** 2
+    level_m2 = x_m * x_m + y_m * y_m + 1.0
+    range_m2 = level_m2 + z_m * z_m
+    variance = heard["bearing_var"] + anchor["bearing_var"] + _ASTRAY_M**2 / range_m2
     if max(heard["sensing"], anchor["sensing"]) != Sensing.FULL:
-        cosine = (x_m * heard["east"] + y_m * heard["north"]) / level_m
+        cosine = (x_m * heard["east"] + y_m * heard["north"]) / math.sqrt(level_m2)
         return bearing_odds(2 * (1 - cosine) / variance, variance)
-    cosine = (x_m * heard["toward_x"] + y_m * heard["toward_y"] + z_m * heard["toward_z"]) / range_m
-    density = 1 / (math.tau * variance * (1 + (1 - cosine) / variance / 2) ** 3)
-    return float(density / heard["direction_chance"])
+    ahead_m = x_m * heard["toward_x"] + y_m * heard["toward_y"] + z_m * heard["toward_z"]
+    widened = variance + (1 - ahead_m / math.sqrt(range_m2)) / 2
+    return float(variance**2 / (math.tau * widened**3 * heard["direction_chance"]))

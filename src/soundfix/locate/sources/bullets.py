@@ -7,6 +7,7 @@ So each report is compared with a stand-in, a draft that is put at the muzzle or
 
 import math
 
+from soundfix.locate.fit.fuse import accumulate, accumulate_by
 from soundfix.locate.fit.measure import Comparison, Row, compare, log_odds, robust_weights
 from soundfix.locate.kernels.inverse import invert
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -96,9 +97,10 @@ def fit_shot(scene: Scene, memory: Memory, reports: Record, cracks: int) -> floa
                 farthest_m = max(farthest_m, along_m if gain > 0 else 0.0)
             seen = _loosened(seen, slack)
             time_weight, direction_weight = robust_weights(laws, seen)
-            _add_row(shot, seen.time, time_weight)
-            _add_row(shot, seen.azimuth, direction_weight)
-            _add_row(shot, seen.elevation, direction_weight)
+            if is_crack:
+                _add_crack(shot, seen, time_weight, direction_weight)
+            else:
+                accumulate(shot["covariance"], shot["gradient"], seen, time_weight, direction_weight)
         sharpness = invert(shot["covariance"], SHOT_STATE) * shot["prior_volume"]
         if steps_left:
             _step(shot)
@@ -135,20 +137,27 @@ def _begin_sums(shot: Record) -> float:
     """Put the prior in the information and the gradient, and return the squared sigmas from its mean."""
     misfit = 0.0
     for i in range(SHOT_STATE):
-        shot["gradient"][i] = 0.0
+        pull = 0.0
         for j in range(SHOT_STATE):
             shot["covariance"][i, j] = shot["prior"][i, j]
-            shot["gradient"][i] += shot["prior"][i, j] * (shot["mean"][j] - shot["state"][j])
-        misfit += shot["gradient"][i] * (shot["mean"][i] - shot["state"][i])
+            pull += shot["prior"][i, j] * (shot["mean"][j] - shot["state"][j])
+        shot["gradient"][i] = pull
+        misfit += pull * (shot["mean"][i] - shot["state"][i])
     return misfit
 
 
 @kernel
-def _add_row(shot: Record, row: Row, weight: float) -> None:
+def _add_crack(shot: Record, seen: Comparison, time_weight: float, direction_weight: float) -> None:
     """The information is summed where the covariance will be."""
     moves = shot["moves"]
-    # In a tuple the slopes stay in registers, and the sums below are made a row at a time.
-    slopes = (
+    slopes = _slopes(moves, seen.time), _slopes(moves, seen.azimuth), _slopes(moves, seen.elevation)
+    accumulate_by(slopes, shot["covariance"], shot["gradient"], seen, time_weight, direction_weight)
+
+
+@inlined
+def _slopes(moves: Floats, row: Row) -> tuple[float, ...]:
+    """In a tuple the slopes stay in registers."""
+    return (
         _slope(moves, row, 0),
         _slope(moves, row, 1),
         _slope(moves, row, 2),
@@ -158,11 +167,6 @@ def _add_row(shot: Record, row: Row, weight: float) -> None:
         _slope(moves, row, 6),
         _slope(moves, row, 7),
     )
-    for i in range(SHOT_STATE):
-        weighed = slopes[i] * weight / row.variance
-        shot["gradient"][i] += weighed * row.residual
-        for j in range(SHOT_STATE):
-            shot["covariance"][i, j] += weighed * slopes[j]
 
 
 @inlined
@@ -176,10 +180,8 @@ def _slope(moves: Floats, row: Row, place: int) -> float:
 def _step(shot: Record) -> None:
     state, step = shot["state"], shot["slopes"]
     for i in range(SHOT_STATE):
-        step[i] = 0.0
-        for j in range(SHOT_STATE):
-            step[i] += shot["covariance"][i, j] * shot["gradient"][j]
-    too_long = max(1.0, math.hypot(step[0], step[1]) / _STEP_M, abs(step[HEADING]) / _STEP_RAD)
+        step[i] = _inner(shot["covariance"][i], shot["gradient"])
+    too_long = max(1.0, math.sqrt(step[0] ** 2 + step[1] ** 2) / _STEP_M, abs(step[HEADING]) / _STEP_RAD)
     for i in range(SHOT_STATE):
         state[i] += step[i] / too_long
     state[SLOWNESS] = min(max(state[SLOWNESS], _LEAST_SLOWNESS), _MOST_SLOWNESS)
@@ -225,6 +227,17 @@ def stand_for(memory: Memory, place: Record, is_crack: bool) -> float:
     return along_m
 
 
+@kernel
+def is_in_cone(shot: Record, place: Record) -> bool:
+    """Return whether an array lies ahead of the shock that leaves the muzzle. Any other hears no crack."""
+    state = shot["state"]
+    east, north = _unit(shot["units"][0], state[HEADING])
+    level, rise = _unit(shot["units"][1], state[PITCH])
+    offset_m = (place["x_m"] - state[0], place["y_m"] - state[1], place["z_m"] - state[2])
+    ahead_m = dot(offset_m, (level * east, level * north, rise))
+    return bool(ahead_m * abs(ahead_m) > state[SLOWNESS] ** 2 * dot(offset_m, offset_m))
+
+
 @inlined
 def _unit(last: Floats, angle_rad: float) -> tuple[float, float]:
     """Return an angle's cosine and sine. `last` holds an angle and those, since each is asked for often."""
@@ -246,16 +259,18 @@ def _shed(shot: Record, offset_m: Vector, ahead: Vector, turns: tuple[Vector, Ve
     last_m = (_MOST_SLOWNESS - state[SLOWNESS]) / (state[SLOWING] + 1e-9)
     for _ in range(4):
         slowness = state[SLOWNESS] + state[SLOWING] * along_m
-        per_sine = 1 / math.sqrt(1 - slowness**2)
-        cotangent, by_slowness_m = slowness * per_sine, aside_m * per_sine**3
-        give = 1 / (1 + by_slowness_m * state[SLOWING])
-        along_m += give * (ahead_m - along_m - aside_m * cotangent)
+        # Newton's step is multiplied through by the sine cubed, which leaves it one division.
+        sine2 = 1 - slowness**2
+        sine3 = sine2 * math.sqrt(sine2)
+        scale = 1 / (sine3 + aside_m * state[SLOWING])
+        along_m += scale * (sine3 * (ahead_m - along_m) - aside_m * slowness * sine2)
         along_m = min(max(along_m, -_FARTHEST_BEHIND_M), last_m)
+    give, give_cotangent, by_slowness_m = scale * sine3, scale * slowness * sine2, -scale * aside_m
     for axis in range(3):
-        slopes[axis] = give * (cotangent * aside[axis] - ahead[axis])
-    lever_m = give * (aside_m + cotangent * ahead_m)
+        slopes[axis] = give_cotangent * aside[axis] - give * ahead[axis]
+    lever_m = give * aside_m + give_cotangent * ahead_m
     slopes[HEADING], slopes[PITCH] = lever_m * dot(aside, turns[0]), lever_m * dot(aside, turns[1])
-    slopes[3], slopes[SLOWNESS], slopes[SLOWING] = 0.0, -give * by_slowness_m, -give * by_slowness_m * along_m
+    slopes[3], slopes[SLOWNESS], slopes[SLOWING] = 0.0, by_slowness_m, by_slowness_m * along_m
     return along_m
 
 
@@ -265,12 +280,26 @@ def foresee(memory: Memory, place: Record, is_crack: bool) -> float:
     along_m, shot = stand_for(memory, place, is_crack), memory.scratch["shot"]
     moves, pulls, covariance = shot["moves"], shot["slopes"], memory.drafts[STAND_IN]["covariance"]
     for axis in range(4):
+        if not is_crack:
+            for other in range(4):
+                covariance[axis, other] = shot["covariance"][other, axis]
+            continue
         for i in range(SHOT_STATE):
-            pulls[i] = 0.0
-            for j in range(SHOT_STATE):
-                pulls[i] += shot["covariance"][i, j] * moves[j, axis]
+            pulls[i] = _inner(shot["covariance"][i], moves[:, axis])
         for other in range(4):
-            covariance[axis, other] = 0.0
-            for i in range(SHOT_STATE):
-                covariance[axis, other] += pulls[i] * moves[i, other]
+            covariance[axis, other] = _inner(pulls, moves[:, other])
     return along_m
+
+
+@inlined
+def _inner(one: Floats, other: Floats) -> float:
+    total = 0.0
+    for i in range(SHOT_STATE):
+        total += one[i] * other[i]
+    return total
+
+
+@inlined
+def turn_between(from_rad: float, to_rad: float) -> float:
+    """Return the shortest turn from one heading to another."""
+    return to_rad - from_rad - math.tau * math.floor((to_rad - from_rad) / math.tau + 0.5)

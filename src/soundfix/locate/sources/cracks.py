@@ -13,7 +13,7 @@ from soundfix.locate.associate.evidence import find_witnesses
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.ahead import fetch_reports
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.sources.bullets import aim_shot, cone_rad, fit_shot, foresee
+from soundfix.locate.sources.bullets import aim_shot, cone_rad, fit_shot, foresee, turn_between
 from soundfix.locate.state.memory import (
     CRACKS,
     NOBODY,
@@ -86,9 +86,9 @@ def _may_be_crack(shot: Record, heard: Record) -> bool:
     early_s = lead_s - travel_s * (1 - cosine)
     if not (cosine > _WIDEST and -slack_s < early_s < slack_s + _MOST_SLOWING * travel_s * cosine):
         return False
-    aside_m = range_m * math.sqrt(1 - cosine**2)
-    shed_m = range_m * cosine - aside_m / math.tan(_shock_rad(aside_m))
-    return bool(shed_m < _FARTHEST_CRACK * shot["half_range_m"])
+    aside_m = range_m * math.sqrt(max(1 - cosine**2, 0.0))
+    beyond_m = range_m * cosine - _FARTHEST_CRACK * shot["half_range_m"]
+    return bool(beyond_m < 0 or beyond_m < aside_m / math.tan(_shock_rad(aside_m)))
 
 
 @kernel
@@ -183,7 +183,7 @@ def _commonest_heading(headings_rad: Floats, count: int, left: int) -> tuple[flo
     for k in range(count):
         total_rad, group, size = 0.0, 0, 0
         for other in range(count if left >> k & 1 else 0):
-            turn_rad = (headings_rad[other] - headings_rad[k] + math.pi) % math.tau - math.pi
+            turn_rad = turn_between(headings_rad[k], headings_rad[other])
             if left >> other & 1 and abs(turn_rad) < _SAME_HEADING_RAD:
                 total_rad, group, size = total_rad + turn_rad, group | 1 << other, size + 1
         if size > best_size:

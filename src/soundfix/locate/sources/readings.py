@@ -13,7 +13,17 @@ from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.fit.hills import height_var_m2
 from soundfix.locate.fit.measure import Row, arrival, detection, spread
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.sources.bullets import HEADING, TAILS, aim_shot, cone_rad, fit_shot, foresee, stand_for
+from soundfix.locate.sources.bullets import (
+    HEADING,
+    TAILS,
+    aim_shot,
+    cone_rad,
+    fit_shot,
+    foresee,
+    is_in_cone,
+    stand_for,
+    turn_between,
+)
 from soundfix.locate.sources.cracks import MOST_CRACKS, bullet_share, has_rifles
 from soundfix.locate.state.memory import (
     CARRIES,
@@ -35,6 +45,7 @@ _SETBACK_M, _MUZZLE_SIGMA_M, _MUZZLE_SIGMA_S = 100.0, 180.0, 10.0
 # Cracks alone may be of a bullet that has already flown any of these distances. Where it falls to the speed
 # of sound, its last cracks all come from one point, as a bang's reports do.
 _SETBACKS_M = (_SETBACK_M, 700.0, 400.0, 1000.0)
+_USUAL_SHOCK_RAD = cone_rad(_SETBACK_M)
 # A line waits for the blasts that would settle a reading. Those with none, and those from the last two
 # setbacks, are covered by its ellipse, and call for a wait only by this share of their chance.
 _SLIGHT_URGE = 0.05
@@ -153,7 +164,7 @@ def _left_of(memory: Memory, line: Record, place: int) -> int:
     """
     going_rad, left = memory.scratch["shot"]["headings_rad"], 0
     for k in range(line["count"] if place < line["count"] else 0):
-        left |= (math.sin(going_rad[k] - going_rad[place]) >= 0) << k
+        left |= (turn_between(going_rad[place], going_rad[k]) >= 0) << k
     return left
 
 
@@ -161,7 +172,7 @@ def _left_of(memory: Memory, line: Record, place: int) -> int:
 def _common_heading_rad(memory: Memory, line: Record, left: int, right: int, setback_m: float) -> float:
     """Return the heading at which these members are cracks on either side of a path, or NaN if none is."""
     going_rad, first_rad, total_rad, count = memory.scratch["shot"]["headings_rad"], 0.0, 0.0, 0
-    shock_rad = cone_rad(setback_m)
+    shock_rad = _USUAL_SHOCK_RAD if setback_m == _SETBACK_M else cone_rad(setback_m)
     sigma_rad = _HEADING_SIGMA_RAD * (1 + (setback_m - _SETBACK_M) / _DOUBLING_M)
     for k in range(line["count"]):
         heard, side = at(memory.heard, line["members"][k]), (left >> k & 1) - (right >> k & 1)
@@ -169,7 +180,7 @@ def _common_heading_rad(memory: Memory, line: Record, left: int, right: int, set
             continue
         heading_rad = going_rad[k] - side * shock_rad
         first_rad = first_rad if count else heading_rad
-        turn_rad = (heading_rad - first_rad + math.pi) % math.tau - math.pi
+        turn_rad = turn_between(first_rad, heading_rad)
         if turn_rad**2 > _SIGMAS**2 * (sigma_rad**2 + 2 * heard["bearing_var"]):
             return math.nan
         total_rad, count = total_rad + turn_rad, count + 1
@@ -254,7 +265,7 @@ def _ask_witnesses(scene: Scene, memory: Memory, line: Record, has_bullet: bool)
         slopes = ((source[0] - post["x_m"]) * per_m, (source[1] - post["y_m"]) * per_m, 0.0, 1.0)
         time_var = spread(muzzle["covariance"], Row(0.0, 0.0, slopes)) + muzzle["onset_var"]
         sigma_s = math.sqrt(time_var + listener["clock_sigma_s"] ** 2)
-        in_cone = has_bullet and stand_for(memory, post, True) > 0
+        in_cone = has_bullet and is_in_cone(scratch["shot"], post) and stand_for(memory, post, True) > 0
         first_s = arrival(stand_in, post)[1] if in_cone else blast_s
         span_s = _SIGMAS * sigma_s + _LATE_S
         places = heard_between(listener, first_s - span_s - listener["dead_s"], blast_s + span_s)

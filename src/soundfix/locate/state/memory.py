@@ -36,6 +36,8 @@ BEAMS = 8
 """The runs that one array can be expected to hear at once."""
 MAX_KIN = 8
 MAX_PARTNERS = 48
+MAX_CANDIDATES = 64 * RECENT + 8
+"""All that 64 arrays remember, which is more than a search reads. A power of two would crowd the cache."""
 MAX_STARTS = 4
 LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT, WITHOUT = 2, 3, 4, 6, 8, 9, 10, 11, 12
 """Places among the drafts. A deal takes two."""
@@ -269,10 +271,10 @@ _WINDOW = np.dtype(
         ("apart_m", "f8"),
         ("from_s", "f8"),
         ("until_s", "f8"),
-        ("first", "i8"),  # this and the next are places in its ring
-        ("stop", "i8"),
     ]
 )
+# One of those reports. Its rank begins as its array's distance, and the lowest are tried first.
+_CANDIDATE = np.dtype([("serial", "i8"), ("rank", "f8"), ("agrees", "?")], align=True)
 
 # Counters, and working space for the kernels.
 SCRATCH = np.dtype(
@@ -320,6 +322,8 @@ SCRATCH = np.dtype(
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
         ("windows", _WINDOW, MAX_NEAR),
+        ("candidates", _CANDIDATE, MAX_CANDIDATES),
+        ("rays", [("serial", "i8"), ("weight", "f8")], MAX_CANDIDATES),  # see aircraft.py
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),

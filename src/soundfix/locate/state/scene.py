@@ -16,6 +16,7 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import REGION, Calibration
 from soundfix.model.handling import with_doubts
+from soundfix.model.jit import inlined
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
 from soundfix.model.tables import extended, recast
@@ -224,14 +225,14 @@ def _cell(frame: Record, column: Record, row: Record) -> Record:
     return ((column + 37 * frame) & (_GRID - 1)) * _GRID + ((row + 59 * frame) & (_GRID - 1))
 
 
-@kernel
+@inlined
 def by_range(table: Floats, relative_range: float) -> float:
     """Interpolate a table over RANGE_KNOTS."""
     knot = relative_range * _KNOTS_PER_HALF_RANGE
-    if not knot < _LAST_KNOT:
-        return float(table[_LAST_KNOT])
-    below = int(knot)
-    return float(table[below] + (knot - below) * (table[below + 1] - table[below]))
+    knot = knot if knot < _LAST_KNOT else _LAST_KNOT
+    below = min(int(knot), _LAST_KNOT - 1)
+    low, high = table[np.uintp(below)], table[np.uintp(below + 1)]
+    return float(low + (knot - below) * (high - low))
 
 
 @kernel
