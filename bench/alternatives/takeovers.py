@@ -1,11 +1,11 @@
-"""Who takes over from a lost leader: a hot standby, or a core that has rested and replays the last seconds.
+"""Who takes over from a lost leader: a hot standby, or a cold core that replays the last seconds.
 
     python -m bench.alternatives.takeovers WORLD... [--ways none hot replay-6-3 habits-3-0 ...]
 
 none        No leader is lost.
 hot         The successor has located all along, as the product's standby has.
-young-T     It had rested until T seconds before, as at a second loss soon after a first.
-replay-W-C  It has rested until now. It replays W seconds, and leaves out the sounds of the first C.
+young-T     It was cold until T seconds before, as at a second loss soon after a first.
+replay-W-C  It was cold until now. It replays W seconds, and leaves out the sounds of the first C.
 habits-W-C  The same, but it is given what the leader had learned of each array, as a checkpoint could.
 
 The leader is lost every 8 s, and another leads 0.4 s later. There is no backfill. Recall and twins are of the
@@ -48,7 +48,7 @@ def play(world, calibration, way, losses_s):
     for site in sites:
         site.adopt(1, calibration)
     leader.lead()
-    # This one never rests or leads. Its habits are what a chain of checkpoints would have kept.
+    # This one is never cold, and never leads. Its habits are what a chain of checkpoints would have kept.
     elder = parts.Locator(calibration)
     now_s, due_s = world.header.start, [*(losses_s if name != "none" else ()), np.inf]
     while now_s < world.header.end:

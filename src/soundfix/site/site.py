@@ -1,7 +1,7 @@
 """The core of one site: reports and calibrations go in, and batches of the feed come out.
 
 Every node runs one, which locates the parts that it holds and answers the leader's calls. Only the
-leader's makes batches, and one that is not needed as a standby may rest.
+leader's makes batches, and one that is not needed as a standby may go cold, and locate nothing.
  It has no sockets, disks or clocks: a node and a replay drive it alike.
 """
 
@@ -31,7 +31,7 @@ from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
 from soundfix.site.health.deafness import Deafness
-from soundfix.site.health.reachability import Reachability
+from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability
 from soundfix.site.health.regions import Regions
 from soundfix.site.leader import Guidance, Leader
 from soundfix.site.parts.duty import Duty
@@ -43,7 +43,7 @@ from soundfix.site.storage.labels import Labels
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.
 _REREAD_S = 10.0
-# A core that has rested and must lead at once reads this much. One that is to stand by reads as far back
+# A cold core that must lead at once reads this much. One that is to stand by reads as far back
 # as a locator remembers saws and known spots, but within the next bounds only about half a second's work.
 _REPLAY_S = 6.0
 _STANDBY_REPLAY_S = (4.0, 30.0)
@@ -218,12 +218,12 @@ class Site:
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s
             self._follow_leader()
-        self._rest_or_resume(now_s)
+        self._keep_duty(now_s)
         read_s, reports = self._heard_s, self._take_unread()
         if len(reports):
             # A core that has fallen behind must not take reports still on their way to it for silence.
             lag_s = 0.0 if self._instant else max(0.0, now_s - self._heard_s)
-            if lag_s < self._lag_s:
+            if self._lag_s - lag_s > LEAST_SKIP_S:
                 # Only a time in which no node received anything is nobody's silence.
                 gap_s = float(np.diff(reports["received_s"], prepend=self._received_s).max())
                 self._reachability.skip(min(self._lag_s - lag_s, gap_s))
@@ -238,21 +238,21 @@ class Site:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s) if leader else None
 
-    def _rest_or_resume(self, now_s: float) -> None:
+    def _keep_duty(self, now_s: float) -> None:
         # The leader chooses the standbys of a site in several parts.
         needed = bool(self._leader or self.call or len(self._parts) > 1 or not self.is_spare)
-        may_rest = self._duty.may_rest(now_s, self.next_report_id, needed=needed)
-        if may_rest and not self._parts.resting:
-            self._parts.rest()
+        may_be_cold = self._duty.may_be_cold(now_s, self.next_report_id, needed=needed)
+        if may_be_cold and not self._parts.is_cold:
+            self._parts.go_cold()
             self._speaker = Speaker(self._parts.name)
-        elif self._parts.resting and not may_rest:
+        elif self._parts.is_cold and not may_be_cold:
             self._resume(
                 float(np.clip(_STANDBY_REPLAY_REPORTS / (self._duty.load_hz + 1), *_STANDBY_REPLAY_S))
             )
 
     def _resume(self, span_s: float) -> None:
-        """If it is resting, find the open tracks again from the last reports that it has taken note of."""
-        if not self._parts.resting:
+        """If it is cold, find the open tracks again from the last reports that it has taken note of."""
+        if not self._parts.is_cold:
             return
         recent = _recent_past(self._history, self.next_report_id - sum(map(len, self._unread)), span_s)
         self._parts.resume(float(recent["received_s"].min(initial=self._heard_s)))
@@ -357,7 +357,7 @@ class Site:
             )
         else:
             self._published.age()
-            if self._speaker.has_tracks or self._parts.crews or self._parts.resting:
+            if self._speaker.has_tracks or self._parts.crews or self._parts.is_cold:
                 self._published.recall(self._heard_s)
 
 

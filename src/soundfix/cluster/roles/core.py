@@ -49,9 +49,10 @@ _IN_FLIGHT = 3
 _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 _LOOK_EVERY_S = 0.05
 # Nobody waits for a standby, and waking it costs more than a few reports do.
-_STANDBY_GAP_S = 0.05
-# A node whose core rests claims the leader's seat this much later, by when a standby's claim has landed.
-_RESTING_WAIT_S = 0.25
+# A cold core gets its reports only with each status.
+_STANDBY_GAP_S = 0.125
+# A node whose core is cold claims the leader's seat this much later, by when a standby's claim has landed.
+_COLD_WAIT_S = 0.25
 # The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
 _COPY_WAIT_S = 1.0
 
@@ -104,7 +105,7 @@ class CoreRole:
 
     def unready_s(self) -> float:
         """Return how long this node should leave the leader's seat to a standby."""
-        return _RESTING_WAIT_S if self._pulse.resting else 0.0
+        return _COLD_WAIT_S if self._pulse.is_cold else 0.0
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
@@ -231,7 +232,7 @@ class CoreRole:
         if (
             self._term is not None
             or self._pulse.speaking
-            or time.monotonic() - self._sent_s >= _STANDBY_GAP_S
+            or (time.monotonic() - self._sent_s >= _STANDBY_GAP_S and not self._pulse.is_cold)
         ):
             self._send_reports()
 

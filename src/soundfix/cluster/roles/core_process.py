@@ -38,12 +38,13 @@ from soundfix.store.feed.steps import encode_steps
 from soundfix.store.fix_sets import TIES
 from soundfix.store.rest import LOOK_S
 
-_TICK_S = 0.01
+# Longer than the gap between a busy log's entries, each of which brings a step anyway.
+_TICK_S = 0.03
 # With no detection for this long, no sound is waiting on the clock, and a quiet site can save its CPU.
 _QUIET_S = 10.0
 _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
-_STANDBY_TICK_S = 0.25
+_STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
 _NEVER = 2**31 - 1
 
@@ -116,7 +117,7 @@ class CoreHost:
             self._pulsed_s = started_s
             parts, next_id, num_held = self._parts, self._site.next_report_id, len(self._parts.whole_from_s)
             replies.append(
-                Pulse(next_id, len(parts), parts.take_ignored(), num_held, self.speaking, parts.resting)
+                Pulse(next_id, len(parts), parts.take_ignored(), num_held, self.speaking, parts.is_cold)
             )
         return replies
 

@@ -135,8 +135,7 @@ class Pulse(_Message):
     num_held: int = 0
     speaking: bool = False
     """Whether the leader is waiting for its proposals."""
-    resting: bool = False
-    """Whether the whole node rests, with nothing to locate."""
+    is_cold: bool = False
     """Whether it would have to read the last seconds again before it could lead."""
 
 

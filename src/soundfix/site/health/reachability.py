@@ -33,7 +33,8 @@ _FIRST_BEATS = 3  # so many gaps may cut the estimate at once, as the first may 
 # A gap counts if the array's clock and the receipts agree on it to this share, and the radio's delay.
 _BEAT_DISAGREEMENT = 0.5
 _CODES_AN_OCTAVE = 12  # a gap is stored in one byte, by its logarithm
-_LEAST_SKIP_S = 5.0
+LEAST_SKIP_S = 5.0
+"""A shorter time in which no core listened changes no verdict."""
 _MANY_SHARE = 0.1  # of the arrays; fewer change no region's published state
 _MANY_ARRAYS = 10  # the same for a small region of a large site
 # A sound counts against a silent array only once its report would have arrived.
@@ -162,7 +163,7 @@ class Reachability:
 
     def skip(self, leap_s: float) -> None:
         """Say that the clock has leapt over a time in which no core listened, which is no array's silence."""
-        if leap_s > _LEAST_SKIP_S:
+        if leap_s > LEAST_SKIP_S:
             self._rows["heard_s"] += leap_s
             self._site["heard_s"] += leap_s
 

@@ -1,7 +1,7 @@
-"""Decides whether a core must locate, or may rest while others stand by to take over from the leader.
+"""Decides whether a core must locate, or may be cold while others stand by to take over the lead.
 
-Resting saves something only on a busy site. It also loses what the locator has learned of each array, which
-a busy site teaches again within seconds and a quiet one only in days. So a quiet site's cores never rest.
+Going cold saves something only on a busy site. It also loses what the locator has learned of each array,
+which a busy site teaches again in a minute and a quiet one only in days. So a quiet site's cores stay hot.
 """
 
 import math
@@ -21,8 +21,8 @@ class Duty:
         self.load_hz = 0.0
         """Reports a second, lately."""
 
-    def may_rest(self, now_s: float, next_report_id: int, *, needed: bool) -> bool:
-        """Return whether the core may rest now. Call it at every step."""
+    def may_be_cold(self, now_s: float, next_report_id: int, *, needed: bool) -> bool:
+        """Return whether the core may be cold now. Call it at every step."""
         if needed:
             self._needed_s = now_s
         if (span_s := abs(now_s - self._counted_s)) >= HANDOVER_S / 2:

@@ -6,13 +6,15 @@ and a part has always heard the whole of a sound that it speaks for. Only the le
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
+from itertools import starmap
 
 import msgspec
 import numpy as np
 
 from soundfix.locate.locator import Locator
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.parts.cuts import divide, nearest_known, spread
 
@@ -58,7 +60,7 @@ class Layouts:
         self._homes = np.zeros((3, 0), np.int64)
         self._known = np.zeros(0, np.bool_)
         """By array: whether it has a home."""
-        self._counted: list[Ints] = []
+        self._counted = defaultdict[Epoch, list[Table]](list)
         self._looks: deque[tuple[float, Ints]] = deque(maxlen=round(_PERIOD_S) + 1)
         """For each recent look at the load: its time, and the array of each report since the one before."""
         self._rained_s = np.zeros(0)
@@ -118,8 +120,7 @@ class Layouts:
 
     def count(self, reports: Table, epoch: Epoch) -> None:
         """Add to the load. A backlog is none, since the locators pass it over."""
-        timely = np.abs(reports["received_s"] - epoch.clock_index.read(reports)[1]) < Locator.HORIZON_S
-        self._counted.append(reports["array"][timely])
+        self._counted[epoch].append(reports)
 
     def note_rain(self, arrays: Ints, now_s: float) -> None:
         """Say whose reports are nearly all false. They make no crowd, since the search has a budget."""
@@ -129,7 +130,8 @@ class Layouts:
 
     def move_on(self, epoch: Epoch, now_s: float, most_parts: int) -> bool:
         """Move on if it is time, and return whether anything has changed. Call it about once a second."""
-        arrays, self._counted = np.concatenate([np.zeros(0, np.int32), *self._counted]), []
+        arrays = np.concatenate([np.zeros(0, np.int32), *starmap(_timely_arrays, self._counted.items())])
+        self._counted.clear()
         if not self._looks or now_s - self._looks[-1][0] > _PERIOD_S:
             self._looks.clear()
             self._moved_s = self._planned_s = now_s
@@ -177,3 +179,10 @@ class Layouts:
         new = np.zeros_like(layout)
         new[placed] = divide(epoch.placed_ground_m, loads_hz, wanted)
         return np.asarray(new)
+
+
+def _timely_arrays(epoch: Epoch, tables: list[Table]) -> Ints:
+    """Return the array of each report that is no backlog's."""
+    reports = joined(*tables)
+    timely = np.abs(reports["received_s"] - epoch.clock_index.read(reports)[1]) < Locator.HORIZON_S
+    return np.asarray(reports["array"][timely])

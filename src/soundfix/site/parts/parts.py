@@ -72,7 +72,7 @@ class Parts:
         self.room_cores = 1.0
         """Of this machine, those that its parts could use."""
         self.crews: Crews = []
-        self.resting = False
+        self.is_cold = False
         """Whether it holds no part, although the plan would give it the whole site."""
         self.layouts = Layouts(part_load_hz)
         self.whole_from_s = {0: -math.inf}
@@ -129,7 +129,7 @@ class Parts:
         """
         self._now_s = now_s
         if len(self) == 1:
-            yield [] if self.resting else self._preparer.step(reports, now_s)
+            yield [] if self.is_cold else self._preparer.step(reports, now_s)
             return
         held = sorted(self._locators)
         self._homes[reports["id"] % _HOMES_KEPT] = self.layouts.present.take(reports["array"], mode="clip")
@@ -160,14 +160,14 @@ class Parts:
             self.crews = crews
             self._hold()
 
-    def rest(self) -> None:
+    def go_cold(self) -> None:
         """Give up all locators."""
-        self.resting = True
+        self.is_cold = True
         self._hold()
 
     def resume(self, from_s: float) -> None:
         """Start new locators, which must then be given the reports received since this time."""
-        self.resting, self._now_s = False, from_s
+        self.is_cold, self._now_s = False, from_s
         self._hold()
 
     def plan(self) -> Plan:
@@ -223,7 +223,7 @@ class Parts:
 
     def _hold(self) -> None:
         """Start and stop locators, to be those of the parts that this node is to hold."""
-        held = set(range(0 if self.resting else len(self)))
+        held = set(range(0 if self.is_cold else len(self)))
         if self.crews and len(self) > 1:
             held &= {part for part, crew in enumerate(self.crews) if self.name in crew}
         for part in self._locators.keys() - held:

@@ -14,7 +14,6 @@ Label = tuple[str, int, int]
 
 _KEEP_S = 30.0  # longer than any track stays open; older reports are read from history
 _FIRST_ROOM = 1024
-_BYTES = np.dtype((np.void, REPORT.itemsize))
 
 
 class Labels:
@@ -38,7 +37,11 @@ class Labels:
             ids, ring = np.arange(self._first_id, self._next_id), np.zeros(size + size // 4, REPORT)
             ring[ids % len(ring)] = rows_of(self._ring, ids % len(self._ring))
             self._ring = ring
-        self._ring.view(_BYTES)[reports["id"] % len(self._ring)] = reports.view(_BYTES)
+        # NumPy copies records field by field, and bytes all at once.
+        room, new = self._ring.view(np.uint8).data, reports.tobytes()
+        start = self._next_id % len(self._ring) * REPORT.itemsize
+        count = min(len(new), len(room) - start)
+        room[start : start + count], room[: len(new) - count] = new[:count], new[count:]
         self._next_id += len(reports)
 
     def trim(self, now_s: float) -> None:

@@ -32,15 +32,15 @@ def with_spare(world):
 
 
 @pytest.mark.parametrize("warned", [True, False])
-def test_a_core_that_has_rested_carries_on_the_feed_without_the_backfill(world, steady, warned):
+def test_a_cold_core_carries_on_the_feed_without_the_backfill(world, steady, warned):
     run, spare, parts = with_spare(world)
     for site in run.sites:
         site.adopt(2, run.calibration)
     run.until(29)
-    assert parts.resting and not parts.whole_from_s
+    assert parts.is_cold and not parts.whole_from_s
     spare.is_spare = not warned
     run.until(30)
-    assert parts.resting != warned
+    assert parts.is_cold != warned
     del run.sites[0]
     run.until(30.5)
     spare.lead()
@@ -49,20 +49,20 @@ def test_a_core_that_has_rested_carries_on_the_feed_without_the_backfill(world, 
     assert len(run.feed) < 1.03 * len(steady.feed)
 
 
-def test_a_former_leader_stands_by_for_a_while_and_then_rests(world):
+def test_a_former_leader_stands_by_for_a_while_and_then_goes_cold(world):
     run, parts = Run(world), Parts()
     former = run.start(parts=parts)
     former.is_spare = True
     run.until(22)
     former.stand_by()
     run.until(40)
-    assert not parts.resting
+    assert not parts.is_cold
     run.until(43)
-    assert parts.resting
+    assert parts.is_cold
 
 
-def test_a_quiet_sites_cores_never_rest():
-    assert not with_spare(make_world("fernmoor", 12, num_arrays=100, duration_s=30))[2].resting
+def test_a_quiet_sites_cores_stay_hot():
+    assert not with_spare(make_world("fernmoor", 12, num_arrays=100, duration_s=30))[2].is_cold
 
 
 def spare_nodes(seats, unable=(), silent=()):
