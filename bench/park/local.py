@@ -9,10 +9,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from urllib.parse import urlsplit
 
 from bench.live import SOUNDFIX, Cluster
 from bench.park import usage
 from soundfix.client import Client
+from soundfix.cluster.ports import Ports
 
 BENCH = (sys.executable, "-m", "bench.park")
 WARM_UP_S = 20.0  # left out of the cost of a report
@@ -25,6 +27,10 @@ def run(options, scenario):
     python = options.checkout.resolve() / ".venv/bin/python" if options.checkout else sys.executable
     with contextlib.ExitStack() as laying_out:
         cluster = Cluster(folder, options.nodes, laying_out, soundfix=(python, "-m", "soundfix"))
+    # Another site that is brought up meanwhile must not take the ports, or this one's clients would reach it.
+    ports = Ports()
+    for url in map(urlsplit, cluster.urls):
+        ports.claim_first(url.hostname, [url.port])
     world = [f"--{name}={getattr(options, name)}" for name in ("arrays", "seed", "duration")]
 
     def calibrate(node_dir, start_s):
