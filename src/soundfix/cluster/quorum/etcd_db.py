@@ -22,8 +22,8 @@ _BUCKET = struct.Struct("<QQ")  # root, sequence
 _IS_BRANCH = 1
 _REVISION_BYTES = 8
 _STORED_REVISION, _STORED_VALUE = 3, 5
-# Far more than the copies of one entry that a node sends in a row.
-_LAST_VALUES = 64
+# After a stall a node sends all its waiting entries again, in their order. This is more than can be waiting.
+_LAST_VALUES = 1024
 
 _ReadBucket = Callable[[bytes], Iterator[tuple[bytes, bytes]]]
 

@@ -200,7 +200,9 @@ class EtcdMember:
             index, members, version = read_cluster(self._database)
             requests = [request for request, _ in read_requests(self._wal_dir, index)]
             revision = 0 if self.running else read_database(self._database, sys.maxsize)[1]
-            revision += revision and sum(PUT in kinds_of(each) for each in requests if each)
+            if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
+                # The origin comes before any put, and may not have reached the database either.
+                revision = max(revision, ORIGIN_REVISION) + num_puts
             return Stored(end, None if None in requests else members, revision, version)
         return Stored(end)
 

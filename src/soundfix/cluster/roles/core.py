@@ -229,10 +229,11 @@ class CoreRole:
             self._send_status()
 
     def _offer_reports(self) -> None:
+        waits_for_status = self._pulse.is_cold or self._replica.rest.is_resting
         if (
             self._term is not None
             or self._pulse.speaking
-            or (time.monotonic() - self._sent_s >= _STANDBY_GAP_S and not self._pulse.is_cold)
+            or (time.monotonic() - self._sent_s >= _STANDBY_GAP_S and not waits_for_status)
         ):
             self._send_reports()
 
@@ -278,6 +279,7 @@ class CoreRole:
             # The reports go first, so that a leader knows which of them other cores may have read unaware.
             self._send_reports(waits=names_of(exclude.withdrawals) == names_of(self._exclude.withdrawals))
             self._worker.send(exclude)
+            self._replica.rest.wake()  # The calibrator must learn of it too.
             self._exclude = exclude
 
     def _status(self) -> Status:
