@@ -54,6 +54,14 @@ def test_the_gap_follows_the_logs_speed_within_its_bounds(monkeypatch, append_s,
     assert rig.entries[-1][0] - rig.entries[-2][0] == pytest.approx(gap_s, abs=0.002)
 
 
+@pytest.mark.parametrize(("bytes_per_s", "spacing_s"), [(30_000, 0.005), (1_000_000, 0.025)])
+def test_only_a_large_site_s_lines_wait_for_fewer_entries(monkeypatch, bytes_per_s, spacing_s):
+    rig, lines = Rig(monkeypatch, 0.001), encode_record(Feed(1, 0, [bytes(bytes_per_s // 500)]))
+    rig.play([lines, None, None, None] * 2000)
+    assert sum(len(kinds) for _, kinds in rig.entries) == 2000
+    assert rig.entries[-1][0] - rig.entries[-2][0] == pytest.approx(spacing_s, abs=0.001)
+
+
 @pytest.mark.parametrize(("record", "kind", "left_s"), [(LINES, Feed, 0.005), (RARE, Resign, 0.001)])
 def test_lines_and_rare_records_leave_sooner_and_take_the_reports_along(monkeypatch, record, kind, left_s):
     rig = Rig(monkeypatch, 0.001)

@@ -41,6 +41,19 @@ def test_the_log_waits_for_a_node_that_takes_an_hour_to_copy_a_years_archive():
         assert trimmer.trim_through(time_s, [time_s, time_s, 0], 3, archive_bytes=50 * 10**9) <= 3
 
 
+@pytest.mark.parametrize(("is_held", "kept_s"), [(False, 20), (True, 110)])
+def test_a_log_of_ten_megabytes_a_second_is_bounded_in_bytes(is_held, kept_s):
+    trimmer = Trimmer(SETTINGS)
+    for time_s in range(0, 1000, 10):
+        through = trimmer.trim_through(
+            time_s, [time_s, time_s, 3], 3 if is_held else time_s, 0, time_s * 10**7
+        )
+    assert through == time_s - kept_s
+    assert trimmer.trim_through(1000, [1000, 3, 3], 3, 0, 10**12) == 3, (
+        "a majority must still have archived it"
+    )
+
+
 @pytest.mark.parametrize(("away", "safe"), [((), 30), (("n3",), 0)])
 def test_archives_with_damaged_old_blocks_let_go_of_what_every_node_has(check, monkeypatch, away, safe):
     async def test(cluster):

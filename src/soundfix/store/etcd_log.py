@@ -84,6 +84,7 @@ class EtcdLog:
         self._watched = base
         self._recent: dict[int, bytes] = {}
         self._recent_bytes = 0
+        self.watched_bytes = 0
         self._writes_s = deque([0.0], maxlen=_WRITES_TIMED)
         self._grown = asyncio.Event()
         self._wanting_head = asyncio.Queue[asyncio.Future[int]]()
@@ -257,6 +258,7 @@ class EtcdLog:
         if position > self._watched and record is not None:
             self._recent[position] = record
             self._recent_bytes += len(value)
+            self.watched_bytes += len(value)
         self._watched_to(position)
         if self._recent_bytes > _RECENT_BYTES:
             for old in list(self._recent):

@@ -196,6 +196,7 @@ class Replicated:
         self._scratch = contextlib.ExitStack()
         self._lacks_copies = False
         self._known_trimmed = 0
+        self._logged_bytes: Callable[[], int] = int
 
     @property
     def waiting_for(self) -> str:
@@ -343,6 +344,7 @@ class Replicated:
         self._folder.join(live.origin, for_good=True)
         log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
         self.relay.gatherer = lambda: self._names.get(log.leader)
+        self._logged_bytes = lambda: log.watched_bytes
         try:
             if self._folder.archived > await _first_head(log):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
@@ -411,7 +413,9 @@ class Replicated:
             ]
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())
-            await _trim(log, trimmer.trim_through(time.monotonic(), archived, needs_after, size))
+            await _trim(
+                log, trimmer.trim_through(time.monotonic(), archived, needs_after, size, self._logged_bytes())
+            )
             await self.rest.sleep(self._settings.log.keep_s / _TRIMS_PER_KEEP, self._settings.log.keep_s)
 
     async def _keep_placing(self, log: EtcdLog) -> None:

@@ -33,6 +33,11 @@ GAP_BOUNDS_S = (0.010, 0.018)
 # How much of the gap each kind of record waits. The other kinds are rare, and go at once.
 _SHARES: dict[type[Record], float] = {PackedReports: 1.0, Beat: 1.0, Feed: 0.5}
 _APPENDS_TIMED = 15
+# A large site always has lines waiting, so the gap alone would give it twice as many entries. They are
+# this far apart, which is little beside its other waits. A slower log's are nearer in proportion.
+_BUSY_SPACING_S = 0.025
+_BUSY_BYTES_PER_S = 250_000  # About 6,000 arrays at their peak.
+_RATE_MEMORY_S = 2.0
 
 OnFailure = Callable[[Unavailable], None]
 
@@ -47,6 +52,7 @@ class Bundler:
         self._appends_s = deque[float](maxlen=_APPENDS_TIMED)
         self._waiting: list[tuple[bytes, OnFailure | None]] = []
         self._size = 0
+        self._bytes_per_s = self._spacing_s = 0.0
         self._sent_s, self._due_s = -math.inf, math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._appends: set[asyncio.Task[None]] = set()
@@ -57,7 +63,9 @@ class Bundler:
             self._send()
         self._waiting.append((record, on_failure))
         self._size += len(record)
-        due_s = self._sent_s + self._gap_s * _SHARES.get(kind_of(record), 0.0)
+        share = _SHARES.get(kind_of(record), 0.0) if self._gap_s else 0.0
+        self._bytes_per_s += bool(share) * len(record) / _RATE_MEMORY_S
+        due_s = self._sent_s + (share and max(share * self._gap_s, self._spacing_s))
         if (wait_s := due_s - time.monotonic()) <= 0:
             self._send()
         elif due_s < self._due_s:
@@ -80,6 +88,8 @@ class Bundler:
         append = asyncio.create_task(self._append(self._waiting))
         self._appends.add(append)
         append.add_done_callback(self._appends.discard)
+        self._bytes_per_s *= math.exp((self._sent_s - time.monotonic()) / _RATE_MEMORY_S)
+        self._spacing_s = _BUSY_SPACING_S * min(self._bytes_per_s / _BUSY_BYTES_PER_S, 1.0)
         self._waiting, self._size, self._sent_s = [], 0, time.monotonic()
 
     async def _append(self, records: list[tuple[bytes, OnFailure | None]]) -> None:

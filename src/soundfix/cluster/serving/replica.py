@@ -29,6 +29,8 @@ _RELAYED = (PackedReports, Feed, Beat)
 # A relayed record that is not back by then is appended directly, and so are those of the next while.
 _RELAY_PATIENCE_S = 0.1
 _DISTRUST_S = 2.0
+# At rest, a record that follows the last entry by this long would have no other to share the next with.
+_LONE_S = 0.05
 # Patience grows by this many round trips: a slow log must not be given every node's entries.
 _PATIENT_ROUND_TRIPS = 2
 
@@ -58,7 +60,7 @@ class Replica:
         self._name = name
         self._bundler = bundler
         self._relay = relay
-        self._distrust_s = -math.inf
+        self._distrust_s = self._applied_s = -math.inf
         self._metrics = metrics
         self._tickets = itertools.count()
         self._writers: dict[int, asyncio.Future[Outcome]] = {}
@@ -70,7 +72,7 @@ class Replica:
         """Apply the log until cancelled. Raises `Trimmed` if the archive is too far behind it."""
         async with contextlib.aclosing(self.log.follow(self.ledger.state.position)) as batches:
             async for batch in batches:
-                rested_s = time.monotonic()
+                rested_s = self._applied_s = time.monotonic()
                 for position, data in batch:
                     await self.archiver.until_room()
                     self._apply(position, data)
@@ -106,6 +108,8 @@ class Replica:
 
     def _pass_on(self, relay: Relay, data: bytes) -> bool:
         """Return whether another node will append the record with its own."""
+        if self.rest.is_resting and time.monotonic() - self._applied_s > _LONE_S:
+            return False
         gatherer = relay.gatherer() or self._name
         return gatherer != self._name and time.monotonic() > self._distrust_s and relay.send(gatherer, data)
 
