@@ -103,7 +103,7 @@ class Peers:
         Enough is a majority, so one of them outlasts any loss that the log does. The calibrator's comes last.
         """
         own = _rank(self._name, holds)
-        beats = [peer.beat for peer in self._others(now_s) if now_s - peer.heard_s < _RELIED_ON_S]
+        beats = [peer.beat for peer in self._others(now_s) if now_s - peer.due_s < _RELIED_ON_S]
         ranks = [_rank(beat.node, beat.holds) for beat in beats if LEADER in beat.able]
         return sum(rank < own for rank in ranks) > max(self._num_replicas // 2, 1)
 

@@ -97,7 +97,7 @@ class Replica:
         append = functools.partial(self._bundler.put, data, functools.partial(_fail, applied))
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                if isinstance(record, _RELAYED) and self._relay and self._pass_on(self._relay, data):
+                if self._may_share(record) and self._relay and self._pass_on(self._relay, data):
                     return await self._until_relayed(self._relay, applied, append)
                 append()
                 return await applied
@@ -106,10 +106,13 @@ class Replica:
         finally:
             del self._writers[record.ticket]
 
+    def _may_share(self, record: Record) -> bool:
+        """Return whether other nodes are likely to have records for the same entry. Beats come in rounds."""
+        is_lone = self.rest.is_resting and time.monotonic() - self._applied_s > _LONE_S
+        return isinstance(record, Beat if is_lone else _RELAYED)
+
     def _pass_on(self, relay: Relay, data: bytes) -> bool:
         """Return whether another node will append the record with its own."""
-        if self.rest.is_resting and time.monotonic() - self._applied_s > _LONE_S:
-            return False
         gatherer = relay.gatherer() or self._name
         return gatherer != self._name and time.monotonic() > self._distrust_s and relay.send(gatherer, data)
 
