@@ -29,8 +29,6 @@ import uvloop
 from bench.live import processes_of
 from bench.park.calibrated import plant, shifted
 from bench.service import Run, Site
-from soundfix.cluster.files.settings import LOOPBACK
-from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.tasks import running
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
@@ -143,12 +141,7 @@ async def quiet_site(folder, num_nodes, num_arrays, sound_s, heartbeat_s, seed=1
         site = Site(folder, options, stack)
         shift_s = time.time() - world.header.start
         plant(Path(site.nodes[0]["dir"]), shifted(true_calibration(world), shift_s), world.roster)
-        ports = stack.enter_context(Ports())
         for node in site.nodes:
-            # Any other `soundfix up` on this machine would take the usual ports while a node is down.
-            port = ports.claim_first(LOOPBACK, private_ports())
-            node["command"][node["command"].index("--port") + 1] = str(port)
-            node["url"] = f"http://{LOOPBACK}:{port}"
             site.start(node)
         headers, timeout = {"Authorization": f"Bearer {site.token}"}, aiohttp.ClientTimeout()
         async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
