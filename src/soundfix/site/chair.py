@@ -61,6 +61,8 @@ class _Floor:
     wanted_s: float = 0.0
     """When, on its own clock, another of its crew had read up to `wanted_id`."""
     doubted: bool = False
+    whole_from_s: float = -math.inf
+    """Some speaker has passed over its sounds before this time."""
 
 
 class Chair:
@@ -112,6 +114,9 @@ class Chair:
     def do_chores(self, own: Progress, now_s: float) -> float:
         """Revise the crews, and owe what is in doubt. Return the time up to which all parts have spoken."""
         for part, floor in enumerate(self._floors):
+            # A new part reads its arrays for a while before it is home to them, and so passes nothing over.
+            if floor.whole_from_s > self._whole_from_s and self._parts.layouts.arrays_of(part):
+                self._whole_from_s = floor.whole_from_s
             if floor.doubted or floor.spoken_s < own.heard_s - _LONGEST_LAG_S:
                 self._leader.owe_unfinished(self._parts.layouts.arrays_of(part), own.next_report_id)
                 floor.doubted, floor.spoken_s = False, max(floor.spoken_s, own.heard_s - _LONGEST_LAG_S)
@@ -209,7 +214,7 @@ class Chair:
                 floor.doubted |= progress.layout < self._parts.layouts.number - 1
                 floor.doubted |= core.whole_from_s(part) + OPEN_S > floor.spoken_s
                 floor.spoken_s = max(floor.spoken_s, progress.heard_s)
-                self._whole_from_s = max(self._whole_from_s, progress.whole_from_s.get(part, -math.inf))
+                floor.whole_from_s = max(floor.whole_from_s, progress.whole_from_s.get(part, -math.inf))
 
     def _is_usable(self, proposal: Proposal, solved: int, epoch: int, node: str) -> bool:
         """Whether the proposal is its part's to make, and in a frame that still stands."""

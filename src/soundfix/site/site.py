@@ -21,7 +21,7 @@ from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import RegionReason
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import widened
+from soundfix.model.tables import joined, widened
 from soundfix.model.tie import Tie
 from soundfix.site.chair import Chair
 from soundfix.site.dating.live_spans import LiveSpans
@@ -272,7 +272,7 @@ class Site:
     def _take_unread(self) -> Table:
         """Return the unread reports that count, which all but the locators have then taken note of."""
         unread, self._unread = self._unread or [_NO_REPORTS], []
-        reports = unread[0] if len(unread) == 1 else np.concatenate(unread, dtype=REPORT)
+        reports = unread[0] if len(unread) == 1 else joined(*unread)
         if len(reports):
             self._labels.extend(reports)
             self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))

@@ -167,7 +167,7 @@ def _timely(reports: Table, epoch: Epoch) -> Table:
     clocks, site_time_s = epoch.clock_index.read(reports)
     timely = (clocks != NO_ROW) & (np.abs(reports["received_s"] - site_time_s) < _TIMELY_S)
     timely &= (reports["kind"] != HEARTBEAT_KIND) & np.isin(reports["array"], epoch.placed)
-    return np.asarray(reports[timely])
+    return reports.compress(timely)
 
 
 def _sum_by(groups: Ints, bearings: np.ndarray, size: int) -> np.ndarray:

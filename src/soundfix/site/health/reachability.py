@@ -187,7 +187,7 @@ class Reachability:
         """Return, by array, whether it is reachable. Call it about once a second."""
         self._grow(now_s, max(num_arrays, len(epoch.calibration.arrays)))
         if self._reports:
-            self._take(np.concatenate(self._reports, dtype=self._reports[0].dtype))
+            self._take(joined(*self._reports))
             self._reports = []
         if self._believed:
             self._adopt(self._believed)
@@ -266,7 +266,7 @@ class Reachability:
         np.add.at(self._rows["missed_nats"], arrays[silent], -np.log1p(-hearing[silent]))
 
     def _spread(self, now_s: float, epoch: Epoch) -> None:
-        rows = self._rows[epoch.placed]
+        rows = self._rows.take(epoch.placed)
         caught = rows["missed_nats"] > _CAUGHT_NATS
         witnesses = caught & (caught[self._neighbours].sum(axis=1) >= _WITNESS_NEIGHBOURS)
         if witnesses.any():

@@ -18,9 +18,11 @@ from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.parts.cuts import divide, nearest_known, spread
 
-PART_LOAD_HZ = 5_000.0
-"""A part is given about this many reports a second, which is a fifth of what its thread can carry."""
-_WHOLE_LOADS = 2.0  # a site of up to this many parts' load is not cut, since margins and letters cost too
+PART_LOAD_HZ = 7_500.0
+"""A part is given up to this many reports a second, which is a third of what its thread can carry."""
+# Margins and letters cost too, so a site is not cut until it has this many parts' load, or this many reports
+# a second. With more, one thread could not both locate and arbitrate.
+_WHOLE_LOADS, _MOST_WHOLE_HZ = 2.0, 10_000.0
 # Parts merge only when the rest would be this full, and borders move when one has this times its share.
 _MERGED_FULLNESS, _UNEVEN = 0.75, 1.25
 _PEAK_HZ_PER_ARRAY = 0.8  # assumed until the load has been counted
@@ -168,9 +170,10 @@ class Layouts:
         """Return the layout for these loads, which is the next one as it stands if that will do."""
         layout, placed, total_hz = self._homes[_NEXT], epoch.placed, float(loads_hz.sum())
         num_parts = int(layout.max(initial=0)) + 1
+        whole_hz = min(_WHOLE_LOADS * self._part_load_hz, _MOST_WHOLE_HZ)
         fewest, most = (
-            math.ceil(loads) if (loads := total_hz / self._part_load_hz / fullness) > _WHOLE_LOADS else 1
-            for fullness in (1, _MERGED_FULLNESS)
+            math.ceil(load_hz / self._part_load_hz) if load_hz > whole_hz else 1
+            for load_hz in (total_hz, total_hz / _MERGED_FULLNESS)
         )
         wanted = min(max(num_parts, fewest), most, most_parts)
         largest_hz = np.bincount(layout[placed], loads_hz).max(initial=0)
