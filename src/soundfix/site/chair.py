@@ -121,7 +121,6 @@ class Chair:
                 self._leader.owe_unfinished(self._parts.layouts.arrays_of(part), own.next_report_id)
                 floor.doubted, floor.spoken_s = False, max(floor.spoken_s, own.heard_s - _LONGEST_LAG_S)
         self._leader.backfill.whole_from_s = self._whole_from_s
-        self._leader.backfill.locates_here = all(floor.speaker == self._name for floor in self._floors)
         self._parts.assign(self._revised_crews(now_s))
         return min((floor.spoken_s for floor in self._floors), default=own.heard_s)
 

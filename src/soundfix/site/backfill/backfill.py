@@ -43,6 +43,7 @@ from soundfix.site.storage.labels import Labels
 _LATE_S = Locator.HORIZON_S - 3.0
 # While late reports are so rare they are stragglers, and any that the live locator has tried are done with.
 _RARE_SHARE = 0.01
+_RARE_LATE_S = Locator.HORIZON_S - 0.5  # the clocks of cores that keep up differ by less than the slack
 _WAY_S = 3.0  # the arrays that locate a sound hear it within this
 _WINDOW_S = 30.0  # on the largest site this is half a million reports
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
@@ -82,8 +83,6 @@ class Backfill:
         self._noted_epoch = jobs.epoch
         self.whole_from_s = -np.inf
         """A live locator has passed over the sounds before this time, however promptly they were reported."""
-        self.locates_here = False
-        """Whether this core's own locators speak for all the ground, so that it knows what they have read."""
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
         self._now_s = -np.inf
@@ -162,8 +161,8 @@ class Backfill:
         # An array that has never had a clock needs no doubts, as its debt is not due until it has one.
         clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
         late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
-        if self.locates_here and (late & sounded).sum() < _RARE_SHARE * sounded.sum():
-            late = read_s - time_s >= Locator.HORIZON_S
+        if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
+            late = read_s - time_s >= _RARE_LATE_S
         cut_short = time_s < self.whole_from_s + _WAY_S
         self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))
