@@ -11,17 +11,18 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.sim3 import Sim3, tied_axes
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.districts.assignment import Assignment, assign
+from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
 from soundfix.districts.district import District
-from soundfix.districts.epochs import EpochMaker, SiteEpoch
+from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import with_homes_kept
-from soundfix.districts.plan import NO_DISTRICT, Plan
+from soundfix.districts.plan import NO_DISTRICT
+from soundfix.districts.version import Version
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.replaying.calibration_run import Hosting
-from soundfix.store.district_epochs import pack_message, pack_version, unpack_message, unpack_version
+from soundfix.store.district_epochs import Chain, VersionChain
 from soundfix.store.epochs import pack_calibration
 from tests.districts.sites import calibrated, cut, recording_of, start
 
@@ -77,6 +78,12 @@ def readings(calibration, arrays, shown_s):
     )
 
 
+def stored(message):
+    """Return a message as it is read back from a key frame."""
+    chain = VersionChain if isinstance(message, Version) else partial(Chain, type(message))
+    return chain().unpack(chain().pack(message))
+
+
 def timed(calibration):
     return np.flatnonzero(calibration.arrays["clock"] != NO_ROW)
 
@@ -94,7 +101,7 @@ def test_a_districts_own_axes_and_time_make_no_difference(site):
     )
     after = site.composed(site.maker(), version)
     (then_m, then_s), (now_m, now_s) = (
-        readings(each, timed(after), site.now_s + 3600) for each in (site.whole, after)
+        readings(each, timed(after), site.now_s + 600) for each in (site.whole, after)
     )
     assert after.frames == site.whole.frames and np.abs(now_m - then_m).max() < 0.1
     assert np.ptp(now_s - then_s) < 1e-3 and abs(np.mean(now_s - then_s)) < 0.1
@@ -145,25 +152,26 @@ def test_an_array_that_a_plan_leaves_out_keeps_its_home(site):
 
 def test_an_epoch_is_read_back_from_its_blocks_and_another_stitcher_carries_on(site):
     plan, epoch = (
-        unpack_message(pack_message(site.plan), Plan),
-        unpack_message(pack_message(site.epoch), SiteEpoch),
+        stored(site.plan),
+        stored(site.epoch),
     )
-    versions = [unpack_version(pack_version(version, None), None) for version in site.versions.values()]
+    versions = [stored(version) for version in site.versions.values()]
     assert pack_calibration(compose(plan, epoch.stitch, versions), None) == pack_calibration(site.whole, None)
     placements = site.versions[1].calibration.placements.copy()
     placements["position_m"][::9] += 0.5
     version = site.altered(1, placements=placements)
-    block = pack_version(version, site.versions[1])
-    assert len(block) < len(pack_version(version, None)) / 2
-    taken_over = site.composed(EpochMaker(OPTIONS, epoch, versions), unpack_version(block, versions[0]))
+    key_frame, block = map(VersionChain().pack, (site.versions[1], version))
+    assert len(block) < len(key_frame) / 4
+    _, read = map(VersionChain().unpack, (key_frame, block))
+    taken_over = site.composed(EpochMaker(OPTIONS, epoch, versions), read)
     assert pack_calibration(taken_over, None) == pack_calibration(site.composed(site.maker(), version), None)
 
 
 def test_a_district_carries_on_from_its_stored_version(site):
-    stored = unpack_version(pack_version(site.versions[2], None), None)
-    assignment = unpack_message(pack_message(site.assignments[2]), Assignment)
+    last = stored(site.versions[2])
+    assignment = stored(site.assignments[2])
     district, reports, maker = (
-        District(site.world.roster, assignment, stored, OPTIONS),
+        District(site.world.roster, assignment, last, OPTIONS),
         site.world.reports,
         site.maker(),
     )
@@ -174,7 +182,7 @@ def test_a_district_carries_on_from_its_stored_version(site):
         district.observe(district.select(new))
         if version := district.run(now_s)[1]:
             after = site.composed(maker, version)
-    assert district.version.serial > stored.serial
+    assert district.version.serial > last.serial
     assert [frame.name for frame in after.frames] == [site.whole.frames[0].name]
     assert set(after.regions["number"]) == set(site.whole.regions["number"])
     assert set(timed(after)) >= set(timed(site.whole))

@@ -4,16 +4,16 @@ A map's errors along one border are nearly all shared, so a border counts as at 
 it has.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import combinations
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.tables import ranks
 
 LEAST_SHARED = 4
 """Fewer arrays could not show that one of them is wrong."""
@@ -61,15 +61,15 @@ class Border:
 
 def shared_rows(arrays: Sequence[Ints]) -> dict[tuple[int, int], Ints]:
     """Given each piece's column of arrays, return by pair of pieces the (n, 2) rows that name the same."""
-    holders, shared = defaultdict(list), defaultdict(list)
-    for piece, column in enumerate(arrays):
-        for row, array in enumerate(column.tolist()):
-            holders[array].append((piece, row))
-    for held in holders.values():
-        for (first, first_row), (second, second_row) in combinations(held, 2):
-            if first != second:
-                shared[first, second].append((first_row, second_row))
-    return {ends: np.array(rows) for ends, rows in sorted(shared.items()) if len(rows) >= LEAST_SHARED}
+    sizes, named = [len(column) for column in arrays], np.concatenate([np.zeros(0, np.int64), *arrays])
+    piece, each = np.repeat(np.arange(len(arrays)), sizes), np.arange(len(named))
+    naming = csr_array((np.ones(len(named)), (each, named)), (len(named), named.max(initial=0) + 1))
+    pairs = np.column_stack((naming @ naming.T).nonzero())
+    pairs = pairs[piece[pairs[:, 0]] < piece[pairs[:, 1]]]
+    pairs = pairs[np.lexsort((pairs[:, 1], pairs[:, 0], piece[pairs] @ [len(arrays), 1]))]
+    groups = np.split(pairs, np.flatnonzero(np.diff(piece[pairs], axis=0).any(axis=1)) + 1)
+    rows = ranks(piece)
+    return {tuple(piece[group[0]].tolist()): rows[group] for group in groups if len(group) >= LEAST_SHARED}
 
 
 def find_borders(pieces: Sequence[Piece], frames: Sequence[str | None]) -> list[Border]:

@@ -51,6 +51,8 @@ SAMPLE = np.dtype(
 _NUM_ANCHORS = 48  # So many show which frame a piece was in, even after it has been cut in four.
 _MOST_TIES = 256  # The mean of so many is far better than the bias that phones share.
 _TRUSTED_TIES = 12  # A district that uses so many ties judges each of them as well as the whole site could.
+_NEAR_SHARE = 0.9  # A solve, or a change of axes, restates more of the anchors than the rest of this.
+_NEAR_BOUNDS_M = 100.0  # The error of a stitch hardly changes over this distance.
 _CLOCKS_AN_ARRAY = 2  # After a reboot or a step, two districts still share the clock from before it.
 
 
@@ -94,6 +96,17 @@ class Piece:
         tables = ("anchors", "compared", "tied", "bounds_m")
         return (self.key, self.frame, self.ties) == (other.key, other.frame, other.ties) and all(
             np.array_equal(getattr(self, name), getattr(other, name)) for name in tables
+        )
+
+    def has_near_map(self, other: "Piece") -> bool:
+        """Return whether one alignment will do for both for a while, since only a few arrays have changed."""
+        _, mine, theirs = np.intersect1d(self.anchors["array"], other.anchors["array"], return_indices=True)
+        unmoved = (self.anchors["position_m"][mine] == other.anchors["position_m"][theirs]).all(axis=1)
+        return bool(
+            (self.key, self.frame, self.ties) == (other.key, other.frame, other.ties)
+            and unmoved.sum() >= _NEAR_SHARE * max(len(self.anchors), len(other.anchors))
+            and len(other.compared) >= _NEAR_SHARE * len(self.compared)
+            and np.allclose(self.bounds_m, other.bounds_m, 0, _NEAR_BOUNDS_M)
         )
 
 

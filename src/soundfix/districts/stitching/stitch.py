@@ -3,6 +3,7 @@
 It is stored beside the districts' rows, which stay in their own axes. So a new stitch rewrites no row.
 """
 
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -55,6 +56,8 @@ class Stitch:
     first_m: dict[str, dict[int, tuple[float, float, float]]] = field(default_factory=dict)
     """By frame, then by a few of its arrays: x and y when the array was first noted there, and how far the
     frame had strayed by then."""
+    outdated_s: float = math.inf
+    """When a map first changed a little without being fitted again. Times are fitted for every epoch."""
 
 
 def grid_m(piece: Piece) -> Floats:

@@ -16,6 +16,7 @@ from soundfix.districts.stitching.stitch import Alignment, Stitch, grid_m
 from soundfix.districts.stitching.times import fit_times
 from soundfix.model import earth
 
+_REFIT_S = 60.0  # Fitting the largest site takes seconds, so slight changes of its maps wait this long.
 _ONE_SITE_M = 300e3  # A district whose ties lie further from the site's middle has wrong ones.
 
 _Aligned = Iterator[tuple[tuple[int, int], Alignment]]
@@ -29,9 +30,14 @@ def stitch(
     now_s: float,
 ) -> Stitch:
     """Return the stitch of some pieces, given the last one that was published and the pieces of that."""
-    if len(pieces) != len(earlier_pieces) or not all(map(Piece.has_same_map, pieces, earlier_pieces)):
-        earlier = _stitch_maps(pieces, Continuity(earlier, earlier_pieces, options.frame_floor), options)
-    return _stitch_times(pieces, earlier, now_s)
+    are_near = len(pieces) == len(earlier_pieces) and all(map(Piece.has_near_map, pieces, earlier_pieces))
+    if not are_near or now_s > earlier.outdated_s + _REFIT_S:
+        maps = _stitch_maps(pieces, Continuity(earlier, earlier_pieces, options.frame_floor), options)
+    elif all(map(Piece.has_same_map, pieces, earlier_pieces)):
+        maps = earlier
+    else:
+        maps = replace(earlier, outdated_s=min(earlier.outdated_s, now_s))
+    return _stitch_times(pieces, maps, now_s)
 
 
 def _stitch_maps(pieces: Sequence[Piece], continuity: Continuity, options: CalibratorOptions) -> Stitch:

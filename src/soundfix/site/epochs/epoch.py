@@ -95,8 +95,9 @@ class Epoch:
         return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
 
     def _discredited(self) -> Ints:
+        # A site of several districts may have both kinds of map, and one from ties has no `MAP_FAULTS`.
         surveyed = any(frame.is_surveyed for frame in self.calibration.frames)
-        faults = (Reason.RESIDUALS,) if surveyed else MAP_FAULTS
+        faults = (Reason.RESIDUALS, *MAP_FAULTS) if surveyed else MAP_FAULTS
         return np.flatnonzero(np.isin(self.calibration.arrays["reason"], faults))
 
     def _frames_of(self, arrays: Ints) -> Ints:

@@ -26,7 +26,7 @@ from soundfix.site.replaying.cursor import Cursor
 from soundfix.site.replaying.district_runs import Finished, Host, Step
 
 _STEP_S = 2.0  # The planner looks this often, while anything happens.
-_STITCH_PIECE_S = 0.015  # One piece costs the stitcher this much, with the margin of `effort.Task`.
+_STITCH_PIECE_S = 0.03  # One piece costs the stitcher this much, when its map is fitted too.
 
 MakePlanner = Callable[[Roster], Planner]
 

@@ -1,0 +1,31 @@
+"""The stitcher alone, on a site that is 320 km from east to west: first without noise, then with it."""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.districts.compose import compose
+from soundfix.model.calibration import position_covariance_m2
+from tests.districts.drawn import NOW_S, DrawnSite
+
+
+def stitched(site):
+    return compose(site.plan, site.maker().advance(NOW_S).stitch, site.versions)
+
+
+def test_exact_maps_and_clocks_give_the_earth_and_one_time():
+    found = stitched(site := DrawnSite(26, 2, 300, 60, 0.0, seed=1))
+    assert len(found.frames) == 1 and np.abs(site.errors_m(found)).max() < 1.5
+    xy_m = found.placements["position_m"][:, :2]
+    pairs = KDTree(xy_m).query_pairs(700.0, output_type="ndarray")
+    late_s = found.clocks["offset_s"] - site.offsets_s[found.clocks["array"]]
+    assert np.abs(np.diff(late_s[pairs])).max() < 1e-3 and np.ptp(found.clocks["drift"]) < 1e-9
+    assert np.ptp(found.regions["wind_mps"], axis=0).max() < 0.05
+
+
+def test_the_stated_errors_hold_the_true_ones():
+    for seed, num_ties in enumerate((8, 8, 60, 1000)):
+        found = stitched(site := DrawnSite(13, 2, 300, num_ties, 1.0, seed))
+        errors_m, covariance_m2 = site.errors_m(found), position_covariance_m2(found, found.placements)
+        sigmas2 = np.vecdot(errors_m, np.linalg.solve(covariance_m2, errors_m[:, :, None])[:, :, 0])
+        assert len(found.frames) == 1 and len(found.rejected_ties) <= num_ties / 200
+        assert np.mean(sigmas2 > 5.99) <= 0.05 and np.median(sigmas2) > 0.02
