@@ -2,7 +2,7 @@
 
 Each archive holds one node's data folder: 24 simulated arrays, calibrated and tied, killed just after it had
 acknowledged a report from the array `last`. Beside it is what that node had answered, and its tokens.
-From 0.4.0 on it also holds the backup which that release made just before the last report. From 0.5.0 on it
+It also holds a backup which that release made, of all but the last report. From 0.5.0 on it
 has marks, two sets of ties, a limited and a revoked token, a withdrawal and a retirement.
 """
 
@@ -45,11 +45,9 @@ def as_shown_to(role, line):
     return line.replace(count, "").replace(names, count + (names if role == "admin" else ""))
 
 
-@pytest.mark.parametrize(
-    "release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0's backup", "0.5.0", "0.5.0's backup"]
-)
-def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release):
-    release, is_backup, _ = release.partition("'s backup")
+@pytest.mark.parametrize("is_backup", [False, True], ids=["site", "backup"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release, is_backup):
     site.up()
     site.kill(site.nodes[0])
     site.launcher.terminate()
