@@ -1,6 +1,9 @@
 """Retention deletes old reports and epochs on every node alike, and spares what marks and lines rest on."""
 
+import contextlib
 import dataclasses
+import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -13,7 +16,14 @@ from soundfix.model.calibration import Frame
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import export_archive, keeping_segments, read_catalogue, restore_archive
+from soundfix.store.archive_files import (
+    export_archive,
+    export_state,
+    has_all_of,
+    keeping_segments,
+    read_catalogue,
+    restore_archive,
+)
 from soundfix.store.archive_search import find_events
 from soundfix.store.deletion import plan_deletion
 from soundfix.store.growth import measure_room
@@ -21,6 +31,7 @@ from soundfix.store.marks import Mark
 from soundfix.store.queries import Query
 from soundfix.store.records import GuardedPut
 from soundfix.store.retention import DELETED_EPOCHS_PREFIX, EXPIRED, HORIZON_KEY
+from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
 from tests.cluster.simulation import Cluster
@@ -28,7 +39,8 @@ from tests.cluster.test_copies import restart, withdraw
 from tests.cluster.test_service import stored_reports
 from tests.cluster.test_withdrawals import HONEST, send
 from tests.store.histories import add_days
-from tests.store.ledgers import START_S, report
+from tests.store.ledgers import START_S, Store, report
+from tests.store.spoiling import spoil_block
 from tests.store.test_segments import store  # noqa: F401
 from tests.web.locating import calibration, heartbeats, shot, spot
 
@@ -133,8 +145,8 @@ def test_a_file_stays_while_a_backup_is_being_made(cluster, tmp_path):
     assert restore_archive(tmp_path / "backup", tmp_path / "new", cluster.wall_s).cursor > node.service.cursor
 
 
-def delete(store, days):  # noqa: F811
-    while deletion := plan_deletion(store.archive, days, []):
+def delete(store, days, marked=()):  # noqa: F811
+    while deletion := plan_deletion(store.archive, days, marked):
         version, encode = store.ledger.setting(HORIZON_KEY).version, msgspec.msgpack.encode
         beside = {f"{DELETED_EPOCHS_PREFIX}{version}": encode(deletion.epochs)}
         store.apply(GuardedPut(HORIZON_KEY, version, encode(deletion.horizon), beside=beside))
@@ -142,7 +154,8 @@ def delete(store, days):  # noqa: F811
     housekeeping.delete_files(store.archive)
 
 
-def test_old_epochs_go_but_events_that_were_solved_in_them_are_still_restated(store):  # noqa: F811
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_old_epochs_go_but_their_events_are_still_restated(store, is_marked):  # noqa: F811
     def moved(east_m):
         placements = calibration().placements.copy()
         placements["position_m"][:, 0] += east_m
@@ -158,11 +171,54 @@ def test_old_epochs_go_but_events_that_were_solved_in_them_are_still_restated(st
     store.writer.seal_all()
     before = find_events(store.archive, Query(), []).items
     assert [line.location.x for line in before] == pytest.approx([spot(90)[0]] * 9, abs=0.1)
-    delete(store, 1)
+    delete(store, 1, [before[1].location.incident] * is_marked)
     store.restart()
-    assert [epoch for epoch in range(1, 10) if store.archive.epoch(epoch)] == [1, 4, 7, 8, 9]
+    assert [epoch for epoch in range(1, 10) if store.archive.epoch(epoch)] == [
+        1,
+        *[2, 3] * is_marked,
+        4,
+        7,
+        8,
+        9,
+    ]
     assert names_in(folder_of(store.path)) == set(read_catalogue(store.path))
     assert find_events(store.archive, Query(), []).items == before
+
+
+def test_an_archive_that_has_deleted_reports_can_refill_an_older_one_and_be_salvaged(store, tmp_path):  # noqa: F811
+    add_days(store, [0])
+    export_archive(store.path, old := tmp_path / "old")
+    add_days(store, range(1, 5))
+    store.writer.seal_all()
+    delete(store, 1)
+    export_state(store.path, tmp_path / "new")
+    shutil.copytree(folder_of(store.path), folder_of(old))
+    assert has_all_of(tmp_path / "new", old)
+    spoil_block(store.path, "reports", 3600)
+    assert 0 < salvage_archive(store.path, tmp_path / "copy").reports <= 1200
+    assert check_archive(tmp_path / "copy", whole=True)
+
+
+@pytest.mark.parametrize("num_steps", [0, 1])
+def test_reports_that_an_earlier_release_stored_are_deleted_before_they_are_converted(
+    tmp_path, monkeypatch, num_steps
+):
+    monkeypatch.setattr("soundfix.store.segments.conversion._STEP_REPORTS", 4096)
+    shutil.unpack_archive(Path(__file__).with_name("site-0.1.0.tar.xz"), tmp_path)
+    with contextlib.closing(Store(tmp_path / "n1" / "archive.sqlite")) as old:
+        for day in (1, 3):
+            old.submit([report(seq=day)], old.state.received_s + day * DAY_S)
+        old.flush()
+        for _ in range(num_steps):
+            old.writer.convert()
+        delete(old, 1)
+        while old.writer.delete_rows():
+            pass
+        for _ in range(2):
+            assert old.archive.reports_of(None, 0, old.state.next_report_id)["seq"].tolist() == [3]
+            assert check_archive(old.path, whole=True)
+            while old.writer.convert():
+                pass
 
 
 def test_a_clock_that_jumps_ahead_by_a_year_deletes_only_a_day_more(store):  # noqa: F811

@@ -30,11 +30,9 @@ async def keep_scrubbing(folder: NodeFolder) -> NoReturn:
     while True:
         await asyncio.sleep(wait_s)
         try:
-            if damaged := await _scrub(folder.archive, folder.has_peers):
-                _logger.error(
-                    "%d segments are damaged, and will be fetched again: %s", len(damaged), damaged[0]
-                )
-                await asyncio.to_thread(folder.survey_segments, damaged)
+            for name in (damaged := await _scrub(folder.archive, folder.has_peers)):
+                _logger.error("the segment %s is damaged, and will be fetched again", name)
+            await asyncio.to_thread(folder.survey_segments, damaged)
         except OldBlockDamaged as damage:
             _logger.error("the archive is damaged: %s", damage)
             folder.damage = str(damage)

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.cluster.errors import CursorGone, Unavailable
+from soundfix.cluster.errors import CursorGone, Expired, Unavailable
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import CoreRole
@@ -388,7 +388,10 @@ class Service(SendersDesk):
         in_force = self._archiver.stored.epoch
         if epoch is not None and not 0 <= epoch <= in_force:
             return None
-        return await self._archiver.read(Archive.epoch, in_force if epoch is None else epoch, slow=True)
+        found = await self._archiver.read(Archive.epoch, in_force if epoch is None else epoch, slow=True)
+        if found is None and epoch is not None and epoch < self.retention.horizon.epoch:
+            raise Expired("this epoch is older than those that the site keeps")
+        return found
 
     async def until_archived(self) -> None:
         """Return once this node's archive has everything that any node may have answered with."""

@@ -44,7 +44,7 @@ def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Unfounde
     rows = np.flatnonzero(_are_later(archive, stored, new.since_s) & ~_are_tied(stored))
     excess, withdrawn_sightings = np.zeros(len(placements), np.int64), np.zeros(len(sightings), np.bool_)
     stop_id = archive.state().next_report_id if len(rows) or len(sightings) else 0
-    for first_id in range(new.first_id, stop_id, _SLICE_REPORTS):
+    for first_id in range(max(new.first_id, archive.horizon().report_id), stop_id, _SLICE_REPORTS):
         reports = archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
         reports = reports.compress((reports["kind"] != HEARTBEAT_KIND) & ~is_reserve(reports))
         withdrawn = is_withdrawn(reports, [new])

@@ -38,7 +38,7 @@ from soundfix.store.segments.files import (
 
 _LOOK_EVERY_S = 0.05  # For readers' requests, while any segment is lacking.
 _IDLE_LOOK_EVERY_S = 1.0  # Otherwise only damage leads to a request.
-_SURVEY_EVERY_S = 60.0  # Retention, or a hand, may have changed what there is to have.
+_SURVEY_EVERY_S = 60.0  # A segment that no node sends may have been deleted by retention meanwhile.
 _RETRY_S = 2.0  # For a segment that no node has sent.
 _SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the queue.
 _LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
@@ -89,7 +89,9 @@ class Fetcher:
                 surveyed_s = time.monotonic()
                 with contextlib.suppress(sqlite3.Error, ArchiveDamaged, BlockingIOError):
                     self._evict()
-                    folder.survey_segments()
+                    if self._retry_s:
+                        self._retry_s.clear()
+                        folder.survey_segments()
             if name := self._next():
                 self._get(name)
             else:
@@ -164,6 +166,7 @@ class Fetcher:
             if self._num_copies(replicas, name) >= majority(len(self._settings.replicas)):
                 with holding_lock(self._files, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     (self._files / name).unlink()
+                self._folder.lacking[name] = 0
 
     def _has_room(self) -> bool:
         disk = shutil.disk_usage(self._folder.path)

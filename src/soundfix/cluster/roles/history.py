@@ -47,8 +47,13 @@ class ArchiveHistory:
         """Their reports read as heartbeats without a time, which nothing is located from."""
 
     def head(self) -> Head:
-        head, kept_from_s = self._archive.state().head(), self._archive.horizon().time_s or -math.inf
-        return msgspec.structs.replace(head, next_report_id=self.reports.next_id, kept_from_s=kept_from_s)
+        head, horizon = self._archive.state().head(), self._archive.horizon()
+        return msgspec.structs.replace(
+            head,
+            next_report_id=self.reports.next_id,
+            kept_from_s=horizon.time_s or -math.inf,
+            first_report_id=horizon.report_id,
+        )
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
         return self._without_withdrawn(self.reports.by_id(first_id, stop_id))

@@ -96,7 +96,8 @@ def gather_debts(
 ) -> Gathered:
     """Return the next group of owed reports."""
     history, epoch, doubts = opener(), Epoch(0, calibration), list[Doubt]()
-    ids, times_s, kept_from_s = list[Ints](), list[Floats](), history.head().kept_from_s
+    ids, times_s, head = list[Ints](), list[Floats](), history.head()
+    first_id = max(first_id, min(head.first_report_id, stop_id - 1))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
         reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
         reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
@@ -104,7 +105,7 @@ def gather_debts(
         time_s = read_past(reports, history, calibration)
         forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
         doubts += find_doubts(reports.compress(~forgotten), epoch, now_s)
-        possible = (time_s >= kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
+        possible = (time_s >= head.kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
         ids.append(reports["id"][possible])
         times_s.append(time_s[possible])
     site_time_s = np.concatenate(times_s)

@@ -64,6 +64,8 @@ class Head(msgspec.Struct, frozen=True):
     checkpoint: bytes | None = None
     kept_from_s: float = -np.inf
     """Retention has deleted the reports from before this time, so no earlier sound may be located again."""
+    first_report_id: int = 0
+    """The first that it has left."""
 
 
 class History(Protocol):

@@ -44,7 +44,8 @@ OLD_CHUNK_REPORTS = 4096
 OLD_CHUNK_LINES = 256
 _BUCKET_S = 16
 
-_EVENTS_AT_ONCE = 256  # A page of a search needs about so many.
+_FIRST_EVENTS = 256  # In a batch. A page of a search needs about so many.
+_MOST_EVENTS = 4096  # A search that finds little goes on in larger batches, up to this.
 _SIFTED_BY = ("time_us", "retracted", "x", "y", "lat", "lon")
 _LIST = "(SELECT value FROM json_each(?))"
 
@@ -127,9 +128,9 @@ class Frozen:
         """
         order = "DESC" if newest_first else "ASC"
         source = "FROM events INDEXED BY {} WHERE time_us BETWEEN ? AND ?"
-        indexes = "events_by_time", "events_by_time_mirror"
+        indexes, count = ("events_by_time", "events_by_time_mirror"), _FIRST_EVENTS
         while low_us <= high_us:
-            sql = f"SELECT time_us {source} ORDER BY time_us {order} LIMIT 1 OFFSET {_EVENTS_AT_ONCE}"
+            sql = f"SELECT time_us {source} ORDER BY time_us {order} LIMIT 1 OFFSET {count}"
             found = self._checked(sql, *indexes, low_us, high_us)
             edge_us = found[0][0] if found else low_us if newest_first else high_us
             span_us = (edge_us, high_us) if newest_first else (low_us, edge_us)
@@ -143,6 +144,7 @@ class Frozen:
                 rows[(span_us[0] <= rows["time_us"]) & (rows["time_us"] <= span_us[1])],
             )
             low_us, high_us = (low_us, edge_us - 1) if newest_first else (edge_us + 1, high_us)
+            count = min(2 * count, _MOST_EVENTS)
 
     def _newest_rows(self, events: list[Any]) -> Table:
         rows = np.zeros(len(events), LINE)

@@ -237,9 +237,10 @@ def read_lines(reader: BlockReader, cursors: Ints) -> Iterator[tuple[int, Packed
 def last_before(reader: BlockReader, cursor: int) -> int:
     """Return the cursor of the last line before this one, or 0."""
     catalogue = reader.directory(Series.LINES, sealed=True)
-    directories = [catalogue.only(catalogue.units["stop"] <= cursor), reader.directory(Series.LINES)]
+    directories, sealed_stops = [reader.directory(Series.LINES)], catalogue.units["stop"]
+    stop = sealed_stops.max(initial=1, where=sealed_stops <= cursor)
     # A segment may have holes, where lines were lost to damage.
     for whole in catalogue.chosen(catalogue.between(cursor, cursor)):
         directories.append(reader.sealed_segment(Series.LINES, whole).directory)
     stops = (each.units["stop"][each.of_role(Role.ROWS) & each.between(0, cursor)] for each in directories)
-    return min(cursor, max(int(each.max(initial=1)) for each in stops)) - 1
+    return min(cursor, max(int(each.max(initial=stop)) for each in stops)) - 1
