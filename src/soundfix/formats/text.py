@@ -12,6 +12,8 @@ _START_BYTES = 16
 
 def as_utf8(data: bytes) -> bytes:
     """Return lines of JSON as UTF-8. Stray zero bytes at the start of UTF-8 spoil only their own line."""
+    if data.startswith(b'{"'):
+        return data
     encoding = json.detect_encoding(data)
     start = data[:_START_BYTES].decode(encoding, "replace")
     if encoding.startswith("utf-8") or not start.isascii() or "\0" in start:

@@ -47,6 +47,8 @@ def as_json_lines(body: bytes) -> bytes:
 
     It may be a JSON array, indented objects, or one line of several objects. JSON Lines stay as they are.
     """
+    if body.startswith(b'{"') and body.startswith((b"}\n", b"}\r"), body.find(b"}")):
+        return body
     if not (_STARTS_AS_DOCUMENT.match(body) or _ONE_LINE_OF_OBJECTS.match(body)):
         return body
     pieces, start, depth = [], 0, 0

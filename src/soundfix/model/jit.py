@@ -27,8 +27,16 @@ def compiled_whole(function: _Function) -> _Function:
     return _cached(function, fastmath=liberties, pipeline_class=WholeTreeCompiler)
 
 
-def _cached(function: _Function, **options: Any) -> _Function:
-    dispatcher = numba.njit(nogil=True, error_model="numpy", **options)(function)
+def brief(function: _Function) -> _Function:
+    """Like `compiled`, for microseconds of work on an event loop.
+
+    It keeps Python's lock. Getting that back from another thread would take longer than the work.
+    """
+    return _cached(function, nogil=False)
+
+
+def _cached(function: _Function, nogil: bool = True, **options: Any) -> _Function:
+    dispatcher = numba.njit(nogil=nogil, error_model="numpy", **options)(function)
     dispatcher._cache = DigestCache(dispatcher)
     return cast(_Function, dispatcher)
 

@@ -8,7 +8,7 @@ that is not withdrawn decides which one report counts.
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.report import NUM_MEASUREMENTS, REPORT_BITS
 from soundfix.site.feed.withdrawals import is_reserve
 from soundfix.site.storage.repeats import IDENTITY, is_same_report
@@ -40,7 +40,7 @@ def copies_among(deliveries: Table, stored: Table) -> tuple[Ints, Table]:
     return places[:count], copies[:count]
 
 
-@compiled
+@brief
 def _match(
     deliveries: Table,
     stored: Table,

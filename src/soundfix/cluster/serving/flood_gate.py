@@ -15,7 +15,7 @@ import numpy as np
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.model.arrays import Mask, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.report import Names, Report
 from soundfix.store.mappings import Growing
 
@@ -73,7 +73,7 @@ class FloodGate:
         return None if count == len(rows) else fit
 
 
-@compiled
+@brief
 def _charge(
     rows: Table,
     num_known: int,

@@ -36,8 +36,8 @@ _FEW_REPORTS = 100
 _LOOK_UP_MINUTES = 4  # Looking up reports of so few different minutes reads little of the archive.
 # After an entry, the gateways that it has answered get this long to bring what they have gathered meanwhile.
 _LINGER_S = 0.002
-_LONGEST_GAP_S = 0.025  # The next record waits no longer for an entry.
-_LAG_LASTS_S = 0.005  # How far the cores are behind is asked at most this often.
+_LONGEST_GAP_S = 0.04  # The next record waits no longer for an entry.
+_LAG_LASTS_S = 0.02  # How far the cores are behind is asked at most this often.
 _RATE_OVER_S = 30.0  # The site's rate of reports is averaged over about this long.
 _STOPPING = "this node is stopping"
 
@@ -91,6 +91,8 @@ class Intake:
         self._lanes = (self._live, self._look_up, self._backlog)
         for lane in self._lanes:
             self._add_gauge(lane)
+        self._loop: asyncio.AbstractEventLoop | None = None
+        """It is kept, since asking for it is a system call."""
         self._second_tries = asyncio.Queue[Request]()
         self._next_is_due = asyncio.Event()
         replica.after_entry.append(self._next_is_due.set)
@@ -102,6 +104,7 @@ class Intake:
 
     async def run(self) -> None:
         """Work until cancelled."""
+        self._loop = asyncio.get_running_loop()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_trying_again())
             for lane in self._lanes:
@@ -123,7 +126,7 @@ class Intake:
         """Give, once the reports are durable, the index and cause of any that were refused."""
         if len(reports) > MAX_REQUEST_REPORTS:
             raise InputError(f"a request may hold at most {MAX_REQUEST_REPORTS} reports")
-        request = Request(sender, reports, time.monotonic(), asyncio.Future())
+        request = Request(sender, reports, time.monotonic(), asyncio.Future(loop=self._loop))
         self._offer(request, reports)
         return request.answer
 

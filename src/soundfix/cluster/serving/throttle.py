@@ -24,6 +24,7 @@ LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
 _GROWTH_HZ = 200.0  # room comes back slowly, since the senders that were refused are all waiting for it
 # Live reports of each size are let in at this rate, and this many at once, however many are in hand.
 _LEAST_HZ, _LEAST_BURST = 300.0, 1000  # more than all of Fernmoor at its peak; the largest live request
+_LOOK_LASTS_S = 0.02  # How late the beats are is asked at most this often.
 _SHOWN_S = 10.0  # after the last refusal
 
 _logger = logging.getLogger(__name__)
@@ -49,7 +50,8 @@ class Throttle:
         """Whether the last of that size had recent reports: its sender cannot deliver as fast as it hears."""
         self._spent_until_s = dict.fromkeys(Size, -math.inf)
         """When the reports that were let in would all have come, at the least rate."""
-        self._narrowed_s = self._refused_s = -math.inf
+        self._narrowed_s = self._refused_s = self._looked_s = -math.inf
+        self._is_ahead = False
         metrics.gauge("overloaded", "Whether this node is refusing reports for want of time", self._is_shown)
 
     def fault(self) -> str | None:
@@ -59,8 +61,10 @@ class Throttle:
     def check(self, num_reports: int, size: Size) -> None:
         """Raise `Overloaded` unless there is room for this request."""
         now_s = time.monotonic()
-        if self._presence.is_behind():
-            self._narrowed_s = now_s
+        if now_s > self._looked_s + _LOOK_LASTS_S:
+            self._looked_s, self._is_ahead = now_s, self._presence.is_ahead()
+            if self._presence.is_behind():
+                self._narrowed_s = now_s
         is_large = size is Size.LARGE
         if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
             return
@@ -68,7 +72,7 @@ class Throttle:
         if self.in_hand[size] >= LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
             refuse("overloaded", "this node is overloaded: more reports come than it can store")
         # Every node applies what this one stores.
-        if (is_large or self.in_hand[size]) and self._presence.is_ahead():
+        if (is_large or self.in_hand[size]) and self._is_ahead:
             refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
 
     def hold(self, num_reports: int, size: Size) -> None:

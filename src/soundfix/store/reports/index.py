@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled, inlined
+from soundfix.model.jit import brief, inlined
 from soundfix.model.tables import rows_of
 from soundfix.site.storage.repeats import is_same_report
 from soundfix.store.archive import Archive
@@ -68,7 +68,7 @@ class IndexedReports(RecentReports):
         )
 
 
-@compiled
+@brief
 def _append(
     rows: Table,
     verdicts: NDArray[np.uint8],
@@ -94,7 +94,7 @@ def _append(
     return count
 
 
-@compiled
+@brief
 def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, newest: Ints, factor: int) -> None:
     for report_id in range(first_id, stop_id):
         slot = _slot_of(report_id, ring)
@@ -102,7 +102,7 @@ def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, newest: 
         earlier[slot], newest[bucket] = newest[bucket], report_id
 
 
-@compiled
+@brief
 def _find_all(
     rows: Table, first_id: int, ids: Ints, ring: Table, earlier: Table, newest: Ints, factor: int
 ) -> int:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.report import Report, Roster
 from soundfix.model.tables import extended, joined, recast
 from soundfix.store.records import DeviceHints
@@ -133,7 +133,7 @@ def _unheard(count: int) -> Table:
     return rows
 
 
-@compiled
+@brief
 def _note(reports: Table, rows: Table) -> bool:
     is_awaited = False
     for report in reports:

@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
-from soundfix.model.jit import compiled, inlined
+from soundfix.model.jit import brief, inlined
 from soundfix.model.report import NUM_MEASUREMENTS, REPORT, REPORT_BITS
 
 _NUM_DIRECTIONAL = 4
@@ -53,7 +53,7 @@ def unpack_rows(packed: bytes, count: int, near_s: float) -> Table:
     return rows
 
 
-@compiled
+@brief
 def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
     near, at, sender, kind = np.float64(near_s).view(np.int64), 0, 0, 0
     for row in rows:
@@ -77,7 +77,7 @@ def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
     return at
 
 
-@compiled
+@brief
 def _unpack(packed: Bytes, near_s: float, rows: Table) -> None:
     near, at, sender, kind = np.float64(near_s).view(np.int64), 0, np.int64(0), np.int64(0)
     for place in range(len(rows)):

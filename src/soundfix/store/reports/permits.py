@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.report import Names
 from soundfix.store.mappings import Growing
 from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
@@ -81,7 +81,7 @@ class Permits:
             self._allowed_by.rows[array] = [limit, *limits[:-1]]
 
 
-@compiled
+@brief
 def _find_unproven(rows: Table, num_known: int, limit_of: Table, allowed_by: Table, places: Ints) -> int:
     count = 0
     for place in range(len(rows)):

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soundfix.model.arrays import Table
-from soundfix.model.jit import compiled, inlined
+from soundfix.model.jit import brief, inlined
 from soundfix.model.tables import recast
 from soundfix.store.mappings import Growing
 from soundfix.store.state import MARK
@@ -67,7 +67,7 @@ class Repeats:
             self._num_arrays = num_arrays
 
 
-@compiled
+@brief
 def _sift(
     reports: Table, num_arrays: int, arrays: Table, kept: Table, remember: bool, verdicts: NDArray[np.uint8]
 ) -> None:
