@@ -221,17 +221,15 @@ async def measure(options, service, relay, pipe):
             began, pauses_s = (time.process_time(), time.thread_time(), service._state.next_report_id), []
         while bodies and bodies[-1][0] < now_s:
             answers.append(service.submit_soon(parse_reports(bodies.pop()[1].splitlines())[0], Sender("own")))
-        slept_s = time.time()
+        slept_s, worked_s = time.time(), time.thread_time()
         await asyncio.sleep(TICK_S)
-        pauses_s.append(time.time() - slept_s - TICK_S)
+        pauses_s.append((time.time() - slept_s - TICK_S, time.thread_time() - worked_s))
     ended = time.process_time(), time.thread_time(), service._state.next_report_id
     cores, loop_cores, rate_hz = np.subtract(ended, began) / options.duration
     print(f"{rate_hz:,.0f} reports a second cost {cores:.2f} core, {loop_cores:.2f} of it on the event loop")
-    print(
-        "The loop was late by {:.0f} ms at p99, and {:.0f} ms at most".format(
-            *1e3 * np.percentile(pauses_s, [99, 100])
-        )
-    )
+    (slow_ms, _), (latest_ms, longest_ms) = 1e3 * np.percentile(pauses_s, [99, 100], axis=0)
+    print(f"The loop was late by {slow_ms:.0f} ms at p99, and by {latest_ms:.0f} ms at most")
+    print(f"Its own longest work between two ticks took {longest_ms:.0f} ms of CPU")
     print(f"Memory: {psutil.Process().memory_info().rss / 1e6:,.0f} MB", flush=True)
     assert not any(await asyncio.gather(*answers))
     relay.gatherer = lambda: None

@@ -4,11 +4,15 @@ import os
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from soundfix.cluster.compiling import compile_locator
+from soundfix.cluster.serving.warm import KERNELS
 from soundfix.compiler.cache import is_cached
 from soundfix.site.warm import ENTRY_POINTS
+from tests.store.ledgers import report
+from tests.web.scripted import Node
 
 STEPS = """
 from collections import namedtuple
@@ -64,3 +68,14 @@ def test_the_helpers_compile_all_that_the_locator_needs_and_only_once():
     count = "from soundfix.site.warm import *; warm_up()"
     count += "; print(sum(len(e.stats.cache_misses) for e in ENTRY_POINTS.values()))"
     assert subprocess.check_output([sys.executable, "-c", count], text=True) == "0\n"
+
+
+def test_a_node_compiles_nothing_for_its_first_reports_and_their_copies(tmp_path):
+    compile_locator(print)
+    assert all(map(is_cached, KERNELS))
+    with Node(tmp_path) as node:
+        loaded = [len(kernel.signatures) for kernel in KERNELS]
+        for token, level_db in (("device", 60), ("admin", 60), ("admin", 61)):
+            body = msgspec.json.encode(report(level_db=level_db, gateway="g1"))
+            assert node.ask("POST", "/v1/reports", body, token=token).json["accepted"] == 1
+    assert all(loaded) and loaded == [len(kernel.signatures) for kernel in KERNELS]

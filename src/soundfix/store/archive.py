@@ -5,8 +5,10 @@ reading last night. A read is complete or it raises, whichever segments the node
 """
 
 import bisect
+import heapq
 import itertools
 import math
+import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,7 +24,7 @@ from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.storage.history import showing
 from soundfix.site.storage.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
-from soundfix.store.copies import COPY
+from soundfix.store.copies import COPY, merged
 from soundfix.store.database import Database, as_json
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.mirrors import ESSENTIALS, check_mirror
@@ -47,6 +49,10 @@ _NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
 _Value = TypeVar("_Value")
 _Number = TypeVar("_Number", int, Ints)
+
+
+SHARED_OWNER = 0
+"""The blocks with this owner's keys have the copies of all but the first few senders, unless they are old."""
 
 
 def copies_key(owner: _Number, report_id: _Number) -> _Number:
@@ -269,21 +275,35 @@ class Archive(Database):
 
     def copies(self, owner: int, first_id: int, stop_id: int) -> Iterator[Table]:
         """Yield in order the `COPY` rows of one sender's reports, by whole chunks that hold these ids."""
-        if self.has("copies"):
-            first, last = copies_key(owner, first_id), copies_key(owner, stop_id - 1)
-            check_mirror(self, "copies", first, last)
-            for (block,) in self.scan(
-                f"SELECT block FROM copies WHERE key BETWEEN {first} AND {last} ORDER BY key"
-            ):
-                yield unpack_copies_block(block)
+        if not self.has("copies"):
+            return
+        both = (self._copies_blocks(each, first_id, stop_id) for each in (owner, SHARED_OWNER))
+        for _, blocks in itertools.groupby(heapq.merge(*both), operator.itemgetter(0)):
+            tables = [unpack_copies_block(block) for _, block in blocks]
+            rows = tables[0] if len(tables) == 1 else merged(tables)
+            if len(rows := rows.compress(rows["owner"] == owner)):
+                yield rows
+
+    def _copies_blocks(self, owner: int, first_id: int, stop_id: int) -> Iterator[tuple[int, bytes]]:
+        """Yield the chunk and the block of each of an owner's keys."""
+        first, last = copies_key(owner, first_id), copies_key(owner, stop_id - 1)
+        check_mirror(self, "copies", first, last)
+        chunk = f"key - {copies_key(owner, 0)}"
+        yield from self.scan(
+            f"SELECT {chunk}, block FROM copies WHERE key BETWEEN {first} AND {last} ORDER BY key"
+        )
 
     def copies_stop(self, owner: int, first_id: int, num_chunks: int) -> int:
         """Return the id at which a sender's copies go on after so many chunks of them, or 0 if they end."""
         if not self.has("copies"):
             return 0
         sql = "SELECT key FROM copies WHERE key >= ? AND key < ? ORDER BY key LIMIT 1 OFFSET ?"
-        found = self.select(sql, copies_key(owner, first_id), copies_key(owner + 1, 0), num_chunks)
-        return int(found[0][0] - copies_key(owner, 0)) * CHUNK_REPORTS if found else 0
+        stops = [
+            int(key - copies_key(each, 0)) * CHUNK_REPORTS
+            for each in (owner, SHARED_OWNER)
+            for (key,) in self.select(sql, copies_key(each, first_id), copies_key(each + 1, 0), num_chunks)
+        ]
+        return min(stops, default=0)
 
     def last_cursor(self, before: int = END) -> int:
         """Return the cursor of the newest line, or of the last before another; 0 if there is none."""

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.store.archive import APPLICATION_ID, Archive, copies_key, unpack_copies_block
+from soundfix.store.archive import APPLICATION_ID, SHARED_OWNER, Archive, copies_key, unpack_copies_block
 from soundfix.store.blocks import pack_table, seal
 from soundfix.store.copies import merged
 from soundfix.store.database import Database, connect, naming_damage
@@ -49,6 +49,9 @@ LATER_TABLES = (
 )
 # The write-ahead file is cut back to this after a long read has made it grow.
 _WAL_LIMIT_BYTES = 16 * 2**20
+# So many senders' copies have blocks of their own, and are the quicker to read. With a token for each of
+# thousands of gateways, nearly every copy would need a block, and each block takes 0.3 ms to write.
+_OWNERS_APART = 16
 _DELETED_AT_ONCE = 1024  # So many blocks of copies take some tens of milliseconds to delete.
 
 
@@ -227,7 +230,8 @@ class ArchiveWriter:
             self._blocks.remove(series, sealed, directory.only(inside))
 
     def _add_copies(self, copies: Table) -> None:
-        keys = copies_key(copies["owner"].astype(np.int64), copies["id"])
+        owners = np.where(copies["owner"] <= _OWNERS_APART, copies["owner"], SHARED_OWNER)
+        keys = copies_key(owners.astype(np.int64), copies["id"])
         for key in np.unique(keys).tolist():
             earlier = self._db.execute("SELECT block FROM copies WHERE key = ?", [key])
             rows = merged([*(unpack_copies_block(block) for (block,) in earlier), copies[keys == key]])

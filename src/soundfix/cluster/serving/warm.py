@@ -17,7 +17,8 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.reports import index, last_heard, packing, permits, repeats
 
 KERNELS = (
-    *(packing._pack, packing._unpack, permits._find_unproven, repeats._sift, last_heard._note),
+    *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),
+    *(repeats._sift, repeats._split),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._link, recent._follow_links, outlines._read),  # A new ledger runs these on no lines.
 )
@@ -29,6 +30,7 @@ def warm_up(ledger: Ledger) -> None:
     packing.unpack_rows(packing.pack_rows(rows, 0.0), 0, 0.0)
     list(applier.permits.barred(rows, (), 0, ()))
     applier.recent.append(rows, applier.repeats.note(rows), 0, 0.0)
+    repeats.split_new(rows, applier.repeats.peek(rows))
     applier.heard.note(rows)
     copies.copies_among(rows, applier.recent.repeated_by(rows))
     flood_gate.FloodGate(ledger.roster.arrays).charge(rows, 0, False, 0.0, 0.0)

@@ -28,7 +28,7 @@ from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.marks import MarkGatherer
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.permits import Permits
-from soundfix.store.reports.repeats import NEW, Repeats
+from soundfix.store.reports.repeats import NEW, Repeats, split_new
 from soundfix.store.retention import HORIZON_KEY, decode_horizon
 from soundfix.store.senders import (
     REGAINED_PREFIX,
@@ -108,23 +108,22 @@ class ReportsApplier:
         """Fill in what a record does, and return False if it is void."""
         if isinstance(given, PackedReports) and not self._is_current(given):
             return False
-        record, rows, copies, enrols_all = open_record(given)
+        record, rows, copies, is_unguarded = open_record(given)
         state, roster = self._state, self._roster
         state.received_s = max(state.received_s, record.received_s)
         _renumber(record, rows, "sender", self._number_sender)
         rows = self._within_quotas(record, _without(rows, self._barred(record, rows, outcome)), outcome)
         # A name that only refused rows have must not enter the roster.
-        _renumber(record, rows, "kind", roster.add_kind, enrols_all)
+        _renumber(record, rows, "kind", roster.add_kind, is_unguarded)
         if "array" in record.new_names:
-            rows = self._enrol(record, rows, max_arrays, enrols_all, outcome)
+            rows = self._enrol(record, rows, max_arrays, is_unguarded, outcome)
         places = rows["id"].copy() if record.hints else None
         verdicts = self.repeats.note(rows, len(roster.arrays.names))
         if record.checked_id < self.recent.first_id and (verdicts.any() or copies):
             self.recent.recall(record.checked_id)  # Only a record of an earlier format can be so old.
         outcome.reports, repeats = rows, None
         if self.recent.append(rows, verdicts, record.checked_id, state.received_s) < len(rows):
-            outcome.reports = rows_of(rows, np.flatnonzero(verdicts == NEW))
-            repeats = None if enrols_all else rows_of(rows, np.flatnonzero(verdicts))
+            outcome.reports, repeats = split_new(rows, verdicts)
         state.next_report_id = self.recent.next_id
         if record.hints and places is not None:
             array_at = np.full(record.num_rows, -1)
@@ -132,7 +131,7 @@ class ReportsApplier:
             outcome.gateways = self.heard.note_hints(record.hints, array_at)
         if self.heard.note(outcome.reports):
             self._note_returns(outcome.reports["array"], guarded)
-        if copies or (repeats is not None and len(roster.senders) > 2):
+        if copies or (repeats is not None and not is_unguarded and len(roster.senders) > 2):
             self._note_copies(record, rows[:0] if repeats is None else repeats, copies, outcome)
         return True
 

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief, inlined
-from soundfix.model.tables import rows_of
+from soundfix.model.report import REPORT
 from soundfix.site.storage.repeats import is_same_report
 from soundfix.store.archive import Archive
 from soundfix.store.mappings import Ring
@@ -41,12 +41,12 @@ class IndexedReports(RecentReports):
         return count
 
     def repeated_by(self, rows: Table, first_id: int = 0) -> Table:
-        """Return, in order, the reports in memory that these repeat, leaving out those below an id."""
+        """Return the reports in memory that these repeat, leaving out those below an id."""
         tables = self._ring.rows, self._earlier.rows, self._newest, self._factor
-        ids = np.empty(len(rows), np.int64)
-        while (count := _find_all(rows, max(first_id, self.first_id), ids, *tables)) > len(ids):
-            ids = np.empty(count, np.int64)
-        return rows_of(self._ring.rows, np.sort(ids[:count]) % len(self._ring.rows))
+        found = np.empty(len(rows), REPORT)
+        while (count := _find_all(rows, max(first_id, self.first_id), found, *tables)) > len(found):
+            found = np.empty(count, REPORT)
+        return found[:count]
 
     def recall(self, first_id: int) -> None:
         """Have in memory the reports from this id on."""
@@ -104,15 +104,15 @@ def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, newest: 
 
 @brief
 def _find_all(
-    rows: Table, first_id: int, ids: Ints, ring: Table, earlier: Table, newest: Ints, factor: int
+    rows: Table, first_id: int, stored: Table, ring: Table, earlier: Table, newest: Ints, factor: int
 ) -> int:
-    """Return how many there are, and fill `ids` with as many as it has room for."""
+    """Return how many there are, and fill `stored` with as many as it has room for."""
     count = 0
     for row in rows:
         found = _find(row, newest[_bucket_of(row, factor)], first_id, ring, earlier)
         while found != _NONE:
-            if count < len(ids):
-                ids[count] = found
+            if count < len(stored):
+                stored[count] = ring[_slot_of(found, ring)]
             count += 1
             found = _find(row, earlier[_slot_of(found, ring)], first_id, ring, earlier)
     return count

@@ -40,8 +40,8 @@ class Opened(NamedTuple):
     """`REPORT` rows, each with its place in the record for its `id`."""
     copies: tuple[Table, Table] | None
     """The `REPORT` rows that repeat another sender's reports below `checked_id`, and a `COPY` for each."""
-    enrols_all: bool = False
-    """Whether even the names that no row has enter the roster, as they did before tokens were judged."""
+    is_unguarded: bool = False
+    """Before tokens were judged, even the names that no row had were enrolled, and no copies were kept."""
 
 
 def open_record(record: PackedReports | Reports) -> Opened:
@@ -66,7 +66,7 @@ def _translate(earlier: Reports) -> Opened:
     record = PackedReports(earlier.received_s, earlier.checked_id, RosterSize(), names, len(rows), b"")
     if not isinstance(earlier, GuardedReports):
         record.quotas = Quotas(earlier.num_absent)
-        return Opened(record, rows, None, enrols_all=True)
+        return Opened(record, rows, None, is_unguarded=True)
     record.quotas = Quotas(earlier.num_absent, earlier.num_known, earlier.room, earlier.regained)
     rows["age_s"], record.hints = earlier.ages_s or 0.0, earlier.hints
     return Opened(record, rows, _translate_copies(earlier.copies, names) if earlier.copies else None)

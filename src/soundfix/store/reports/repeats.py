@@ -14,6 +14,7 @@ the final answer does not depend on what happens to be in memory.
 import numpy as np
 from numpy.typing import NDArray
 
+from soundfix.compiler.prefetch import fetch_at
 from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.tables import recast
@@ -26,6 +27,7 @@ NEW, REPEAT, UNSURE, COPIED = 0, 1, 2, 3
 _KEPT = 64
 # The n-th kept reports of so many arrays lie together, so one that has reported once takes little memory.
 _BLOCK_ARRAYS = 256
+_AHEAD = 6  # So many rows take about as long as one miss of the cache.
 _KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
 _ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8")])
 
@@ -67,11 +69,30 @@ class Repeats:
             self._num_arrays = num_arrays
 
 
+def split_new(reports: Table, verdicts: NDArray[np.uint8]) -> tuple[Table, Table]:
+    """Return the rows that are NEW, and the others, both in order."""
+    both = np.empty_like(reports)
+    count = _split(reports, verdicts, both)
+    return both[:count], both[count:]
+
+
+@brief
+def _split(reports: Table, verdicts: NDArray[np.uint8], both: Table) -> int:
+    count = num_new = 0
+    for is_new in (True, False):
+        num_new = count
+        for i in range(len(reports)):
+            if (verdicts[i] == NEW) == is_new:
+                both[count], count = reports[i], count + 1
+    return num_new
+
+
 @brief
 def _sift(
     reports: Table, num_arrays: int, arrays: Table, kept: Table, remember: bool, verdicts: NDArray[np.uint8]
 ) -> None:
     for i in range(len(reports)):
+        _fetch_ahead(reports, i, num_arrays, arrays, kept)
         report = reports[i]
         array, boot, time_s = report["array"], report["boot"], report["array_time_s"]
         if not 0 <= array < num_arrays:
@@ -93,6 +114,18 @@ def _sift(
             key["array_time_s"], key["boot"], key["seq"], key["sender"] = time_s, boot, seq, report["sender"]
             own["num_noted"] += 1
             _raise_mark(own["everything"], boot, time_s)
+
+
+@inlined
+def _fetch_ahead(reports: Table, i: int, num_arrays: int, arrays: Table, kept: Table) -> None:
+    """Begin to load the marks of a later row, and the next key of one whose marks have come by now."""
+    array = reports[min(i + 2 * _AHEAD, len(reports) - 1)]["array"]
+    if 0 <= array < num_arrays:
+        for offset in range(0, 192, 64):
+            fetch_at(arrays[array], offset)
+    array = reports[min(i + _AHEAD, len(reports) - 1)]["array"]
+    if 0 <= array < num_arrays:
+        fetch_at(kept[array // _BLOCK_ARRAYS, arrays[array]["num_noted"] % _KEPT, array % _BLOCK_ARRAYS], 0)
 
 
 @inlined
