@@ -112,7 +112,8 @@ class ReportsApplier:
         state, roster = self._state, self._roster
         state.received_s = max(state.received_s, record.received_s)
         _renumber(record, rows, "sender", self._number_sender)
-        rows = self._within_quotas(record, _without(rows, self._barred(record, rows, outcome)), outcome)
+        if not is_unguarded:
+            rows = self._within_quotas(record, _without(rows, self._barred(record, rows, outcome)), outcome)
         # A name that only refused rows have must not enter the roster.
         _renumber(record, rows, "kind", roster.add_kind, is_unguarded)
         if "array" in record.new_names:
